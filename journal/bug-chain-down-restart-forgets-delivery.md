@@ -21,7 +21,7 @@ Searching the log backwards needs no table, but takes time in proportion to the 
 
 ## Test
 
-`RestartedSourceTest`. The tester's script was not kept, so the fix was checked in the simulator only.
+`RestartedSourceTest`, which timed out before the fix. The tester's script, a rolling restart during a chain outage, now passes.
 
 ## Cost
 

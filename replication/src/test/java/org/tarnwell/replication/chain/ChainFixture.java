@@ -6,6 +6,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.tarnwell.protocol.chain.Accusation;
@@ -49,28 +50,36 @@ public final class ChainFixture {
   static final long ACCOUNT_BALANCE = 100_000;
   static final long LIQUIDITY = 500;
 
-  final List<Signer> signers =
-      IntStream.rangeClosed(0, OPERATOR_COUNT).mapToObj(ChainFixture::createSigner).toList();
+  private final int operatorCount;
+  final List<Signer> signers;
   final Verifier verifier = new Verifier(Ed25519.SCHEME, Hash.ZERO);
   public final MemoryStore store = new MemoryStore();
   final List<Transaction> submitted = new ArrayList<>();
   final Chain chain;
   public ChainView view;
 
-  /** Supports only submitTransaction. */
+  /** Supports only submitTransaction and syncStore. */
   public final NodeHost host;
 
   public ChainFixture() {
+    this(
+        OPERATOR_COUNT,
+        ledger -> IntStream.rangeClosed(1, 5).map(offset -> (ledger + offset) % OPERATOR_COUNT));
+  }
+
+  ChainFixture(int operatorCount, IntFunction<IntStream> listMembers) {
+    this.operatorCount = operatorCount;
+    signers = IntStream.rangeClosed(0, operatorCount).mapToObj(ChainFixture::createSigner).toList();
     List<GenesisOperator> operators = new ArrayList<>();
     List<GenesisAccount> accounts = new ArrayList<>();
     List<GenesisLedger> ledgers = new ArrayList<>();
-    for (int index = 0; index < OPERATOR_COUNT; index++) {
+    for (int index = 0; index < operatorCount; index++) {
       int id = index;
       operators.add(new GenesisOperator(getKey(id), "a:1", "http://a"));
       accounts.add(new GenesisAccount(getKey(id), ACCOUNT_BALANCE));
       List<Seat> members =
-          IntStream.rangeClosed(1, 5)
-              .map(offset -> (id + offset) % OPERATOR_COUNT)
+          listMembers
+              .apply(id)
               .sorted()
               .mapToObj(
                   member ->
@@ -119,7 +128,7 @@ public final class ChainFixture {
   public NodeSettings createSettings(int id) {
     return new NodeSettings(
         new NetworkDescriptor(
-            NetworkDescriptor.VERSION, Hash.ZERO, getKey(OPERATOR_COUNT), "http://a", 1000),
+            NetworkDescriptor.VERSION, Hash.ZERO, getKey(operatorCount), "http://a", 1000),
         signers.get(id),
         verifier,
         0,
@@ -180,7 +189,7 @@ public final class ChainFixture {
     return new QuorumProof.Certificate(
         header,
         getEpoch(header.ledger()).listMembers().stream()
-            .limit(3)
+            .limit(getEpoch(header.ledger()).getThresholds().majority())
             .map(member -> new NodeSignature(member, signers.get(member).signRecord(attestation)))
             .toList());
   }
@@ -211,7 +220,7 @@ public final class ChainFixture {
   /** Runs blocks in which the running nodes do their submitter and every handover completes. */
   void runSubmitters(int blockCount, IntPredicate isRunning, IntPredicate hasCapacity) {
     for (int index = 0; index < blockCount; index++) {
-      IntStream.range(0, OPERATOR_COUNT)
+      IntStream.range(0, operatorCount)
           .filter(isRunning)
           .forEach(
               id -> {

@@ -1,6 +1,7 @@
 package org.tarnwell.replication.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -74,6 +75,21 @@ class TransactionSubmitterTest {
     fixture.submitAccusations(2, 2, Accusation.Kind.SILENCE);
     fixture.runSubmitters(3, id -> id != 2, id -> id == 5);
     assertThat(Objects.requireNonNull(fixture.view.findLedger(2)).vacancy().passed()).contains(5);
+  }
+
+  /** Operators 0 to 2 are the members of 22 deposed operators, and take 7 ledgers each. */
+  @Test
+  void everyDeposedOperatorHasASuccessor() {
+    ChainFixture network =
+        new ChainFixture(26, ledger -> IntStream.range(0, 4).filter(id -> id != ledger).limit(3));
+    IntStream.range(4, 26)
+        .forEach(ledger -> network.submitAccusations(ledger, ledger, Accusation.Kind.SILENCE));
+    network.runSubmitters(30, id -> id < 4, _ -> true);
+    long successionCount =
+        IntStream.range(4, 26).filter(ledger -> network.getEpoch(ledger).operator() < 3).count();
+    assertThat(successionCount).isGreaterThanOrEqualTo(21);
+
+    expectFailure("vacancy-without-candidate", () -> assertThat(successionCount).isEqualTo(22));
   }
 
   @Test

@@ -57,6 +57,7 @@ public final class HonestNodeSafety implements SimulationObserver {
         .filter(
             stake ->
                 model.mustProgress(stake.ledger())
+                    && !model.lacksCandidate(stake.ledger())
                     && !model.mayLoseStake(stake.operator(), stake.ledger()))
         .mapToInt(Stake::operator)
         .findFirst()

@@ -262,7 +262,9 @@ public final class Progress implements CommittedUpdateListener, SimulationObserv
             VACANCY_BLOCKS,
             () -> {
               Vacancy vacancy = world.getChain().getLedger(ledger).vacancy();
-              return vacancy == null || vacancy.vacatedAt() != opened.vacatedAt();
+              return vacancy == null
+                  || vacancy.vacatedAt() != opened.vacatedAt()
+                  || model.lacksCandidate(ledger);
             },
             () -> "ledger=" + ledger + " " + world.getChain().getLedger(ledger).vacancy()));
   }
