@@ -17,5 +17,11 @@
       <artifactId>tarnwell-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.tarnwell</groupId>
+      <artifactId>tarnwell-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

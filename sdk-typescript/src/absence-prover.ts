@@ -20,12 +20,23 @@ export interface AbsenceQuery {
 /** Asks the members whether one wallet's ids are unused. Concurrent queries share one call. */
 export class AbsenceProver {
   #nextPoll?: { tallies: Map<AbsenceQuery, MemberTally>; controller: AbortController };
+  #minUpdateHeight = 0n;
+  /** By member, the update that it has last stated to be committed. */
+  readonly #committedHeights = new Map<number, bigint>();
 
   constructor(
     private readonly dispatcher: CallDispatcher,
     private readonly address: string,
     private readonly getCredential: (node: number) => Credential,
   ) {}
+
+  /**
+   * Makes later absences cover the committed update at `height`. An absence names only a chain
+   * height, so a member is asked for one only after it has stated that it holds that update.
+   */
+  requireUpdate(height: bigint): void {
+    if (height > this.#minUpdateHeight) this.#minUpdateHeight = height;
+  }
 
   /** The query is repeated until `signal` aborts. */
   startQuery(query: AbsenceQuery, signal: AbortSignal): void {
@@ -50,17 +61,25 @@ export class AbsenceProver {
   #runPoll(tallies: Map<AbsenceQuery, MemberTally>, signal: AbortSignal): void {
     const { address, getCredential } = this;
     const { ledger, key: wallet } = parseAddress(address);
+    const minHeight = this.#minUpdateHeight;
     this.dispatcher
       .pollMembers(
         {
           ledger,
           getCredential,
-          createCall: () => ({
-            kind: "get_absence",
-            wallet,
-            ids: [...new Set(Array.from(tallies.keys(), ({ id }) => id))],
-          }),
-          onStatement(statement, member, epoch) {
+          createCall: (member) =>
+            (this.#committedHeights.get(member) ?? 0n) < minHeight
+              ? { kind: "get_commit", height: minHeight }
+              : {
+                  kind: "get_absence",
+                  wallet,
+                  ids: [...new Set(Array.from(tallies.keys(), ({ id }) => id))],
+                },
+          onStatement: (statement, member, epoch) => {
+            if (statement.kind === "commit" && statement.update.ledger === ledger) {
+              this.#committedHeights.set(member, statement.update.height);
+              return;
+            }
             requireProof(
               statement.kind === "absence" && statement.wallet === address,
               `statement of member=${member} is not an absence for wallet=${address}`,

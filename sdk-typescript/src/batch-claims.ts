@@ -1,11 +1,11 @@
-// One run's view of a batch's claim log (docs/client.md, "Claims"). No lookup shows a signature that
+// One run's view of a claim log (docs/client.md, "Claims"). No lookup shows a signature that
 // is still in flight, so a run first commits a claim with the digest of its rows, and signs nothing
 // that outlives that claim.
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { RowFields } from "./batch-history.js";
 import { BatchInUseError, ConflictError } from "./errors.js";
-import { deriveId } from "./ids.js";
+import { BATCH_NAMESPACE, deriveId } from "./ids.js";
 import type { OutcomeReader } from "./outcome-reader.js";
 import type { RequestSender } from "./request-sender.js";
 import type { Answer_Outcome } from "./schema.generated.js";
@@ -25,12 +25,45 @@ export interface ClaimContext {
   sender: Pick<RequestSender, "submitOnce">;
 }
 
+/** Names a log, and what the runs that share it must agree on. */
+export interface ClaimLog {
+  uuid: string;
+  rowCount: number;
+  hashFirstRows(rowCount: number): string;
+  /** Whether a conflicting run has another batch id, and not other rows. */
+  comparesIds: boolean;
+}
+
+function hashText(text: string): string {
+  return bytesToHex(sha256(utf8ToBytes(text)));
+}
+
 /** Does not depend on the order of rows. */
 function hashRows(rows: RowFields[]): string {
   const lines = rows.map(
     ({ recipient, amount, memo }) => `${recipient}:${amount}:${bytesToHex(utf8ToBytes(memo))}`,
   );
-  return bytesToHex(sha256(utf8ToBytes(lines.sort().join(","))));
+  return hashText(lines.sort().join(","));
+}
+
+/** Returns the log of a batch, in which runs with other rows conflict. */
+export function createBatchLog(batchUuid: string, rows: RowFields[]): ClaimLog {
+  const hashFirstRows = (rowCount: number) => hashRows(rows.slice(0, rowCount));
+  return { uuid: batchUuid, rowCount: rows.length, hashFirstRows, comparesIds: false };
+}
+
+/**
+ * Returns the log of all batches with the recipients and amounts of `rows`, in which runs with another
+ * batchUuid conflict. `debitSequence`, from BatchHistory, starts a new log for each payroll.
+ */
+export function createRowLog(
+  batchUuid: string,
+  rows: RowFields[],
+  debitSequence: bigint,
+): ClaimLog {
+  const digest = hashRows(rows.map((row) => ({ ...row, memo: "" })));
+  const uuid = deriveId(BATCH_NAMESPACE, `rows:${digest}:${debitSequence}`);
+  return { uuid, rowCount: 0, hashFirstRows: () => hashText(batchUuid), comparesIds: true };
 }
 
 export class BatchClaims {
@@ -49,8 +82,7 @@ export class BatchClaims {
 
   constructor(
     private readonly context: ClaimContext,
-    private readonly batchUuid: string,
-    private readonly rows: RowFields[],
+    private readonly log: ClaimLog,
     private readonly options: CallOptions,
   ) {}
 
@@ -76,7 +108,8 @@ export class BatchClaims {
     this.#committedExpiry = undefined;
     this.#ownExpiry = undefined;
     while (this.#ownExpiry === undefined)
-      if (await this.#appendRecord("claim")) throw new BatchInUseError();
+      if (await this.#appendRecord("claim"))
+        throw new BatchInUseError(undefined, this.log.comparesIds);
     this.#committedExpiry = this.#ownExpiry;
     return this.#ownExpiry;
   }
@@ -96,10 +129,16 @@ export class BatchClaims {
     }
   }
 
+  /** Gives an empty log a record, so that its time is that of a run that pays nothing. */
+  async recordRefusal(): Promise<void> {
+    // The caller needs the reason for the refusal, and not this error.
+    if (this.#nextIndex === 0) await this.#appendRecord("release").catch(() => {});
+  }
+
   /** Makes one attempt. Returns true if a conflicting claim has taken the index. */
   async #appendRecord(kind: "claim" | "release"): Promise<boolean> {
     const { wallet, sender } = this.context;
-    const memo = `${kind} ${this.#nonce} ${this.rows.length} ${this.#computeDigest(this.rows.length)}`;
+    const memo = `${kind} ${this.#nonce} ${this.log.rowCount} ${this.#computeDigest(this.log.rowCount)}`;
     const transfer = { recipient: wallet.address, amount: RECORD_AMOUNT, maxFee: 0n, memo };
     const action = { kind: "transfer" as const, ...transfer };
     try {
@@ -133,7 +172,7 @@ export class BatchClaims {
       this.#ownExpiry = kind === "claim" ? expiry : undefined;
     } else if (kind === "release") {
       this.#conflictingExpiries.delete(nonce);
-    } else if (rowCount > this.rows.length || this.#computeDigest(rowCount) !== digest) {
+    } else if (rowCount > this.log.rowCount || this.#computeDigest(rowCount) !== digest) {
       const earlier = this.#conflictingExpiries.get(nonce) ?? 0n;
       this.#conflictingExpiries.set(nonce, expiry > earlier ? expiry : earlier);
       return true;
@@ -142,11 +181,11 @@ export class BatchClaims {
   }
 
   #deriveNextId(): string {
-    return deriveId(this.batchUuid, `claim:${this.#nextIndex}`);
+    return deriveId(this.log.uuid, `claim:${this.#nextIndex}`);
   }
 
   #computeDigest(rowCount: number): string {
-    const digest = this.#digestsByRowCount.get(rowCount) ?? hashRows(this.rows.slice(0, rowCount));
+    const digest = this.#digestsByRowCount.get(rowCount) ?? this.log.hashFirstRows(rowCount);
     this.#digestsByRowCount.set(rowCount, digest);
     return digest;
   }

@@ -26,7 +26,7 @@ export interface SimilarPayment {
 }
 
 /** Each has two of the three fields, so that a row with one edited cell still shares a key. */
-function listKeys({ recipient, amount, memo }: RowFields): string[] {
+function listKeys({ recipient, amount, memo }: RowFields): [string, string, string] {
   return [`${recipient}:${amount}:`, `${recipient}::${memo}`, `:${amount}:${memo}`];
 }
 
@@ -89,6 +89,16 @@ export class BatchHistory {
       const others = debits.filter(({ id }) => !ownIds.has(id) && !this.#refundedIds.has(id));
       this.#debitsByKey.set(key, others.slice(-1));
     }
+  }
+
+  /** Returns that of the newest debit with a row's recipient and amount, or 0. Call excludeOwnDebits first. */
+  getNewestEqualSequence(rows: RowFields[]): bigint {
+    let newest = 0n;
+    for (const row of rows) {
+      for (const { sequence } of this.#debitsByKey.get(listKeys(row)[0]) ?? [])
+        if (sequence > newest) newest = sequence;
+    }
+    return newest;
   }
 
   /** Ignores the entries through approvedSequence. Call excludeOwnDebits first. */

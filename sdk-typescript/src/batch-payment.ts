@@ -1,6 +1,6 @@
 // Pays many rows, each once however often the batch is repeated (docs/client.md, "Batches").
 import { parseAddress } from "./address.js";
-import { BatchClaims, type ClaimContext } from "./batch-claims.js";
+import { BatchClaims, type ClaimContext, createBatchLog, createRowLog } from "./batch-claims.js";
 import { BatchHistory, countEqualFields, type SimilarPayment } from "./batch-history.js";
 import {
   BatchInUseError,
@@ -12,6 +12,7 @@ import {
   SimilarRowError,
   TimeoutError,
 } from "./errors.js";
+import { MAX_PAGE_ENTRIES } from "./history-reader.js";
 import { computeBatchUuid } from "./ids.js";
 import type { NetworkClient } from "./network-client.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
@@ -111,7 +112,7 @@ function findContent(
 export interface BatchContext extends ClaimContext {
   client: Pick<NetworkClient, "hasLedger" | "isWalletOpen">;
   wallet: Pick<WalletReader, "address" | "getHistory" | "readStatement">;
-  outcomes: Pick<OutcomeReader, "findOutcome" | "findResult">;
+  outcomes: Pick<OutcomeReader, "findOutcome" | "findResult" | "requireUpdate">;
   fee: bigint;
 }
 
@@ -126,6 +127,12 @@ export class BatchPayer {
   readonly #results = new Map<number, RequestResult>();
   readonly #claims: BatchClaims;
   readonly #history: BatchHistory;
+  /** Set by a review that finds an unpaid row. */
+  #rowClaims?: BatchClaims;
+  /** The sequence of the newest entry that this run has read. */
+  #historyCursor = 0n;
+  /** The newest read of later entries. Each waits for the previous one. */
+  #historyRead: Promise<unknown> = Promise.resolve();
   /** Slots are read at this chain height or later, when the conflicting claims have expired. */
   #minReadHeight = 0n;
   #isSending = false;
@@ -158,7 +165,7 @@ export class BatchPayer {
     });
     this.#batchUuid = batchUuid;
     this.#trees = [...trees.values()];
-    this.#claims = new BatchClaims(context, batchUuid, this.#transfers, options);
+    this.#claims = new BatchClaims(context, createBatchLog(batchUuid, this.#transfers), options);
     this.#history = new BatchHistory(batchUuid, this.#transfers);
   }
 
@@ -188,24 +195,37 @@ export class BatchPayer {
     await this.#checkLedgers();
     const claimEndHeight = await this.#claims.readClaims();
     // Read first: a debit between the two reads then cannot count as unpaid and as spent.
-    const { balance, chainHeight, timeMillis, keys, sequence } = await wallet.getHistory({
+    const { balance, chainHeight, height, timeMillis, keys, sequence } = await wallet.getHistory({
       ...this.options,
       limit: 0,
     });
+    this.context.outcomes.requireUpdate(height);
     this.#history.recordBatchTime(this.#claims.firstTimeMillis ?? timeMillis);
     const remainingBlocks = claimEndHeight - chainHeight;
     if (remainingBlocks <= 0n) this.#minReadHeight = claimEndHeight;
     const absentSlots = await this.#readTrees(this.#trees.flatMap((tree) => tree.listFirstSlots()));
     const history = this.#history;
     if (!this.#hasOpenRows) return { ...this.#createReview(history), balance, sequence };
-    for await (const entry of wallet.readStatement(this.options)) history.addEntry(entry);
+    for await (const entry of wallet.readStatement(this.options)) {
+      history.addEntry(entry);
+      this.#historyCursor = entry.sequence;
+    }
     // The history may hold a concurrent run's debits, which must be recognized as the batch's own.
     await this.#readTrees([...absentSlots, ...this.#addRemovedRecipients(history)]);
     this.#refuseReplacedRows();
     if (this.#hasOpenRows) refuseRecoveryId(this.#batchUuid, keys);
     if (remainingBlocks > 0n && this.#hasOpenRows) throw new BatchInUseError(remainingBlocks);
     history.excludeOwnDebits(new Set(this.#trees.flatMap((tree) => tree.listUsedIds())));
+    if (this.#hasOpenRows) await this.#readRowClaims(chainHeight);
     return { ...this.#createReview(history), balance, sequence };
+  }
+
+  async #readRowClaims(chainHeight: bigint): Promise<void> {
+    const debitSequence = this.#history.getNewestEqualSequence(this.#transfers);
+    const log = createRowLog(this.#batchUuid, this.#transfers, debitSequence);
+    this.#rowClaims = new BatchClaims(this.context, log, this.options);
+    const remainingBlocks = (await this.#rowClaims.readClaims()) - chainHeight;
+    if (remainingBlocks > 0n) throw new BatchInUseError(remainingBlocks, true);
   }
 
   get #hasOpenRows(): boolean {
@@ -227,16 +247,29 @@ export class BatchPayer {
   async sendRows(): Promise<RequestResult[]> {
     const { options } = this;
     const { rows, requiredAmount, balance } = await this.#readBatch();
-    this.#refuseSimilarRows(rows);
-    if (requiredAmount > balance) throw new InsufficientFundsError(requiredAmount, balance);
-    if (this.#hasOpenRows) await this.#claims.commitClaim();
+    try {
+      this.#refuseSimilarRows(rows);
+      if (requiredAmount > balance) throw new InsufficientFundsError(requiredAmount, balance);
+    } catch (refusal) {
+      await this.#claims.recordRefusal();
+      throw refusal;
+    }
+    if (this.#hasOpenRows) {
+      await this.#rowClaims?.commitClaim();
+      await this.#claims.commitClaim();
+    }
     this.#isSending = true;
     for (const [rowIndex, result] of this.#results) this.#reportResult(rowIndex, result);
     while (this.#hasOpenRows) {
       const attempts = this.#trees.flatMap((tree) => tree.planAttempts());
       await runInGroups(attempts, (group) => {
-        const sendGroup = (signal: AbortSignal) =>
-          Promise.all(group.map((attempt) => this.#sendAttempt(attempt, signal)));
+        const sendGroup = (signal: AbortSignal) => {
+          const historyRead = this.#historyRead.then(() => this.#readLaterDebits(signal));
+          this.#historyRead = historyRead.catch(() => {});
+          return Promise.all(
+            group.map((attempt) => this.#sendAttempt(attempt, historyRead, signal)),
+          );
+        };
         return options.signal?.aborted
           ? sendGroup(options.signal)
           : runWithOptions(options, sendGroup);
@@ -245,8 +278,33 @@ export class BatchPayer {
     const results = this.#transfers.map(
       (_, rowIndex) => this.#results.get(rowIndex) as RequestResult,
     );
-    if (results.every(({ status }) => status !== "unknown")) await this.#claims.releaseClaim();
+    if (results.every(({ status }) => status !== "unknown"))
+      await Promise.all([this.#claims.releaseClaim(), this.#rowClaims?.releaseClaim()]);
     return results;
+  }
+
+  /** Shows the trees what the wallet has paid since the last read. */
+  async #readLaterDebits(signal: AbortSignal): Promise<void> {
+    const trees = new Map(this.#trees.map((tree) => [tree.recipient, tree]));
+    const options = { limit: MAX_PAGE_ENTRIES, signal, timeoutMs: Number.POSITIVE_INFINITY };
+    let endSequence: bigint | undefined;
+    while (endSequence === undefined || this.#historyCursor < endSequence) {
+      const page = await this.context.wallet.getHistory({ ...options, after: this.#historyCursor });
+      for (const entry of page.entries) {
+        if (entry.type === "debit")
+          trees.get(entry.counterparty ?? "")?.recordLaterDebit(entry.id, entry);
+        this.#historyCursor = entry.sequence;
+      }
+      endSequence ??= page.sequence;
+    }
+  }
+
+  /** Returns the expiry for a row's signature, at most `expiry`, which both claims cover. */
+  async #limitExpiry(expiry: bigint): Promise<bigint> {
+    const rowExpiry = await (this.#rowClaims as BatchClaims).limitExpiry(expiry);
+    const batchExpiry = await this.#claims.limitExpiry(expiry);
+    if (rowExpiry < batchExpiry) return rowExpiry;
+    return batchExpiry;
   }
 
   #refuseSimilarRows(rows: BatchRowState[]): void {
@@ -354,14 +412,21 @@ export class BatchPayer {
   }
 
   /** submitOnce proves the id's absence before it signs. A conflict is another run's outcome. */
-  async #sendAttempt({ slot, rowIndex }: Attempt, signal: AbortSignal): Promise<void> {
+  async #sendAttempt(
+    { slot, rowIndex }: Attempt,
+    historyRead: Promise<void>,
+    signal: AbortSignal,
+  ): Promise<void> {
     const { id } = slot;
     const action = this.#transfers[rowIndex] as Transfer;
-    const limitExpiry = (expiry: bigint) => this.#claims.limitExpiry(expiry);
-    const found = await this.context.sender
-      .submitOnce({ id, action, isNewId: false, renewsOnExpiry: true, limitExpiry }, signal)
+    const limitExpiry = (expiry: bigint) => this.#limitExpiry(expiry);
+    const submission = { id, action, isNewId: false, renewsOnExpiry: true, limitExpiry };
+    const found = await historyRead
+      .then(() =>
+        slot.tree.hasOutsideDebit ? undefined : this.context.sender.submitOnce(submission, signal),
+      )
       .then(
-        (result) => ({ content: action, result }),
+        (result) => result && { content: action, result },
         (error) =>
           error instanceof ConflictError && !(error instanceof BatchInUseError)
             ? this.#findResult(slot, signal)

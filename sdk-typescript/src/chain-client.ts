@@ -36,6 +36,8 @@ interface RouteCache {
 /** An epoch that ended this long ago is no longer trusted, so an older route is first refreshed. */
 const MAX_ROUTE_AGE_BLOCKS = 30;
 const FREEZE_WATCH_BLOCKS = 6;
+/** Per failed query of the chain. A silent chain fails one only after the transport's timeout. */
+const MAX_RELAYED_PAGES = 32;
 
 /** Reads and caches facts that the chain signed (docs/client.md, "Chain facts"). */
 export class ChainClient {
@@ -217,13 +219,16 @@ export class ChainClient {
     if (nodes.length === 0) return;
     cache.isReadingNodeBlocks = true;
     const url = nodes[this.#nextNodeIndex++ % nodes.length]?.apiUrl;
-    const blocks = await this.fetchBlocks(cache.route.chainHeight + 1n, url).catch(() => []);
-    cache.isReadingNodeBlocks = false;
-    for (const block of blocks) {
-      if (block.height === cache.route.chainHeight + 1n)
-        cache.route = applyBlock(cache.route, block);
-      this.clock.recordBlock(block.height);
+    for (let pageIndex = 0; pageIndex < MAX_RELAYED_PAGES; pageIndex++) {
+      const blocks = await this.fetchBlocks(cache.route.chainHeight + 1n, url).catch(() => []);
+      if (blocks.length === 0) break;
+      for (const block of blocks) {
+        if (block.height === cache.route.chainHeight + 1n)
+          cache.route = applyBlock(cache.route, block);
+        this.clock.recordBlock(block.height);
+      }
     }
+    cache.isReadingNodeBlocks = false;
   }
 
   #scheduleFreezeWatch(ledger: number, cache: RouteCache): void {

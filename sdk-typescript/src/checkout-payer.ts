@@ -63,7 +63,7 @@ interface RefundFields {
 }
 
 /** A payer with a dishonest leader can apply an id twice, and a lookup returns only one credit. */
-async function refuseAmbiguousCredit(entries: AsyncIterable<Posting>, credit: Posting) {
+export async function refuseAmbiguousCredit(entries: AsyncIterable<Posting>, credit: Posting) {
   for await (const { type, id, counterparty, amount } of entries) {
     const hasSameName =
       type === "credit" && id === credit.id && counterparty === credit.counterparty;
@@ -75,12 +75,15 @@ async function refuseAmbiguousCredit(entries: AsyncIterable<Posting>, credit: Po
   }
 }
 
-/** An unknown result has the nil id, because its slot could still become another refund's. */
+/**
+ * An unknown result has the nil id, because its slot could still become another refund's. With
+ * mayBeAmbiguous it signs nothing, and returns undefined unless the slots decide the result.
+ */
 export async function sendRefund(
   { reader, outcomes, sender, fee, maxFee, signal, onSigned }: CheckoutContext,
   credit: Posting,
   { amount = credit.amount, refundId, mayBeAmbiguous }: RefundFields,
-): Promise<RequestResult> {
+): Promise<RequestResult | undefined> {
   const options = { signal, timeoutMs: Number.POSITIVE_INFINITY };
   const slots = new RefundSlots(outcomes, reader.address, credit);
   const name = formatRefundName(credit.id, refundId);
@@ -88,7 +91,6 @@ export async function sendRefund(
   const action = createTransfer({ to: slots.payer, amount, memo, maxFee }, fee);
   if (refundId === undefined && amount < credit.amount)
     throw new FormatError(`amount=${amount} is a partial refund, which needs a refundId`);
-  let needsHistoryCheck = mayBeAmbiguous;
   for (;;) {
     try {
       await slots.selectSignableIds(() => reader.getHistory({ ...options, limit: 0 }));
@@ -106,12 +108,7 @@ export async function sendRefund(
     const remainingAmount = credit.amount - slots.refundedAmount;
     if (amount > remainingAmount) throw new ExcessiveRefundError(amount, remainingAmount);
     slots.requireFreeSlot();
-    try {
-      if (needsHistoryCheck) await refuseAmbiguousCredit(reader.readStatement(options), credit);
-      needsHistoryCheck = false;
-    } catch (cause) {
-      return convertToUnknown(NIL, cause, signal);
-    }
+    if (mayBeAmbiguous) return undefined;
     try {
       const submission = { id: slots.nextId, action, isNewId: false, onSigned };
       const result = await sender.submitOnce(submission, signal);

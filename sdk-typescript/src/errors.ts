@@ -101,12 +101,21 @@ export class ConflictError extends Error {
 export class BatchInUseError extends ConflictError {
   override name = "BatchInUseError";
 
-  /** `remainingBlocks` is absent if that run started after this one. */
-  constructor(readonly remainingBlocks?: bigint) {
+  /**
+   * `remainingBlocks` is absent if that run started after this one. With `hasOtherId`, it has the
+   * same rows under another batch id.
+   */
+  constructor(
+    readonly remainingBlocks?: bigint,
+    readonly hasOtherId = false,
+  ) {
+    const [subject, remedy] = hasOtherId
+      ? ["a batch with another id has the same rows", "that id"]
+      : ["another run of this batch has other rows", "those rows"];
     super(
       remainingBlocks === undefined
-        ? "another run has started to pay this batch with other rows, so this one sends no more"
-        : `an unfinished run of this batch had other rows, which may still be paid: repeat it with those rows, or wait ${remainingBlocks} blocks`,
+        ? `${subject}, and has started to pay them, so this run sends no more`
+        : `${subject}, which may still be paid: repeat it with ${remedy}, or wait ${remainingBlocks} blocks`,
     );
   }
 }

@@ -32,16 +32,28 @@ export function hashVariant<Name extends "Result" | "ChainFact" | "Statement">(
   return hashRecord(type, value as Schema[HashedName]);
 }
 
-/** Returns a result's leaf in its update. A salted entry has the leaf of its redacted form. */
-export function hashResult(result: Result): string {
-  if (result.kind !== "wallet_entry" || result.salt === undefined)
-    return hashVariant("Result", result);
+/** Returns the form that shows no balance. An entry of format 1 has none, and is returned as is. */
+export function redactResult(result: Result): Result {
+  if (result.kind !== "wallet_entry" || result.salt === undefined) return result;
+  const {
+    sequence: _sequence,
+    previous: _previous,
+    balance: _balance,
+    salt: _salt,
+    ...fields
+  } = result;
   const linkHash = hashRecord("Result.WalletEntry", result);
-  return hashRecord("Result.RedactedEntry", {
-    ...result,
+  return {
+    ...fields,
+    kind: "redacted_entry",
     timeMillis: result.timeMillis ?? 0n,
     commitment: hashRecord("EntryCommitment", { linkHash }),
-  });
+  };
+}
+
+/** Returns a result's leaf in its update. A salted entry has the leaf of its redacted form. */
+export function hashResult(result: Result): string {
+  return hashVariant("Result", redactResult(result));
 }
 
 function combineHashes(left: string, right: string): string {

@@ -17,6 +17,8 @@ export interface HistoryPage {
   keys: WalletKeys;
   /** The chain height of the header that proves this page. */
   chainHeight: bigint;
+  /** The height of that header in its ledger. */
+  height: bigint;
   /** The Unix time of that header. */
   timeMillis: bigint;
   entries: WalletEntry[];
@@ -127,11 +129,11 @@ export class HistoryReader {
       },
       signal,
     );
-    const { chainHeight, timeMillis = 0n } = getProvenHeader(header);
+    const { chainHeight, height, timeMillis = 0n } = getProvenHeader(header);
     // A cached read may be of any age.
     if (nonce !== undefined) chain.recordHeader(getProvenHeader(header));
     const { balance, sequence, keys = { signingKey: state.key, viewKeys: [] } } = state;
-    return { balance, sequence, keys, chainHeight, timeMillis, entries };
+    return { balance, sequence, keys, chainHeight, height, timeMillis, entries };
   }
 
   /** Returns no entries after one block interval without any. */

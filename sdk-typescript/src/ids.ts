@@ -5,7 +5,7 @@ import { v4, v7 } from "uuid";
 import { FormatError } from "./errors.js";
 
 const UUID_PATTERN = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
-const BATCH_NAMESPACE = "00000000-0000-8000-8000-000000000000";
+export const BATCH_NAMESPACE = "00000000-0000-8000-8000-000000000000";
 const RECOVERY_NAMESPACE = "ffffffff-ffff-8000-8000-000000000000";
 /** Runtimes agree on how these characters affect the lowercase form of a capital sigma. */
 const UNPORTABLE_SIGMA_CONTEXT =

@@ -28,6 +28,12 @@ export async function sendOrderedChange(
     } catch (cause) {
       if (signal.aborted) return { id, status: "unknown", cause };
       if (!(cause instanceof ConflictError)) throw cause;
+      // The other change may be the later one, which only a revocation can safely override.
+      if (action.kind !== "remove_view_key") {
+        throw new ConflictError(
+          `another key change has taken id=${id}, so this one did not apply: check the wallet's keys, and repeat it if it is still needed`,
+        );
+      }
     }
   }
 }

@@ -211,14 +211,25 @@ export async function decryptKeyFile(
 ): Promise<WalletKey> {
   const { part, seed } = decodeKeyFile(text);
   if (!("ciphertext" in seed)) return assembleKey(part, seed, ledger);
-  const cipher = await createCipher(passphrase, seed, part);
-  let plainSeed: Uint8Array;
-  try {
-    plainSeed = cipher.decrypt(seed.ciphertext);
-  } catch {
-    throw new PassphraseError("the passphrase is wrong, or the key file was changed");
+  for (const decoded of listDecodings(passphrase)) {
+    const cipher = await createCipher(decoded, seed, part);
+    let plainSeed: Uint8Array;
+    try {
+      plainSeed = cipher.decrypt(seed.ciphertext);
+    } catch {
+      continue;
+    }
+    return assembleKey(part, plainSeed, ledger);
   }
-  return assembleKey(part, plainSeed, ledger);
+  throw new PassphraseError("the passphrase is wrong, or the key file was changed");
+}
+
+/** In some locales, the command line of release 0.2 read UTF-8 bytes as ASCII or Latin-1. */
+function listDecodings(passphrase: string): Set<string> {
+  const latin1 = Array.from(new TextEncoder().encode(passphrase), (byte) =>
+    String.fromCharCode(byte),
+  ).join("");
+  return new Set([passphrase, latin1.replace(/[\x80-\xff]/g, "\ufffd"), latin1]);
 }
 
 /** Returns an unencrypted key file, for a store that is itself secret. */

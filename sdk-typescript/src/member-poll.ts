@@ -8,7 +8,7 @@ import { addAbortCallback, waitForDelay } from "./timeouts.js";
 export type PollSpecification = {
   ledger: number;
   /** Returns the call for what is still undecided. */
-  createCall(): Call;
+  createCall(member: number): Call;
   getCredential?(node: number): Credential;
 } & (
   | {
@@ -88,10 +88,10 @@ export async function pollMembers(
         roundIndex > 0 ? chain.pollIntervalMs : undefined,
       );
       const epoch = route.epochs.find((record) => record.epoch === route.ledger.currentEpoch);
-      const call = specification.createCall();
       for (const seat of epoch?.members ?? []) {
         const sender = router.nodes.get(seat.operator);
         if (!epoch || !sender || cancelFunctionsByMember.has(seat.operator)) continue;
+        const call = specification.createCall(seat.operator);
         const credential = getCredential?.(seat.operator);
         cancelFunctionsByMember.set(
           seat.operator,

@@ -68,7 +68,6 @@ export class NetworkClient {
     this.dispatcher = new CallDispatcher(this.chain, this.#transport);
     this.verifier = new ProofVerifier(networkId, {
       findEpoch: (ledger, epoch) => this.chain.findEpoch(ledger, epoch),
-      getChainHeight: (ledger) => this.chain.clock.getHeight(ledger),
       confirmCommit: (update) => this.#confirmCommit(update),
       onCertificate: (certificate) => this.chain.recordCertificate(certificate),
     });

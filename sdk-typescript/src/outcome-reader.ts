@@ -3,7 +3,7 @@ import { AbsenceProver } from "./absence-prover.js";
 import { formatAddress, parseAddress } from "./address.js";
 import { createPaymentCredential } from "./credentials.js";
 import { ConflictError, hasProblemCode, requireProof } from "./errors.js";
-import { hashRecord } from "./hashing.js";
+import { hashRecord, redactResult } from "./hashing.js";
 import type { HistoryReader } from "./history-reader.js";
 import type { NetworkClient } from "./network-client.js";
 import { getLookupId, isPaymentRequestId } from "./payment-request.js";
@@ -63,6 +63,15 @@ function isDirectlyBefore(first: ResultProof, second: ResultProof): boolean {
   );
 }
 
+/** A node may send the whole entry, which verifies too and shows a balance. */
+function createReceipt(debit: ResultProof, credit: ResultProof): Receipt {
+  return {
+    version: RECEIPT_VERSION,
+    debit: { ...debit, result: redactResult(debit.result) },
+    credit: { ...credit, result: redactResult(credit.result) },
+  };
+}
+
 export class OutcomeReader {
   readonly #ledger: number;
   readonly #walletKey: string;
@@ -85,6 +94,11 @@ export class OutcomeReader {
       answerKind: "outcome",
       verifyAnswer: (outcome) => this.client.verifier.verifyOutcome(address, id, outcome),
     };
+  }
+
+  /** Makes later absences cover the committed update at `height`. */
+  requireUpdate(height: bigint): void {
+    this.#absenceProver.requireUpdate(height);
   }
 
   /** Returns undefined only on proof that the id has no outcome through `bound`. */
@@ -228,7 +242,7 @@ export class OutcomeReader {
       return {
         id,
         status: "completed",
-        receipt: { version: RECEIPT_VERSION, debit: proof, credit },
+        receipt: createReceipt(proof, credit),
       };
     await this.#waitForRefund(getDebit(proof), signal);
     return { id, status: "refunded", reason: credit.result.reason };
@@ -258,7 +272,7 @@ export class OutcomeReader {
     );
     const creditProof = await this.#fetchCredit(ledger, outcome, signal);
     requireProof(isPosting(creditProof.result), `payment id=${id} was refused`);
-    return { version: RECEIPT_VERSION, debit: outcome.proof, credit: creditProof };
+    return createReceipt(outcome.proof, creditProof);
   }
 
   /** Returns the credit or refusal of a verified debit on ledger `source`. */

@@ -5,7 +5,7 @@
 // a row sign the same id, and a traversal from the root finds every payment of the batch.
 import { sha256 } from "@noble/hashes/sha2.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
-import { computeRowId } from "./ids.js";
+import { canBeRowId, computeRowId } from "./ids.js";
 import type { RequestResult } from "./outcome-reader.js";
 
 export interface Content {
@@ -39,16 +39,23 @@ interface Group extends Content {
   paths: { occurrence: number; slot: Slot; depth: number; digest?: Uint8Array }[];
 }
 
+type Path = Group["paths"][number];
+
+/** How far along a row's path a concurrent run of the batch is still recognized. */
+const MAX_LOOKAHEAD_LEVELS = 32;
+
 const getKey = ({ amount, memo }: Content) => `${amount}:${memo}`;
 
 export class SlotTree {
   /** One per row; a tree without rows may read some too. */
   firstSlotCount = 0;
   readonly #slots = new Map<bigint, Slot>();
+  readonly #slotIds = new Set<string>();
   readonly #groups = new Map<string, Group>();
   #unexpandedSlots: Slot[] = [];
   #openRowCount = 0;
   #unknownId?: string;
+  #outsideDebitId?: string;
   #unmatchedPayment?: Content;
 
   /** `onResult` gets each row's result at most once. */
@@ -118,6 +125,33 @@ export class SlotTree {
     if (group) this.#finishRow(group, result);
   }
 
+  /**
+   * Takes a debit to the recipient that the run's review has not seen. It stops the open rows if it
+   * has the amount of one, and is not the batch's own.
+   */
+  recordLaterDebit(id: string, content: Content): void {
+    if (this.#outsideDebitId || this.#slotIds.has(id)) return;
+    const hasOpenAmount = [...this.#groups.values()].some(
+      ({ amount, finishedCount, rowIndexes }) =>
+        amount === content.amount && finishedCount < rowIndexes.length,
+    );
+    if (hasOpenAmount && !this.#isAheadOnPath(id, content)) this.#outsideDebitId = id;
+  }
+
+  get hasOutsideDebit(): boolean {
+    return this.#outsideDebitId !== undefined;
+  }
+
+  /** Returns whether `id` is one that this run would sign for `content` after further outcomes. */
+  #isAheadOnPath(id: string, content: Content): boolean {
+    const group = this.#groups.get(getKey(content));
+    if (!group || !canBeRowId(this.batchUuid, id)) return false;
+    const paths = group.paths.map((path) => ({ ...path }));
+    for (let level = 0; level < MAX_LOOKAHEAD_LEVELS && !this.#slotIds.has(id); level++)
+      for (const path of paths) this.#advancePath(group, path);
+    return this.#slotIds.has(id);
+  }
+
   /** Returns a debit that no row has. Any unpaid row of the batch may be an edited copy of it. */
   findUnmatchedPayment(): Content | undefined {
     return this.#unmatchedPayment;
@@ -134,16 +168,20 @@ export class SlotTree {
 
   /** Ends the open rows as unknown if the slots' results do not allow another attempt. */
   finishBlockedRows(): void {
-    if (this.#openRowCount === 0 || !(this.#unknownId || this.#unmatchedPayment)) return;
-    const cause = new Error(
-      this.#unknownId
-        ? `not sent: id=${this.#unknownId} of the same recipient is unknown`
-        : "not sent: another run of the batch paid the recipient a different row",
-    );
+    const reason = this.#openRowCount > 0 && this.#describeBlockage();
+    if (!reason) return;
+    const cause = new Error(`not sent: ${reason}`);
     for (const group of this.#groups.values()) {
       while (group.finishedCount < group.rowIndexes.length)
         this.#finishRow(group, { id: this.batchUuid, status: "unknown", cause });
     }
+  }
+
+  #describeBlockage(): string | undefined {
+    if (this.#outsideDebitId)
+      return `id=${this.#outsideDebitId} paid the recipient a row's amount outside this batch during this run`;
+    if (this.#unknownId) return `id=${this.#unknownId} of the same recipient is unknown`;
+    return this.#unmatchedPayment && "another run of the batch paid the recipient a different row";
   }
 
   /** Returns the slots to sign next. None of the last ones may be in flight. */
@@ -161,17 +199,22 @@ export class SlotTree {
   }
 
   /** Moves to the first slot without an outcome, or returns true at a payment of the group. */
-  #reachesPayment(group: Group, path: Group["paths"][number]): boolean {
-    for (; path.slot.result; path.depth++) {
+  #reachesPayment(group: Group, path: Path): boolean {
+    while (path.slot.result) {
       if (path.slot.paidGroup === group) {
         path.slot.paidGroup = undefined;
         return true;
       }
-      path.digest ??= sha256(utf8ToBytes(`${group.amount}:${path.occurrence}:${group.memo}`));
-      const byte = path.digest[(path.depth >> 3) % path.digest.length] as number;
-      path.slot = this.#getChild(path.slot, (byte >> (7 - (path.depth % 8))) & 1);
+      this.#advancePath(group, path);
     }
     return false;
+  }
+
+  #advancePath(group: Group, path: Path): void {
+    path.digest ??= sha256(utf8ToBytes(`${group.amount}:${path.occurrence}:${group.memo}`));
+    const byte = path.digest[(path.depth >> 3) % path.digest.length] as number;
+    path.slot = this.#getChild(path.slot, (byte >> (7 - (path.depth % 8))) & 1);
+    path.depth++;
   }
 
   #finishRow(group: Group, result: RequestResult): void {
@@ -193,6 +236,7 @@ export class SlotTree {
       id: computeRowId(this.batchUuid, this.recipient, index),
     };
     this.#slots.set(index, slot);
+    this.#slotIds.add(slot.id);
     return slot;
   }
 }

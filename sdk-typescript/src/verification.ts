@@ -29,7 +29,6 @@ export type Posting = Result_WalletEntry | Result_RedactedEntry;
 /** What verification needs to know from the chain and from a ledger's current members. */
 export interface VerificationContext {
   findEpoch(ledger: number, epoch: number): Promise<EpochRecord | undefined>;
-  getChainHeight(ledger: number): bigint;
   /** Rejects unless a majority of the current members has committed the update. */
   confirmCommit(update: UpdateId): Promise<void>;
   onCertificate?(certificate: QuorumProof_Certificate): void;
@@ -51,8 +50,6 @@ export interface VerifiedPayment {
 export const RECEIPT_VERSION = 1;
 /** As `after` of a read, selects the newest entries. */
 export const NEWEST_ENTRIES = -1n;
-/** After this, the keys of an ended epoch's members are no longer trusted by themselves. */
-const ENDED_EPOCH_TRUST_BLOCKS = 30n;
 const KEY_ENTRY_TYPES = {
   set_signing_key: "signing_key_set",
   set_recovery_key: "recovery_key_set",
@@ -210,13 +207,9 @@ export class ProofVerifier {
       );
     });
     const { context } = this;
-    const { state, stoppedAt, end } = await this.#verifyCertificate(ledger, proof.certificate);
+    const { state, end } = await this.#verifyCertificate(ledger, proof.certificate);
     const header = getProvenHeader(proof);
-    if (
-      state === "ended" &&
-      context.getChainHeight(ledger) > stoppedAt + ENDED_EPOCH_TRUST_BLOCKS &&
-      hashRecord("Header", proof.certificate.header) !== end?.hash
-    ) {
+    if (state === "ended" && hashRecord("Header", proof.certificate.header) !== end?.hash) {
       const { epoch, height } = header;
       await context.confirmCommit({ ledger, epoch, height, hash: hashRecord("Header", header) });
     }

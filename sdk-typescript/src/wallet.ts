@@ -6,12 +6,18 @@ import {
   type BatchReview,
   type PaymentBatch,
 } from "./batch-payment.js";
-import { type CheckoutContext, sendRefund, sendRequestPayment } from "./checkout-payer.js";
+import {
+  type CheckoutContext,
+  refuseAmbiguousCredit,
+  sendRefund,
+  sendRequestPayment,
+} from "./checkout-payer.js";
 import {
   ConflictError,
   FormatError,
   hasProblemCode,
   ProblemError,
+  TimeoutError,
   UnexpectedRecoveryKeyError,
 } from "./errors.js";
 import { computeRecoveryId, computeViewKeyChangeId, createRequestId, parseId } from "./ids.js";
@@ -42,7 +48,7 @@ export interface Withdrawal {
   amount: bigint;
   /** A chain account's address. Defaults to the account of the wallet's signing key. */
   account?: string;
-  /** Instead of `account`, its public key in hexadecimal, which has no checksum. */
+  /** Instead of `account`, its public key in hexadecimal, which has no checksum. So that account must have a balance. */
   rawAccountKey?: string;
 }
 
@@ -143,7 +149,12 @@ export class Wallet extends WalletReader {
   async withdrawFunds(withdrawal: Withdrawal, options: SendOptions = {}): Promise<RequestResult> {
     const { id, account, rawAccountKey } = withdrawal;
     try {
-      return await this.#submitAction(id, () => this.#createWithdrawal(withdrawal), options);
+      return await this.#submitAction(
+        id,
+        () => this.#createWithdrawal(withdrawal),
+        options,
+        () => this.#checkRawAccount(withdrawal),
+      );
     } catch (error) {
       if (!(error instanceof ConflictError) || !id || (account ?? rawAccountKey)) throw error;
       const result = await this.#resumeFormerWithdrawal(parseId(id), withdrawal.amount, options);
@@ -174,10 +185,11 @@ export class Wallet extends WalletReader {
   }
 
   /** Like preparePayment, for a withdrawal. */
-  prepareWithdrawal(
+  async prepareWithdrawal(
     withdrawal: Omit<Withdrawal, "id">,
     options: CallOptions = {},
   ): Promise<SignedRequest> {
+    await this.#checkRawAccount(withdrawal);
     return this.#prepareAction(withdrawal, () => this.#createWithdrawal(withdrawal), options);
   }
 
@@ -244,7 +256,8 @@ export class Wallet extends WalletReader {
       }
       return credit || requestCredit;
     };
-    return this.#runCheckout({ ...options, maxFee }, async (context) => {
+    const checkoutOptions = { ...options, maxFee };
+    const { credit, result } = await this.#runCheckout(checkoutOptions, async (context) => {
       const credit = await findCredit(context.signal);
       if (!credit) {
         const detail = payer
@@ -255,8 +268,20 @@ export class Wallet extends WalletReader {
       // A request's credit has the id of its attempt.
       const mayBeAmbiguous =
         amount === undefined && typeof payment === "string" && parseId(payment) === credit.id;
-      return sendRefund(context, credit, { amount, refundId, mayBeAmbiguous });
+      return {
+        credit,
+        result: await sendRefund(context, credit, { amount, refundId, mayBeAmbiguous }),
+      };
     });
+    if (result) return result;
+    try {
+      // Each page has its own timeout, or no repeat could finish in a long history.
+      await refuseAmbiguousCredit(this.readStatement(options), credit);
+    } catch (cause) {
+      if (!(cause instanceof TimeoutError || options.signal?.aborted)) throw cause;
+      return { id: NIL, status: "unknown", cause };
+    }
+    return this.refundPayment({ payment: credit, refundId, maxFee }, options);
   }
 
   /** Lets a key from createKeyForWallet(address, "view") read the wallet. */
@@ -311,6 +336,12 @@ export class Wallet extends WalletReader {
     if (isRepeat) {
       await requireUnusedSigningKey(reader, publicKey, options);
       return { id: NIL, status: "completed", isRepeat };
+    }
+    const wasRotated = earlierKeys.signingKey !== parseAddress(this.address).key;
+    if (wasRotated && (await hasBeenSigningKey(reader, publicKey, options))) {
+      throw new ConflictError(
+        `key=${publicKey} has been replaced, and may have been stolen, so nothing was revoked: rotate to a new key`,
+      );
     }
     // Only a recovery key can replace itself, so one that was there before is still the caller's.
     const hadRecoveryKey = earlierKeys.recoveryKey !== undefined;
@@ -368,27 +399,42 @@ export class Wallet extends WalletReader {
     return { kind: "withdraw", account: key, amount };
   }
 
+  /** A mistyped key names an empty account. */
+  async #checkRawAccount({ rawAccountKey }: Withdrawal): Promise<void> {
+    if (rawAccountKey === undefined || parsePublicKey(rawAccountKey) === this.publicKey) return;
+    if ((await this.client.chain.fetchAccount(rawAccountKey)).balance > 0n) return;
+    throw new FormatError(
+      `rawAccountKey=${rawAccountKey} has no balance, so it may be mistyped: pass its owner's twa1... address as account`,
+    );
+  }
+
   #submitAction(
     id: string | undefined,
     createAction: (fee: bigint) => Action,
     options: SendOptions,
+    checkUnsent?: () => Promise<void>,
   ): Promise<RequestResult> {
     return runWithOptions(options, async (signal) => {
       this.#requireRole("signing");
       const { onSigned } = options;
       const selectedId = selectId(id);
       const action = createAction(await this.#fetchFee(signal));
-      const onUnused = selectedId.isNewId
-        ? undefined
-        : () => refuseReservedId(this, this.outcomes, selectedId.id, signal);
+      const onUnused =
+        selectedId.isNewId && !checkUnsent
+          ? undefined
+          : async () => {
+              if (!selectedId.isNewId)
+                await refuseReservedId(this, this.outcomes, selectedId.id, signal);
+              await checkUnsent?.();
+            };
       return this.#sender.submitOnce({ ...selectedId, action, onSigned, onUnused }, signal);
     });
   }
 
-  #runCheckout(
+  #runCheckout<T>(
     { onSigned, maxFee, ...options }: SendOptions & Pick<Payment, "maxFee">,
-    sendPayment: (context: CheckoutContext) => Promise<RequestResult>,
-  ): Promise<RequestResult> {
+    sendPayment: (context: CheckoutContext) => Promise<T>,
+  ): Promise<T> {
     return runWithOptions(options, async (signal) => {
       this.#requireRole("signing");
       const fee = await this.#fetchFee(signal);

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import fc from "fast-check";
-import { BatchClaims } from "../src/batch-claims.js";
+import { BatchClaims, createBatchLog } from "../src/batch-claims.js";
 import { BatchHistory } from "../src/batch-history.js";
 import { type BatchContext, BatchPayer } from "../src/batch-payment.js";
 import {
@@ -27,7 +27,7 @@ import {
   type WalletEntry,
 } from "../src/index.js";
 import { createKey, getKeyAddress } from "../src/keys.js";
-import type { Content } from "../src/slot-tree.js";
+import { type Attempt, type Content, SlotTree } from "../src/slot-tree.js";
 
 const vectors = JSON.parse(
   readFileSync(new URL("../../test-vectors/batches.json", import.meta.url), "utf8"),
@@ -75,8 +75,9 @@ class MemoryLedger {
       client: { hasLedger: async () => true, isWalletOpen: async () => true },
       wallet: {
         address: recipient,
-        getHistory: async () =>
+        getHistory: async ({ after } = {}) =>
           ({
+            entries: after === undefined ? [] : this.outsideDebits.slice(Number(after)),
             balance: 1000n,
             sequence: BigInt(this.outsideDebits.length),
             chainHeight: this.chainHeight,
@@ -88,6 +89,7 @@ class MemoryLedger {
         },
       },
       outcomes: {
+        requireUpdate: () => {},
         findOutcome: async (id) => {
           const request = this.claims.get(id);
           const header = createHeaderProof(this.outcomeTimes.get(id));
@@ -190,6 +192,8 @@ test("batches.json: claim", async () => {
     .sendRows();
   const { memo } = (ledger.claims.get(id) as Request).action as Content;
   assert.match(memo, new RegExp(`^claim [0-9a-f]{12} 2 ${digest}$`));
+  const rowClaim = (ledger.claims.get(vectors.claim.row_log_id) as Request).action as Content;
+  assert.match(rowClaim.memo, new RegExp(`^claim [0-9a-f]{12} 0 ${vectors.claim.row_log_digest}$`));
 });
 
 /** Returns a ledger that a signature of SALARY has not reached. */
@@ -236,9 +240,9 @@ test("an appended row needs no wait, and the repeat of a paid batch reads no his
   const ledger = await interruptRun();
   await ledger.createPayer([SALARY, BONUS]).sendRows();
   const getCounts = () => [ledger.slots.size, ledger.claims.size, ledger.historyReadCount];
-  assert.deepEqual(getCounts(), [2, 3, 2]);
+  assert.deepEqual(getCounts(), [2, 6, 2]);
   await ledger.createPayer([BONUS, SALARY]).sendRows();
-  assert.deepEqual(getCounts(), [2, 3, 2]);
+  assert.deepEqual(getCounts(), [2, 6, 2]);
 });
 
 test("of two concurrent runs with different rows only one pays", async () => {
@@ -263,7 +267,11 @@ test("a signature never outlives its claim, and a finished run releases it", asy
 
 test("concurrent rows share a renewal, and get their expiry before the signer's microtask", async () => {
   const ledger = new MemoryLedger();
-  const claims = new BatchClaims(ledger.createContext(), computeBatchUuid(batchId), [], {});
+  const claims = new BatchClaims(
+    ledger.createContext(),
+    createBatchLog(computeBatchUuid(batchId), []),
+    {},
+  );
   await claims.commitClaim();
   ledger.chainHeight += 11n;
   const expiries: bigint[] = [];
@@ -363,16 +371,87 @@ test("a failed row that was paid by hand needs confirmation after any edit and d
   assert.equal(ledger.slots.size, 1);
 });
 
-test("a payment before the first run needs confirmation for five days", async () => {
+test("a run that is refused for its balance dates the batch", async () => {
   const ledger = new MemoryLedger();
   await assert.rejects(ledger.createPayer([SALARY, { amount: 1000n, memo: "" }]).sendRows(), {
     name: "InsufficientFundsError",
   });
   ledger.payOutsideBatch(recipient, 5n, "by hand");
-  ledger.timeMillis += 5n * DAY_MILLIS;
+  ledger.timeMillis += 60n * DAY_MILLIS;
   await assertNeedsConfirmation(ledger.createPayer([SALARY]));
+});
+
+test("a payment before the first run needs confirmation for five days", async () => {
+  const ledger = new MemoryLedger();
+  ledger.payOutsideBatch(recipient, 5n, "by hand");
+  ledger.timeMillis += 5n * DAY_MILLIS;
+  const { rows } = await ledger.createPayer([SALARY]).reviewRows();
+  assert.equal(rows[0]?.similarPayment?.needsConfirmation, true);
   ledger.timeMillis++;
   assert.equal((await ledger.createPayer([SALARY]).sendRows())[0]?.status, "completed");
+});
+
+test("the refusal of a similar row does not lapse", async () => {
+  const ledger = new MemoryLedger();
+  ledger.payOutsideBatch(recipient, 5n, "by hand");
+  for (let runIndex = 0; runIndex < 3; runIndex++) {
+    await assertNeedsConfirmation(ledger.createPayer([SALARY]));
+    ledger.timeMillis += 6n * DAY_MILLIS;
+  }
+  assert.equal(ledger.claims.size, 1);
+});
+
+for (const [amount, expectedStatus] of [
+  [BONUS.amount, "unknown"],
+  [SALARY.amount, "completed"],
+] as const) {
+  test(`amount=${amount} that is paid by hand during a run leaves its next row ${expectedStatus}`, async () => {
+    const ledger = new MemoryLedger(async () => {
+      ledger.payOutsideBatch(recipient, amount, "by hand");
+      return "completed";
+    });
+    const results = await ledger.createPayer([SALARY, BONUS]).sendRows();
+    assert.deepEqual(
+      results.map(({ status }) => status),
+      ["completed", expectedStatus],
+    );
+    assert.equal(ledger.slots.size, expectedStatus === "unknown" ? 1 : 2);
+  });
+}
+
+test("a concurrent run's debit further along a row's path is the batch's own", () => {
+  const batchUuid = computeBatchUuid(batchId);
+  const [ahead, behind] = [0, 1].map(() => {
+    const tree = new SlotTree(batchUuid, recipient, () => {});
+    tree.addRow(0, SALARY);
+    return tree;
+  }) as [SlotTree, SlotTree];
+  const planSlot = () => (ahead.planAttempts()[0] as Attempt).slot;
+  for (let level = 0; level < 10; level++)
+    ahead.recordResult(planSlot(), undefined, { id: "", status: "expired" });
+  behind.recordLaterDebit(planSlot().id, SALARY);
+  assert.equal(behind.hasOutsideDebit, false);
+  behind.recordLaterDebit(computeRowId(computeBatchUuid("other"), recipient, 0n), SALARY);
+  assert.equal(behind.hasOutsideDebit, true);
+});
+
+function createPayerWithId(ledger: MemoryLedger, id: string): BatchPayer {
+  return new BatchPayer(ledger.createContext(), { id, rows: [{ ...SALARY, to: recipient }] }, {});
+}
+
+test("rows in flight are refused under another batch id until they have expired", async () => {
+  const ledger = await interruptRun();
+  await assert.rejects(createPayerWithId(ledger, "other").sendRows(), BatchInUseError);
+  assert.equal(ledger.slots.size, 0);
+  ledger.chainHeight += 31n;
+  await createPayerWithId(ledger, "other").sendRows();
+  assert.equal(ledger.slots.size, 1);
+});
+
+test("of runs that start together under different batch ids only one pays", async () => {
+  const ledger = new MemoryLedger();
+  await Promise.allSettled(["a", "b", "c"].map((id) => createPayerWithId(ledger, id).sendRows()));
+  assert.equal(ledger.slots.size, 1);
 });
 
 test("a corrected row that another batch paid needs confirmation", async () => {

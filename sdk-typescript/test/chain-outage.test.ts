@@ -127,6 +127,7 @@ async function createIdleClient(
     tipHeight,
     contactedHosts,
     relayBlocks,
+    addBlock: () => tipHeight++,
   };
 }
 
@@ -160,10 +161,21 @@ test("a read renews its expired grant from the ledger's head", async (context) =
 });
 
 test("only the route's participants are asked for blocks", async (context) => {
-  const { contactedHosts, relayBlocks } = await createIdleClient(context, 100);
-  for (let index = 0; index < 8; index++) await relayBlocks();
+  const { contactedHosts, relayBlocks, addBlock } = await createIdleClient(context, 1);
+  for (let index = 0; index < 8; index++) {
+    await relayBlocks();
+    addBlock();
+  }
   assert.deepEqual([...contactedHosts].sort(), [
     "chain.example",
     ...CURRENT_MEMBERS.map((id) => `node-${id}.example`),
   ]);
+});
+
+test("one failed query of the chain relays more than one page of blocks", async (context) => {
+  const { client, tipHeight, relayBlocks } = await createIdleClient(context, 60);
+  await relayBlocks();
+  await waitUntil(
+    async () => client.chain.getCachedRoute(ledger, Infinity)?.chainHeight === tipHeight,
+  );
 });

@@ -177,3 +177,12 @@ test("a failed write of key files leaves none that blocks a repeat, and deletes 
   await writeKeyFile(keyFile, walletKey, null);
   assert.deepEqual(await readKeyFile(keyFile), walletKey);
 });
+
+test("a key file whose passphrase release 0.2 decoded as ASCII or Latin-1 opens", async () => {
+  const key = createKey(1);
+  for (const decoded of ["s\ufffd\ufffd", "s\u00c3\u00a9"]) {
+    const text = await encryptKeyFile(key, decoded);
+    assert.deepEqual(getKeyInfo(await decryptKeyFile(text, "s\u00e9")), getKeyInfo(key));
+    await assert.rejects(decryptKeyFile(text, "t\u00e9"), PassphraseError);
+  }
+});

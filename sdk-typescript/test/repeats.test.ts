@@ -298,3 +298,56 @@ test("a rotation completes if an earlier call installs its key meanwhile", async
   });
   assert.equal((await new Wallet(slowClient, key).rotateKey(newKey)).status, "completed");
 });
+
+test("a repeated recovery does not reinstall a key that has been replaced", async () => {
+  const { wallet, key: firstKey } = await createFundedWallet(4);
+  const recovery = new Wallet(client, await addRecoveryKey(wallet));
+  const leakedKey = createKeyForWallet(wallet.address, "signing");
+  const currentKey = createKeyForWallet(wallet.address, "signing");
+  for (const key of [leakedKey, currentKey]) await recovery.rotateKey(key);
+  for (const key of [leakedKey, firstKey])
+    await assert.rejects(recovery.rotateKey(key), ConflictError);
+  assert.equal((await recovery.getHistory()).keys.signingKey, getKeyInfo(currentKey).publicKey);
+});
+
+test("an addViewKey that is still retrying does not undo a later revocation", async () => {
+  const { wallet, key } = await createFundedWallet(3);
+  const viewKey = createKeyForWallet(wallet.address, "view");
+  let revocation: Promise<unknown> | undefined;
+  const slowClient = cluster.createClient({
+    async fetch(url, init) {
+      if (`${init?.body}`.includes("add_view_key")) revocation ??= wallet.revokeViewKey(viewKey);
+      await revocation;
+      return fetch(url, init);
+    },
+  });
+  await assert.rejects(new Wallet(slowClient, key).addViewKey(viewKey), ConflictError);
+  assert.deepEqual((await wallet.getHistory()).keys.viewKeys, []);
+});
+
+test("a raw account key must be that of an account with a balance", async () => {
+  const { wallet } = await createFundedWallet(3);
+  const { publicKey } = getKeyInfo(createKeyForWallet(wallet.address, "view"));
+  const withdrawal = { amount: 5n, rawAccountKey: publicKey };
+  await assert.rejects(wallet.withdrawFunds(withdrawal), /has no balance/);
+  await assert.rejects(wallet.prepareWithdrawal(withdrawal), /has no balance/);
+  assert.equal(await wallet.getBalance(), 1000n);
+  await wallet.withdrawFunds({ amount: 5n, account: formatAccountAddress(publicKey) });
+  assert.equal((await wallet.withdrawFunds(withdrawal)).status, "completed");
+});
+
+test("a refund without an amount completes although the history takes longer than its timeout", async () => {
+  const [{ wallet: customer }, { wallet: shop }] = await Promise.all([
+    createFundedWallet(0),
+    createFundedWallet(1),
+  ]);
+  const { id } = await customer.sendPayment({ to: shop.address, amount: 900n });
+  const timeoutMs = 15_000;
+  const readStatement = shop.readStatement.bind(shop);
+  shop.readStatement = async function* (options) {
+    await new Promise((resolve) => setTimeout(resolve, timeoutMs));
+    yield* readStatement(options);
+  };
+  const result = await shop.refundPayment({ payment: id, payer: customer.address }, { timeoutMs });
+  assert.equal(result.status, "completed");
+});

@@ -1,22 +1,27 @@
 // Members' statements, and certificates of frozen and ended epochs, with the receipt of the test vectors and a mock network.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { hashRecord, hashVariant } from "../src/hashing.js";
+import { AbsenceProver } from "../src/absence-prover.js";
+import { hashRecord, hashResult, hashVariant } from "../src/hashing.js";
 import {
+  type Call,
   type ChainFact,
   createKey,
   createRequestId,
   formatJson,
   getKeyAddress,
   type Header,
+  type LedgerCall,
   NetworkClient,
   parseJson,
+  type Result,
   type SignedRequest,
   type Statement,
   type Statement_Absence,
   type Transaction,
   Wallet,
 } from "../src/index.js";
+import type { OutcomeReader } from "../src/outcome-reader.js";
 import { derivePublicKey, signHash } from "../src/signatures.js";
 import { getProvenHeader } from "../src/verification.js";
 import { waitUntil } from "./cluster.js";
@@ -36,7 +41,7 @@ import {
 
 function createClient(
   getFact: (path: string) => ChainFact,
-  getStatement?: (member: number) => Statement,
+  getStatement?: (member: number, call: Call) => Statement,
   blockIntervalMs = 100,
 ) {
   const transactions: Transaction[] = [];
@@ -52,7 +57,8 @@ function createClient(
         }
         if (pathname === "/v1/batch" && getStatement) {
           const signer = Number(/\d/.exec(hostname)?.[0]);
-          const statement = getStatement(signer);
+          const [{ call }] = parseJson("Batch", `${init?.body}`).calls as [LedgerCall];
+          const statement = getStatement(signer, call);
           const signature = signHash(
             getSeed(signer),
             networkId,
@@ -96,7 +102,7 @@ test("a certificate that the chain lacks is submitted when its epoch freezes", a
   assert.deepEqual(transactions, []);
 });
 
-test("a proof of a long-ended epoch needs a majority of the current members", async () => {
+test("a proof of an ended epoch needs a majority of the current members", async () => {
   const header = getProvenHeader(receipt.debit.header);
   const update = { ledger, epoch, height: header.height, hash: hashRecord("Header", header) };
   const otherUpdate = { ...update, hash: "11".repeat(32) };
@@ -113,12 +119,13 @@ test("a proof of a long-ended epoch needs a majority of the current members", as
     );
     return client.verifier.verifyResult(ledger, receipt.debit);
   };
-  await verifyDebit(970n, 0);
-  await verifyDebit(969n, 2);
-  await assert.rejects(verifyDebit(969n, 1), {
-    name: "VerificationError",
-    message: /another update/,
-  });
+  for (const stoppedAt of [969n, 1000n]) {
+    await verifyDebit(stoppedAt, 2);
+    await assert.rejects(verifyDebit(stoppedAt, 1), {
+      name: "VerificationError",
+      message: /another update/,
+    });
+  }
 });
 
 test("a request that may stay unsent shares no signature", async () => {
@@ -203,4 +210,64 @@ test("the epoch that a handover closed is still known after the chain has stoppe
       ),
     10_000,
   );
+});
+
+test("a liar and a member that lacks a required update prove no absence", async () => {
+  const key = createKey(ledger);
+  const id = createRequestId();
+  let hasCaughtUp = false;
+  const { client } = createClient(
+    () => currentRoute,
+    (member, call) => {
+      // Member 1 lies, member 2 lags, and member 3 has the outcome.
+      const isLagging = member === 2 && !hasCaughtUp;
+      if (call.kind === "get_commit") {
+        const update = { ledger, epoch, height: isLagging ? 6n : 7n, hash: "11".repeat(32) };
+        return { kind: "commit", update };
+      }
+      const ids = member === 3 ? [] : [id];
+      return { kind: "absence", wallet: getKeyAddress(key), chainHeight: 1000n, ids };
+    },
+  );
+  const prover = new AbsenceProver(client.dispatcher, getKeyAddress(key), () => undefined as never);
+  prover.requireUpdate(7n);
+  const controller = new AbortController();
+  let [isAbsent, omissionCount] = [false, 0];
+  const onAbsent = () => {
+    isAbsent = true;
+  };
+  const query = { id, minChainHeight: 0n, onAbsent, onOmitted: () => omissionCount++ };
+  prover.startQuery({ ...query, onError: () => {} }, controller.signal);
+  try {
+    await waitUntil(async () => omissionCount >= 3);
+    assert.equal(isAbsent, false);
+    hasCaughtUp = true;
+    await waitUntil(async () => isAbsent);
+  } finally {
+    controller.abort();
+  }
+});
+
+test("a receipt is redacted although a node has sent the whole entry", async () => {
+  const { client } = createClient(() => currentRoute);
+  const { outcomes } = new Wallet(client, createKey(ledger)) as unknown as {
+    outcomes: OutcomeReader;
+  };
+  const result = {
+    ...receipt.debit.result,
+    kind: "wallet_entry",
+    sequence: 4n,
+    previous: "11".repeat(32),
+    balance: 12345n,
+    salt: createRequestId(),
+  } as Result;
+  const proof = { ...receipt.debit, result };
+  const completed = await outcomes.completeOutcome(
+    "",
+    { proof, credit: proof },
+    new AbortController().signal,
+  );
+  assert.ok("receipt" in completed && completed.receipt);
+  assert.doesNotMatch(formatJson("Receipt", completed.receipt), /"(balance|sequence|salt)"/);
+  assert.equal(hashResult(completed.receipt.debit.result), hashResult(result));
 });

@@ -43,7 +43,6 @@ function createVerifier(epochs: unknown[] = client.epochs): ProofVerifier {
   return new ProofVerifier(client.network_id, {
     findEpoch: async (ledger, epoch) =>
       records.find((record) => record.ledger === ledger && record.epoch === epoch),
-    getChainHeight: () => 0n,
     confirmCommit: () => assert.fail("no epoch ended long ago"),
   });
 }

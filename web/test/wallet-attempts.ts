@@ -158,3 +158,32 @@ test("six unlocked tabs leave one of the browser's six connections to a node fre
   );
   await page.context().close();
 });
+
+test("a payment that fails after ten later ones have finished stays listed", async () => {
+  const [{ page }, payee] = await Promise.all([openFundedWallet(100n), createSdkWallet()]);
+  await blockCalls(page, "delayed memo");
+  await submitPayment(page, payee.address, "500", "delayed memo");
+  await waitForAttempt(page, /In progress/);
+  const otherTab = await openTab(page.context(), page.url(), errors);
+  // The records of ten payments that another tab has finished
+  await otherTab.evaluate(() => {
+    const items = Object.entries(localStorage).filter(([name]) => name.includes("delayed memo"));
+    const note = JSON.stringify({ timeMs: Date.now(), result: { status: "completed" } });
+    for (let index = 0; index < 10; index++) {
+      for (const [name, text] of items.sort().values()) {
+        const copy = text.includes("timeMs") ? note : text.replace("delayed memo", "later");
+        localStorage.setItem(`${name}${index}`, copy);
+      }
+    }
+  });
+  await page.locator("#attempts li").nth(10).waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page
+    .locator("#attempts li")
+    .filter({ hasText: /delayed memo.*Not paid/ })
+    .waitFor();
+  await submitPayment(page, payee.address, "1");
+  await waitForAttempt(page, /1 to tw1.*Completed/);
+  assert.equal(await page.locator("#attempts li").count(), 10);
+  await page.context().close();
+});

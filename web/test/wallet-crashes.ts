@@ -112,3 +112,13 @@ test("without IndexedDB the key can be downloaded, and no payment leaves", async
   assert.equal(await wallet.getBalance(), 100n);
   await page.context().close();
 });
+
+test("a tab pays after the browser has closed its database connection", async () => {
+  const [{ page }, payee] = await Promise.all([openFundedWallet(100n), createSdkWallet()]);
+  const session = await page.context().newCDPSession(page);
+  const origin = new URL(chainUrl).origin;
+  await session.send("Storage.clearDataForOrigin", { origin, storageTypes: "indexeddb" });
+  await submitPayment(page, payee.address, "40");
+  await waitForAttempt(page, /Completed/);
+  await page.context().close();
+});

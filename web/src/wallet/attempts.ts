@@ -108,7 +108,6 @@ export function useAttempts({ wallet, storage, signal, keyFile }: Session): Atte
     // Another tab may have finished and dismissed it.
     if (storage.loadRecord("payment", key) === undefined) return;
     storage.saveRecord("attempt", key, JSON.stringify({ timeMs, ...outcome }));
-    removeFinishedAttempts(storage, wallet.address, MAX_FINISHED_ATTEMPTS);
   }
 
   async function finishAttempt(attempt: Attempt, signed: SignedRequest) {
@@ -153,6 +152,8 @@ export function useAttempts({ wallet, storage, signal, keyFile }: Session): Atte
   const startAttempt: StartAttempt = async (summary, sendPayment) => {
     let attempt: Attempt = { ...summary, key: `${nextUnsignedKey++}`, timeMs: Date.now() };
     setLocalAttempt(attempt.key, attempt);
+    // Not when an attempt finishes, which could remove its own result before the user has seen it.
+    removeFinishedAttempts(storage, wallet.address, MAX_FINISHED_ATTEMPTS - 1);
     // Stored first: after a reload the same bytes are sent, so the payment applies once.
     const onSigned = (signed: SignedRequest) => {
       const key = formatRecordKey(signed);

@@ -18,7 +18,7 @@ function waitForRequest<T>(request: IDBRequest<T>): Promise<T> {
 /** The durable copy of the localStorage items whose names start with `prefix`. */
 export class StorageSnapshots {
   /** Settles once the items that a crash has lost are back. Use no item before that. */
-  readonly database: Promise<IDBDatabase>;
+  database: Promise<IDBDatabase>;
   readonly #revisionItem: string;
 
   constructor(private readonly prefix: string) {
@@ -55,6 +55,10 @@ export class StorageSnapshots {
     const request = indexedDB.open(DATABASE_NAME);
     request.onupgradeneeded = () => request.result.createObjectStore(STORE_NAME);
     const database = await waitForRequest(request);
+    // The browser closes the connection when the user clears the site's data.
+    database.onclose = () => {
+      this.database = this.#openDatabase();
+    };
     const snapshot: Snapshot | undefined = await waitForRequest(
       database.transaction(STORE_NAME).objectStore(STORE_NAME).get(this.prefix),
     );

@@ -59,7 +59,7 @@ class LocaleIT {
                     + " \"$0\" wallet passphrase --key \"$name\" >output; rm \"$name\"; grep -cF \"$name is\" output")
             .requireSuccess();
     assertThat(run.output()).isEqualTo("1\n");
-    assertThat(KeyFiles.readKeyFile(file, PASSPHRASE::toCharArray)).isEqualTo(key);
+    assertThat(KeyFiles.decryptKeyFile(file, PASSPHRASE::toCharArray)).isEqualTo(key);
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.io.File;
 import java.io.IOException;
@@ -36,6 +37,7 @@ import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletKeys;
@@ -219,6 +221,81 @@ class WalletRepeatIT {
   }
 
   @Test
+  void retryingAdditionDoesNotUndoALaterRevocation() throws Exception {
+    PublicKey viewKey = generateKey(KeyFile.Role.VIEW).getPublicKey();
+    DelayingTransport transport = new DelayingTransport();
+    try (NetworkClient delayed = transport.openClient();
+        NetworkClient client = cluster.openClient()) {
+      CompletableFuture<RequestResult> addition = delayed.loadWallet(payer).addViewKey(viewKey);
+      transport.delayedRequest.join();
+      Wallet wallet = client.loadWallet(payer);
+      assertThat(wallet.revokeViewKey(viewKey).join().status()).isEqualTo(Status.COMPLETED);
+      transport.isDelaying = false;
+      assertThatThrownBy(addition::join).hasMessageContaining("another key change");
+      assertThat(wallet.getBalance().join().state().getKeys().viewKeys()).isEmpty();
+    }
+  }
+
+  @Test
+  void repeatedRecoveryDoesNotReinstallAReplacedKey() throws Exception {
+    Path leaked = recoverWallet("second.key");
+    Path current = recoverWallet("third.key");
+    try (NetworkClient client = cluster.openClient()) {
+      for (Path replaced : List.of(leaked, payer)) {
+        assertThatThrownBy(
+                client.loadWallet(recovery).rotateKey(KeyFiles.readKeyFile(replaced))::join)
+            .hasMessageContaining("has been replaced");
+      }
+    }
+    assertThat(cluster.getBalance(current)).isEqualTo("" + OPENING_BALANCE);
+  }
+
+  @Test
+  void rawAccountNeedsABalanceUnlessTheWithdrawalIsARepeat() throws Exception {
+    PublicKey account = KeyFiles.readPublicPart(payee).publicKey();
+    Object[] withdrawal = {"--amount", 5, "--raw-account", account, "--id", UUID.randomUUID()};
+    cluster.runWallet("withdraw", payer, withdrawal).requireFailure("has no balance");
+    assertThat(cluster.getBalance(payer)).isEqualTo("" + OPENING_BALANCE);
+    cluster
+        .runWallet("withdraw", payer, "--amount", 5, "--account", new AccountAddress(account))
+        .requireSuccess();
+    cluster.runWallet("withdraw", payer, withdrawal).requireSuccess();
+    cluster.runWallet("deposit", payee, "--amount", 10).requireSuccess();
+    cluster.runWallet("withdraw", payer, withdrawal).requireSuccess();
+    assertThat(cluster.getBalance(payer)).isEqualTo("" + (OPENING_BALANCE - 10));
+  }
+
+  @Test
+  void newWalletLeavesNoRecoveryKeyBesideItsSigningKey() {
+    assertThat(payer).exists();
+    expectFailure("j12-key-files", () -> assertThat(recovery).doesNotExist());
+  }
+
+  @Test
+  void waitReportsAPaidRequestAlthoughItsReceiptFileIsTaken() throws Exception {
+    Path receipt = directory.resolve("receipt.json");
+    for (int amount : List.of(5, 6)) {
+      String uri = cluster.runWallet("request", payee, "--amount", amount).getString("uri");
+      cluster.runWallet("pay", payer, "--request", uri).requireSuccess();
+      CommandRun wait =
+          cluster.runWallet("wait", payee, "--request", uri, "--receipt", receipt).requireSuccess();
+      assertThat(wait.getString("status")).isEqualTo("completed");
+      assertThat(wait.errors().contains("not saved")).isEqualTo(amount == 6);
+    }
+    assertThat(cluster.verifyReceipt(receipt).getString("amount")).isEqualTo("5");
+  }
+
+  @Test
+  void resultFileQuotesAMemoThatASpreadsheetCouldSplit() throws Exception {
+    Path file = directory.resolve("rows.csv");
+    Files.writeString(file, "address,amount,memo\n" + payeeAddress + ",5,order 17;=1234*2;\n");
+    cluster.runWallet("pay-batch", payer, file, "--id", "formula").requireSuccess();
+    assertThat(directory.resolve("rows.results.csv"))
+        .content()
+        .contains(",5,\"order 17;=1234*2;\",completed,");
+  }
+
+  @Test
   void withdrawalAndDepositRepeatAfterARotation() throws Exception {
     Object[] withdrawal = {"--amount", 100, "--id", UUID.randomUUID()};
     Object[] deposit = {"--amount", 100, "--id", UUID.randomUUID()};
@@ -230,6 +307,11 @@ class WalletRepeatIT {
     cluster.runWallet("deposit", second, deposit).requireSuccess();
     assertThat(cluster.getBalance(second)).isEqualTo("9500");
     cluster.runWallet("withdraw", second, withdrawal).requireSuccess();
+    Object newAccount = new AccountAddress(KeyFiles.readPublicPart(second).publicKey());
+    cluster
+        .runWallet(
+            "withdraw", second, "--amount", 100, "--id", withdrawal[3], "--account", newAccount)
+        .requireFailure("different content");
     cluster
         .runWallet("withdraw", second, "--amount", 101, "--id", withdrawal[3])
         .requireFailure("different content");

@@ -142,7 +142,10 @@ final class AttemptSender {
       }
       if (earlier == null) {
         if (requiresUniqueAmount) {
+          // Each page has its own timeout, or no repeat could finish in a long history.
+          long scanStartNs = System.nanoTime();
           requireUniqueAmount(credit);
+          deadlineNs += System.nanoTime() - scanStartNs;
         }
         if (refund.amount() > remainingAmount) {
           throw new ClientException(

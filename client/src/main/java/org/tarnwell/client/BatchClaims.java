@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -19,9 +20,9 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.Action;
 
 /**
- * One run's view of a batch's claim log (docs/client.md, "Claims"). No lookup shows a signature
- * that is still in flight, so a run first commits a claim with the digest of its rows, and signs
- * nothing that outlives that claim. Its methods block a virtual thread.
+ * One run's view of a claim log (docs/client.md, "Claims"). No lookup shows a signature that is
+ * still in flight, so a run first commits a claim with the digest of its rows, and signs nothing
+ * that outlives that claim. Its methods block a virtual thread.
  */
 final class BatchClaims {
   private static final Pattern MEMO =
@@ -31,8 +32,10 @@ final class BatchClaims {
   private final NetworkClient client;
   private final WalletReader wallet;
   private final RequestSender sender;
-  private final UUID batchUuid;
-  private final List<Payment> rows;
+  private final UUID logUuid;
+  private final int ownRowCount;
+  private final IntFunction<String> hashFirstRows;
+  private final String conflictMessage;
   private final String nonce =
       HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits(), NONCE_DIGITS);
   private final Map<Integer, String> digestsByRowCount = new HashMap<>();
@@ -44,17 +47,57 @@ final class BatchClaims {
   private long firstTimeMillis = Long.MAX_VALUE;
   private @Nullable Long ownExpiry;
 
-  BatchClaims(
+  private BatchClaims(
+      NetworkClient client,
+      WalletReader wallet,
+      RequestSender sender,
+      UUID logUuid,
+      int ownRowCount,
+      IntFunction<String> hashFirstRows,
+      String conflictMessage) {
+    this.client = client;
+    this.wallet = wallet;
+    this.sender = sender;
+    this.logUuid = logUuid;
+    this.ownRowCount = ownRowCount;
+    this.hashFirstRows = hashFirstRows;
+    this.conflictMessage = conflictMessage;
+  }
+
+  /** Returns the log of a batch, in which runs with other rows conflict. */
+  static BatchClaims createBatchLog(
       NetworkClient client,
       WalletReader wallet,
       RequestSender sender,
       UUID batchUuid,
       List<Payment> rows) {
-    this.client = client;
-    this.wallet = wallet;
-    this.sender = sender;
-    this.batchUuid = batchUuid;
-    this.rows = rows;
+    return new BatchClaims(
+        client,
+        wallet,
+        sender,
+        batchUuid,
+        rows.size(),
+        rowCount -> hashRows(rows.subList(0, rowCount), true),
+        "another run has started to pay this batch with other rows, so this one sends no more");
+  }
+
+  /**
+   * Returns the log of all batches with the recipients and amounts of rows, in which runs with
+   * another batchUuid conflict.
+   *
+   * @param debitSequence see {@link BatchHistory#getNewestEqualSequence}. It starts a new log for
+   *     each payroll.
+   */
+  BatchClaims createRowLog(UUID batchUuid, List<Payment> rows, long debitSequence) {
+    return new BatchClaims(
+        client,
+        wallet,
+        sender,
+        RequestIds.deriveId(
+            BatchIds.BATCH_NAMESPACE, "rows:" + hashRows(rows, false) + ":" + debitSequence),
+        0,
+        _ -> hashText(batchUuid.toString()),
+        "a batch with another id has started to pay the same rows, so this one sends no more");
   }
 
   /** Reads the log. Returns the chain height from which no signature of other rows can apply. */
@@ -84,9 +127,7 @@ final class BatchClaims {
     }
     while (ownExpiry == null) {
       if (appendRecord("claim")) {
-        throw new ClientException(
-            ProblemCode.CONFLICT,
-            "another run has started to pay this batch with other rows, so this one sends no more");
+        throw new ClientException(ProblemCode.CONFLICT, conflictMessage);
       }
     }
     return Math.min(expiry, ownExpiry);
@@ -103,9 +144,20 @@ final class BatchClaims {
     }
   }
 
+  /** Gives an empty log a record, so that its time is that of a run that pays nothing. */
+  void recordRefusal() throws InterruptedException {
+    try {
+      if (nextIndex == 0) {
+        appendRecord("release");
+      }
+    } catch (ClientException _) {
+      // The caller needs the reason for the refusal.
+    }
+  }
+
   /** Makes one attempt. Returns true if a conflicting claim has taken the index. */
   private boolean appendRecord(String kind) throws InterruptedException {
-    String memo = kind + " " + nonce + " " + rows.size() + " " + computeDigest(rows.size());
+    String memo = kind + " " + nonce + " " + ownRowCount + " " + computeDigest(ownRowCount);
     // No balance covers this amount, and the rejection stores the request.
     Action action = new Action.Transfer(wallet.address(), Long.MAX_VALUE, 0, memo);
     try {
@@ -141,7 +193,7 @@ final class BatchClaims {
       ownExpiry = isClaim ? expiry : null;
     } else if (!isClaim) {
       conflictingExpiries.remove(memo.group(2));
-    } else if (rowCount > rows.size() || !computeDigest(rowCount).equals(memo.group(4))) {
+    } else if (rowCount > ownRowCount || !computeDigest(rowCount).equals(memo.group(4))) {
       conflictingExpiries.merge(memo.group(2), expiry, Math::max);
       return true;
     }
@@ -149,17 +201,16 @@ final class BatchClaims {
   }
 
   private UUID deriveNextId() {
-    return RequestIds.deriveId(batchUuid, "claim:" + nextIndex);
+    return RequestIds.deriveId(logUuid, "claim:" + nextIndex);
   }
 
   private String computeDigest(int rowCount) {
-    return digestsByRowCount.computeIfAbsent(rowCount, _ -> hashRows(rows.subList(0, rowCount)));
+    return digestsByRowCount.computeIfAbsent(rowCount, hashFirstRows::apply);
   }
 
   /** Does not depend on the order of rows. */
-  private static String hashRows(List<Payment> rows) {
-    HexFormat hex = HexFormat.of();
-    String text =
+  private static String hashRows(List<Payment> rows, boolean includesMemos) {
+    return hashText(
         rows.stream()
             .map(
                 row ->
@@ -167,9 +218,15 @@ final class BatchClaims {
                         + ":"
                         + row.amount()
                         + ":"
-                        + hex.formatHex(row.memo().getBytes(StandardCharsets.UTF_8)))
+                        + (includesMemos
+                            ? HexFormat.of().formatHex(row.memo().getBytes(StandardCharsets.UTF_8))
+                            : ""))
             .sorted()
-            .collect(Collectors.joining(","));
-    return hex.formatHex(Hashing.hashBytes(text.getBytes(StandardCharsets.UTF_8)).getArray());
+            .collect(Collectors.joining(",")));
+  }
+
+  private static String hashText(String text) {
+    return HexFormat.of()
+        .formatHex(Hashing.hashBytes(text.getBytes(StandardCharsets.UTF_8)).getArray());
   }
 }

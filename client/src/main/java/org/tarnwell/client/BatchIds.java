@@ -8,8 +8,7 @@ import java.util.regex.Pattern;
 
 /** Maps the id that a user gives a batch to the parent of its request ids. */
 public final class BatchIds {
-  private static final UUID BATCH_NAMESPACE =
-      UUID.fromString("00000000-0000-8000-8000-000000000000");
+  static final UUID BATCH_NAMESPACE = UUID.fromString("00000000-0000-8000-8000-000000000000");
 
   /** The white space of ECMAScript, so that both SDKs agree. */
   private static final String SPACE = "[\\s\\p{Z}\\uFEFF]";

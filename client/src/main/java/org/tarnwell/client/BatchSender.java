@@ -16,7 +16,6 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -70,6 +69,12 @@ final class BatchSender {
   /** Slots are read at this chain height or later, when the conflicting claims have expired. */
   private long minReadHeight;
 
+  /** The sequence of the newest entry that this run has read. */
+  private long historyCursor;
+
+  /** Set by a review that finds an unpaid row. */
+  private @Nullable BatchClaims rowClaims;
+
   private boolean hasSubmittedRows;
 
   /** What ended the run after it had submitted a row. */
@@ -88,7 +93,7 @@ final class BatchSender {
     this.client = client;
     this.wallet = wallet;
     this.signer = signer;
-    this.claims = new BatchClaims(client, wallet, sender, batchUuid, payments);
+    this.claims = BatchClaims.createBatchLog(client, wallet, sender, batchUuid, payments);
     this.history = new BatchHistory(batchUuid, payments);
     this.batchUuid = batchUuid;
     this.payments = payments;
@@ -132,6 +137,7 @@ final class BatchSender {
     // Read first: a debit between the two reads then cannot count as unpaid and as spent.
     WalletView view = Scheduler.awaitResult(client.readBalance(wallet));
     startHeight = view.header().height();
+    wallet.outcomes().requireUpdate(startHeight);
     history.recordBatchTime(Math.min(view.header().timeMillis(), claims.getFirstTimeMillis()));
     long remainingBlocks = claimEndHeight - view.header().chainHeight();
     minReadHeight = remainingBlocks > 0 ? 0 : claimEndHeight;
@@ -144,14 +150,10 @@ final class BatchSender {
     if (RequestIds.hasRecoveryPrefix(batchUuid) && view.state().getKeys().recoveryKey() != null) {
       throw new ReservedIdException(batchUuid, ReservedIdException.OF_RECOVERY_KEY);
     }
-    client.readHistory(wallet, null, null, history::addEntry);
+    historyCursor = client.readHistory(wallet, null, null, history::addEntry);
     history
         .getDebitCounts()
         .forEach((recipient, count) -> absentSlots.addAll(addRemovedRecipient(recipient, count)));
-    if (computeRequiredAmount().compareTo(BigInteger.valueOf(view.getBalance())) > 0) {
-      // Members may not yet have committed the rows that an interrupted run has just paid.
-      TimeUnit.NANOSECONDS.sleep(client.getTiming().getStatementPollIntervalNs());
-    }
     // The history may hold a concurrent run's debits, which must be recognized as the batch's own.
     readTrees(absentSlots, new ArrayList<>());
     refuseReplacedRows();
@@ -163,7 +165,22 @@ final class BatchSender {
     }
     history.excludeOwnDebits(
         trees.values().stream().flatMap(SlotTree::listUsedIds).collect(Collectors.toSet()));
+    if (hasOpenRows()) {
+      readRowClaims(view.header().chainHeight());
+    }
     return createReview(view.getBalance());
+  }
+
+  private void readRowClaims(long chainHeight) throws InterruptedException {
+    BatchClaims log = claims.createRowLog(batchUuid, payments, history.getNewestEqualSequence());
+    rowClaims = log;
+    long remainingBlocks = log.readClaims() - chainHeight;
+    if (remainingBlocks > 0) {
+      throw new ClientException(
+          ProblemCode.CONFLICT,
+          "nothing was sent: an unfinished batch with another id has the same rows, which may still be paid. Repeat it with that id, or wait %d blocks."
+              .formatted(remainingBlocks));
+    }
   }
 
   /** Batches may share the start of their ids, so only the recipient's slots decide. */
@@ -185,12 +202,12 @@ final class BatchSender {
       Consumer<BatchReview> checkReview, BiConsumer<Integer, RequestResult> onResult)
       throws InterruptedException {
     BatchReview review = readBatch();
-    checkReview.accept(review);
-    if (!review.hasSufficientBalance()) {
-      throw new ClientException(
-          ProblemCode.INVALID_TRANSACTION,
-          "the unpaid rows need %d with their fees, which exceeds the balance of %d; nothing was sent"
-              .formatted(review.requiredAmount(), review.balance()));
+    try {
+      checkReview.accept(review);
+      requireBalance(review);
+    } catch (RuntimeException refusal) {
+      claims.recordRefusal();
+      throw refusal;
     }
     while (stopCause == null) {
       List<Slot> attempts = collectSlots(SlotTree::planAttempts);
@@ -213,8 +230,20 @@ final class BatchSender {
     List<RequestResult> rowResults = Arrays.stream(results).map(Objects::requireNonNull).toList();
     if (rowResults.stream().noneMatch(result -> result.status() == Status.UNKNOWN)) {
       claims.releaseClaim();
+      if (rowClaims != null) {
+        rowClaims.releaseClaim();
+      }
     }
     return rowResults;
+  }
+
+  private static void requireBalance(BatchReview review) {
+    if (!review.hasSufficientBalance()) {
+      throw new ClientException(
+          ProblemCode.INVALID_TRANSACTION,
+          "the unpaid rows need %d with their fees, which exceeds the balance of %d; nothing was sent"
+              .formatted(review.requiredAmount(), review.balance()));
+    }
   }
 
   private void finishRow(int rowIndex, RequestResult result) {
@@ -465,8 +494,14 @@ final class BatchSender {
   /** Returns the number of submissions. A signature discloses all its requests, so all are sent. */
   private int submitSlots(List<Slot> group, Queue<Submission> finished)
       throws InterruptedException {
-    long expiry = claims.limitExpiry(chooseExpiry());
-    List<Slot> slots = proveAbsence(group, expiry);
+    long usualExpiry = chooseExpiry();
+    long expiry =
+        Math.min(
+            Objects.requireNonNull(rowClaims).limitExpiry(usualExpiry),
+            claims.limitExpiry(usualExpiry));
+    List<Slot> absentSlots = proveAbsence(group, expiry);
+    readLaterDebits();
+    List<Slot> slots = absentSlots.stream().filter(slot -> !slot.tree.hasOutsideDebit()).toList();
     List<SignedRequest> signed =
         SignedRequest.signRequests(
             signer, slots.stream().map(slot -> createRequest(slot, expiry)).toList());
@@ -480,6 +515,30 @@ final class BatchSender {
       result.whenComplete((_, _) -> finished.add(new Submission(slot, result)));
     }
     return slots.size();
+  }
+
+  /** Shows the trees what the wallet has paid since the last read. */
+  private void readLaterDebits() throws InterruptedException {
+    for (long endSequence = Long.MAX_VALUE; historyCursor < endSequence; ) {
+      WalletView page =
+          Scheduler.awaitResult(
+              client
+                  .getHistoryReader()
+                  .readPage(
+                      wallet,
+                      true,
+                      historyCursor,
+                      Limits.MAX_HISTORY_PAGE_ENTRIES,
+                      client.computeDeadlineNs()));
+      for (Result.WalletEntry entry : page.entries()) {
+        SlotTree tree = trees.get(entry.counterparty());
+        if (tree != null && entry.type() == EntryType.DEBIT) {
+          tree.recordLaterDebit(entry.id(), new Content(entry.amount(), entry.memo()));
+        }
+      }
+      historyCursor = page.cursor();
+      endSequence = Math.min(endSequence, page.state().sequence());
+    }
   }
 
   /** After an expiry, or another run's outcome, the next round reads the slot again. */

@@ -21,6 +21,10 @@ final class ChainClock {
   private final long blockNs;
   private final InstantSource wallClock;
   private final Map<Integer, Observation> newestHeaders = new ConcurrentHashMap<>();
+
+  /** Per ledger, when its newest header was last known to be current. */
+  private final Map<Integer, Observation> confirmations = new ConcurrentHashMap<>();
+
   private volatile @Nullable Observation newestFact;
 
   private record Observation(long height, long timeNs, long wallTimeMillis) {}
@@ -36,6 +40,14 @@ final class ChainClock {
     if (isNewInformation(newestFact, height, nowNs)) {
       newestFact = new Observation(height, nowNs, wallClock.millis());
     }
+  }
+
+  /**
+   * Marks the headers observed so far as current, after a linearizable read of ledger or the heads
+   * of a majority. Any other header may be a replay.
+   */
+  void confirmHeaders(int ledger) {
+    confirmations.put(ledger, new Observation(0, System.nanoTime(), wallClock.millis()));
   }
 
   /** Records the chain height of a header that the current members of ledger have certified. */
@@ -78,7 +90,11 @@ final class ChainClock {
 
   /** Returns whether the estimate is close enough to choose an expiry. */
   boolean isFresh(int ledger) {
-    Observation observation = findNewest(ledger, true);
+    return isRecent(findNewest(ledger, true))
+        && (isRecent(newestFact) || isRecent(confirmations.get(ledger)));
+  }
+
+  private boolean isRecent(@Nullable Observation observation) {
     return observation != null
         && System.nanoTime() - observation.timeNs < MAX_FRESH_BLOCKS * blockNs
         && !precedesSuspend(observation);

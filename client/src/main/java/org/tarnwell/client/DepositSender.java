@@ -1,5 +1,6 @@
 package org.tarnwell.client;
 
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +35,21 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
       PublicKey key = account.getPublicKey();
       boolean isRotatedAccount =
           key.equals(latest.state().getKeys().signingKey()) && !key.equals(wallet.address().key());
-      AppliedOrder earlier =
-          isRotatedAccount && !isNewId ? findFormerOrder(id, key, deposit, deadlineNs) : null;
+      AppliedOrder earlier = null;
+      ChainClient chain = client.getChain();
+      if (isRotatedAccount
+          && !isNewId
+          && chain.retryQuery(() -> chain.getOrderStatus(key, id), deadlineNs).appliedAt() == 0) {
+        // Each page has its own timeout, or no repeat could finish in a long history.
+        long scanStartNs = System.nanoTime();
+        Map<PublicKey, Long> formerKeys = FormerKeys.readReplacementHeights(client, wallet);
+        deadlineNs += System.nanoTime() - scanStartNs;
+        earlier = findFormerOrder(id, formerKeys, deposit, deadlineNs);
+      }
       AppliedOrder order =
           earlier != null
               ? earlier
-              : new AppliedOrder(
-                  key, client.getChain().applyOrder(id, account, deposit, deadlineNs));
+              : new AppliedOrder(key, chain.applyOrder(id, account, deposit, deadlineNs));
       return history.followUntil(
           wallet,
           history.findCursor(
@@ -65,13 +74,10 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
    * Returns the deposit with id from the account of a replaced key, or null once none can apply.
    */
   private @Nullable AppliedOrder findFormerOrder(
-      UUID id, PublicKey currentKey, AccountOrder.Deposit deposit, long deadlineNs)
+      UUID id, Map<PublicKey, Long> formerKeys, AccountOrder.Deposit deposit, long deadlineNs)
       throws InterruptedException {
     ChainClient chain = client.getChain();
-    if (chain.retryQuery(() -> chain.getOrderStatus(currentKey, id), deadlineNs).appliedAt() > 0) {
-      return null;
-    }
-    for (var former : FormerKeys.readReplacementHeights(client, wallet).entrySet()) {
+    for (var former : formerKeys.entrySet()) {
       PublicKey key = former.getKey();
       long lastExpiry = former.getValue() + LEDGER_LAG_BLOCKS + Limits.MAX_EXPIRY_BLOCKS;
       while (true) {

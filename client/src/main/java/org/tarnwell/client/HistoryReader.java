@@ -251,6 +251,9 @@ final class HistoryReader {
   private WalletView createView(Answer.WalletPage page, long after, boolean linearizable) {
     Header header = page.header().getHeader();
     caller.recordCertificate(page.header().certificate());
+    if (linearizable) {
+      clock.confirmHeaders(header.ledger());
+    }
     long cursor =
         !page.entries().isEmpty()
             ? page.entries().getLast().sequence()

@@ -1,16 +1,19 @@
 package org.tarnwell.client;
 
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.KeyFile.Role;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -151,6 +154,42 @@ public final class KeyFiles {
    * @throws MalformedException if file is not a key file
    */
   public static KeyFile readKeyFile(Path file, Supplier<char[]> passphrase) throws IOException {
+    if (readDocument(file).encryptedSeed == null) {
+      return decryptKeyFile(file, passphrase);
+    }
+    char[] given = passphrase.get();
+    try {
+      return decryptKeyFile(file, () -> given);
+    } catch (PassphraseException wrong) {
+      String text = new String(given);
+      for (String decoded : listDecodings(text.getBytes(StandardCharsets.UTF_8))) {
+        try {
+          if (!decoded.equals(text)) {
+            return decryptKeyFile(file, decoded::toCharArray);
+          }
+        } catch (PassphraseException _) {
+          // The next decoding may match.
+        }
+      }
+      throw wrong;
+    }
+  }
+
+  /** Release 0.2 decoded a passphrase by its locale, and as ASCII if that was not installed. */
+  public static List<String> listDecodings(byte[] passphrase) {
+    String localeCharset = System.getProperty("tarnwell.localeCharset", "UTF-8");
+    return Stream.of(
+            StandardCharsets.UTF_8,
+            StandardCharsets.US_ASCII,
+            StandardCharsets.ISO_8859_1,
+            Charset.forName(localeCharset, StandardCharsets.UTF_8))
+        .map(charset -> new String(passphrase, charset))
+        .distinct()
+        .toList();
+  }
+
+  /** As {@link #readKeyFile(Path, Supplier)}, without trying {@link #listDecodings}. */
+  public static KeyFile decryptKeyFile(Path file, Supplier<char[]> passphrase) throws IOException {
     Document document = readDocument(file);
     PassphraseCipher.Sealed sealed = document.encryptedSeed;
     KeyFile key =

@@ -1,7 +1,9 @@
 package org.tarnwell.client;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.CallWindow.Feedback;
@@ -38,7 +40,7 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
 
   // Guarded by this.
   private final List<Target> outstanding = new ArrayList<>(2);
-  private final List<Node> confirmingMembers = new ArrayList<>(0);
+  private final Map<Node, ProblemCode> finalCodesByMember = new HashMap<>();
   private long nextDirectAttemptNs = startNs;
   private long nextEscalationNs;
   private int failureCount;
@@ -359,7 +361,7 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
     ProblemCode code = problem.code();
     String description = Texts.describeProblem(problem);
     if (disposition == AnswerHandler.Disposition.FAIL
-        || (needsConfirmation && addConfirmation(target))) {
+        || (needsConfirmation && addConfirmation(target, code))) {
       result.completeExceptionally(
           new ClientException(
               code, "ledger=" + directory.getLedger() + " answered " + description));
@@ -409,15 +411,16 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
     }
   }
 
-  /** Returns whether a majority of the current members has now confirmed a final problem. */
-  private synchronized boolean addConfirmation(Target target) {
-    if (target.isEscalation && !confirmingMembers.contains(target.node)) {
-      confirmingMembers.add(target.node);
+  /** Returns whether a majority of the current members has now answered with code. */
+  private synchronized boolean addConfirmation(Target target, ProblemCode code) {
+    if (target.isEscalation) {
+      finalCodesByMember.put(target.node, code);
     }
     LedgerRoute route = directory.findRoute();
     return route != null
-        && confirmingMembers.stream()
-                .filter(member -> route.getCurrentEpoch().findSeat(member.id()) != null)
+        && finalCodesByMember.entrySet().stream()
+                .filter(answer -> answer.getValue() == code)
+                .filter(answer -> route.getCurrentEpoch().findSeat(answer.getKey().id()) != null)
                 .count()
             >= route.getCurrentEpoch().getThresholds().majority();
   }

@@ -36,7 +36,7 @@ final class LedgerCaller {
   private final ProofVerifier proofs;
   private final MemberPoller memberPoller;
   private final Map<Integer, LedgerDirectory> directories = new ConcurrentHashMap<>();
-  private final Map<Integer, CompletableFuture<?>> clockRenewals = new ConcurrentHashMap<>();
+  private final Map<Integer, CompletableFuture<Boolean>> clockRenewals = new ConcurrentHashMap<>();
   private final Map<String, NodeBatcher> directBatchers = new ConcurrentHashMap<>();
 
   /** Watches and escalations stay in flight for long, and must not space out payments. */
@@ -82,22 +82,65 @@ final class LedgerCaller {
         new Call.GetHead(),
         CredentialSource.NONE,
         deadlineNs,
-        answer -> {
-          QuorumProof.Certificate certificate =
-              AnswerHandler.requireType(Answer.Head.class, answer).certificate();
-          proofs.verifyCertificate(ledger, certificate);
-          recordCertificate(certificate);
-          return certificate;
-        });
+        answer -> verifyHead(ledger, answer));
   }
 
-  /** Reads the chain height from ledger's head, with at most one such call in flight. */
-  void renewClock(int ledger) {
-    CompletableFuture<?> renewal = new CompletableFuture<>();
-    if (clockRenewals.putIfAbsent(ledger, renewal) == null) {
-      getHead(ledger, System.nanoTime() + timing.blockNs())
-          .whenComplete((_, _) -> clockRenewals.remove(ledger));
+  private QuorumProof.Certificate verifyHead(int ledger, Answer answer) {
+    QuorumProof.Certificate certificate =
+        AnswerHandler.requireType(Answer.Head.class, answer).certificate();
+    proofs.verifyCertificate(ledger, certificate);
+    recordCertificate(certificate);
+    return certificate;
+  }
+
+  /**
+   * Gives the clock a current height: the chain's, or the highest among the heads of a majority of
+   * the members, who also answer while the chain is down. One node could replay an old head. Calls
+   * share the renewal in flight, which has the timeout of an HTTP exchange.
+   */
+  CompletableFuture<Boolean> renewClock(int ledger) {
+    CompletableFuture<Boolean> renewal = new CompletableFuture<>();
+    CompletableFuture<Boolean> running = clockRenewals.putIfAbsent(ledger, renewal);
+    if (running != null) {
+      return running;
     }
+    Scheduler.forwardResult(
+        pollHeight(ledger, System.nanoTime() + timing.getExchangeTimeout().toNanos())
+            .whenComplete((_, _) -> clockRenewals.remove(ledger)),
+        renewal);
+    return renewal;
+  }
+
+  private CompletableFuture<Boolean> pollHeight(int ledger, long deadlineNs) {
+    MemberVote vote =
+        new MemberVote(
+            this,
+            ledger,
+            new Call.GetHead(),
+            answer -> {
+              try {
+                verifyHead(ledger, answer);
+                return true;
+              } catch (VerificationException _) {
+                return null;
+              }
+            });
+    // A route that a node relays does not renew the clock.
+    getDirectory(ledger)
+        .refreshRoute()
+        .thenRun(
+            () -> {
+              if (clock.isFresh(ledger)) {
+                vote.setVerdict(false);
+              }
+            });
+    return scheduler.runBlocking(
+        () -> {
+          if (vote.awaitVerdict(deadlineNs)) {
+            clock.confirmHeaders(ledger);
+          }
+          return true;
+        });
   }
 
   Answer.Outcome verifyOutcome(Address wallet, UUID id, Answer answer) {
@@ -115,7 +158,7 @@ final class LedgerCaller {
   @Nullable CompletableFuture<?> confirmHeaders(List<HeaderProof> headers) {
     CompletableFuture<?> all = null;
     for (HeaderProof header : headers) {
-      if (proofs.needsConfirmation(header, clock.getVerifiedHeight(header.getHeader().ledger()))) {
+      if (proofs.needsConfirmation(header)) {
         UpdateId update = header.getHeader().computeId();
         CompletableFuture<?> confirmation =
             memberPoller

@@ -221,6 +221,12 @@ final class LedgerDirectory {
     }
   }
 
+  /** As {@link #refreshRoute}, but asks the participants for blocks if the chain is down. */
+  void refreshOrRelayRoute() {
+    retryingCount.incrementAndGet();
+    refreshRoute().whenComplete((_, _) -> removeRetryingCall());
+  }
+
   void addRetryingCall() {
     retryingCount.incrementAndGet();
     refreshRoute();
@@ -338,7 +344,7 @@ final class LedgerDirectory {
   private CompletableFuture<?> relayRoute(
       LedgerRoute cached, CompletableFuture<ChainFact.Route> result) {
     return relay
-        .advanceRoute(cached)
+        .advanceRoute(cached, System.nanoTime() + timing.getEscalationDelayNs() / 2)
         .thenAccept(
             update -> {
               update

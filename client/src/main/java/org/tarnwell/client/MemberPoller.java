@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import org.tarnwell.client.LedgerRoute.Node;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -27,30 +27,40 @@ final class MemberPoller {
   private final Verifier verifier;
   private final Map<UpdateId, CompletableFuture<Boolean>> commits = new ConcurrentHashMap<>();
 
+  /** Gets each valid statement after it is added to tally. */
+  interface StatementConsumer {
+    void onStatement(StatementTally tally, int member, Statement statement);
+  }
+
   MemberPoller(LedgerCaller caller, Verifier verifier) {
     this.caller = caller;
     this.verifier = verifier;
   }
 
   /**
-   * Sends call once to each member, and passes each valid statement to consumer after adding it to
+   * Sends each member its call once, and passes each valid statement to consumer after adding it to
    * the tally, even a late one. The future never fails, and ends when all have answered or after a
    * second. Its exception says why the statements might not suffice; it is retryable unless the
    * ledger does not exist or a majority refused the credential.
    */
   CompletableFuture<ClientException> pollMembers(
       int ledger,
-      Call call,
+      IntFunction<Call> createCall,
       CredentialSource credentials,
-      BiConsumer<StatementTally, Statement> consumer) {
+      StatementConsumer consumer) {
     CompletableFuture<ClientException> end = new CompletableFuture<>();
     LedgerDirectory directory = caller.getDirectory(ledger);
     LedgerRoute cached = directory.findRoute();
     (cached == null ? directory.getRoute() : CompletableFuture.completedFuture(cached))
         .whenComplete(
             (route, failure) -> {
-              if (failure == null) {
-                new Poll(route, consumer, end).sendCalls(call, credentials);
+              if (failure == null && hasEnded(directory, route.getCurrentEpoch())) {
+                end.complete(
+                    new ClientException(
+                        ProblemCode.UNAVAILABLE,
+                        "the cached route of ledger=" + ledger + " lists former members"));
+              } else if (failure == null) {
+                new Poll(route, consumer, end).sendCalls(createCall, credentials);
               } else {
                 end.complete(
                     Scheduler.unwrapFailure(failure) instanceof ClientException exception
@@ -59,6 +69,12 @@ final class MemberPoller {
               }
             });
     return end;
+  }
+
+  /** The check of a receipt reads an epoch's record, which may be newer than the route. */
+  private static boolean hasEnded(LedgerDirectory directory, EpochRecord routeEpoch) {
+    EpochRecord newest = directory.findEpoch(routeEpoch.epoch());
+    return newest != null && newest.end() != null;
   }
 
   /**
@@ -76,9 +92,9 @@ final class MemberPoller {
     }
     pollMembers(
             update.ledger(),
-            new Call.GetCommit(update.height()),
+            _ -> new Call.GetCommit(update.height()),
             CredentialSource.NONE,
-            (tally, statement) -> {
+            (tally, _, statement) -> {
               if (statement instanceof Statement.Commit(UpdateId stated)
                   && stated.height() == update.height()
                   && tally.isCommitted(stated)) {
@@ -89,7 +105,7 @@ final class MemberPoller {
             failure -> {
               if (!verdict.isDone()) {
                 commits.remove(update, verdict);
-                caller.getDirectory(update.ledger()).refreshRoute();
+                caller.getDirectory(update.ledger()).refreshOrRelayRoute();
                 verdict.completeExceptionally(failure);
               }
             });
@@ -100,7 +116,7 @@ final class MemberPoller {
     private final LedgerRoute route;
     private final EpochRecord epoch;
     private final StatementTally tally;
-    private final BiConsumer<StatementTally, Statement> consumer;
+    private final StatementConsumer consumer;
     private final CompletableFuture<ClientException> end;
 
     // Guarded by this.
@@ -108,10 +124,7 @@ final class MemberPoller {
     private int unauthorizedCount;
     private String lastFailure = "no majority of the members has answered";
 
-    Poll(
-        LedgerRoute route,
-        BiConsumer<StatementTally, Statement> consumer,
-        CompletableFuture<ClientException> end) {
+    Poll(LedgerRoute route, StatementConsumer consumer, CompletableFuture<ClientException> end) {
       this.route = route;
       this.epoch = route.getCurrentEpoch();
       this.tally = new StatementTally(epoch, verifier);
@@ -119,7 +132,7 @@ final class MemberPoller {
       this.end = end;
     }
 
-    void sendCalls(Call call, CredentialSource credentials) {
+    void sendCalls(IntFunction<Call> createCall, CredentialSource credentials) {
       CoarseTimers.Timer timer =
           caller
               .getScheduler()
@@ -129,6 +142,7 @@ final class MemberPoller {
       List<Node> members =
           route.members().stream().filter(member -> epoch.findSeat(member.id()) != null).toList();
       for (Node member : members) {
+        Call call = createCall.apply(member.id());
         LedgerCall ledgerCall = caller.createCall(route, member, false, call, credentials);
         caller.sendAttempt(
             member.url(),
@@ -150,7 +164,7 @@ final class MemberPoller {
               AnswerHandler.requireType(Answer.SignedStatement.class, answer);
           VerificationException.requireEqual("signer", member.id(), signed.signature().signer());
           tally.addAnswer(signed);
-          consumer.accept(tally, signed.statement());
+          consumer.onStatement(tally, member.id(), signed.statement());
         } catch (VerificationException exception) {
           caller.getListener().onInvalidAnswer(member.url(), call, answer, exception);
           failure = "invalid answer: " + exception.getMessage();

@@ -262,7 +262,7 @@ public final class NetworkClient implements AutoCloseable {
 
   /**
    * Returns the expiry for a request signed now. A stale estimate is first renewed from the chain
-   * or the ledger.
+   * or the ledger's members.
    */
   public CompletableFuture<Long> chooseExpiry(int ledger) {
     return chooseExpiry(ledger, computeDeadlineNs());
@@ -279,7 +279,8 @@ public final class NetworkClient implements AutoCloseable {
             _ ->
                 clock.isFresh(ledger)
                     ? CompletableFuture.completedFuture(true)
-                    : caller.getHead(ledger, deadlineNs).thenApply(_ -> true))
+                    : scheduler.runBlocking(
+                        () -> chain.retryQuery(() -> caller.renewClock(ledger), deadlineNs)))
         .thenCompose(_ -> renewClockAfterSuspend(ledger, deadlineNs))
         .thenApply(_ -> clock.estimateHeightForExpiry(ledger) + options.expiryBlocks());
   }
@@ -348,7 +349,18 @@ public final class NetworkClient implements AutoCloseable {
   }
 
   CompletableFuture<Boolean> isWalletOpen(Address wallet, long deadlineNs) {
-    return scheduler.runBlocking(() -> new OpenCheck(caller, wallet).awaitVerdict(deadlineNs));
+    MemberVote vote =
+        new MemberVote(
+            caller,
+            wallet.ledger(),
+            new Call.CheckOpen(wallet.key()),
+            answer ->
+                switch (answer) {
+                  case Answer.Head _ -> true;
+                  case Answer.Problem problem when problem.code() == ProblemCode.NOT_FOUND -> false;
+                  default -> null;
+                });
+    return scheduler.runBlocking(() -> vote.awaitVerdict(deadlineNs));
   }
 
   /** Implements {@link Wallet#readHistory} on the calling thread. */

@@ -2,12 +2,15 @@ package org.tarnwell.client;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -28,6 +31,11 @@ final class OutcomeFinder {
   private final Address wallet;
   private final CredentialSource credentials;
   private final Coalescer<Query> queries;
+  private final AtomicLong minUpdateHeight = new AtomicLong();
+
+  /** By member, the highest update that it has stated to be committed. */
+  private final Map<Integer, Long> committedHeights = new ConcurrentHashMap<>();
+
   private volatile String lastFailure = "no answer";
 
   private record Query(
@@ -44,6 +52,14 @@ final class OutcomeFinder {
     this.wallet = wallet;
     this.credentials = credentials;
     this.queries = new Coalescer<>(caller.getScheduler(), () -> WINDOW_NS, this::startPolls);
+  }
+
+  /**
+   * Makes later absences cover the committed update at height. An absence names only a chain
+   * height, so a member is asked for one only after it has stated that it holds that update.
+   */
+  void requireUpdate(long height) {
+    minUpdateHeight.accumulateAndGet(height, Math::max);
   }
 
   /** Returns the saved outcome, or nothing if no update below minChainHeight has one. */
@@ -97,13 +113,22 @@ final class OutcomeFinder {
     }
     open.forEach(query -> query.omissionCount.set(0));
     Call call = new Call.GetAbsence(wallet.key(), open.stream().map(Query::id).toList());
+    long minHeight = minUpdateHeight.get();
     caller
         .getMemberPoller()
         .pollMembers(
             wallet.ledger(),
-            call,
+            member ->
+                committedHeights.getOrDefault(member, 0L) < minHeight
+                    ? new Call.GetCommit(minHeight)
+                    : call,
             credentials,
-            (tally, statement) -> onStatement(open, tally, statement))
+            (tally, member, statement) -> {
+              if (statement instanceof Statement.Commit commit) {
+                committedHeights.merge(member, commit.update().height(), Math::max);
+              }
+              onStatement(open, tally, statement);
+            })
         .thenAccept(failure -> onPollEnd(open, failure));
   }
 
@@ -142,7 +167,7 @@ final class OutcomeFinder {
       }
     }
     if (isUndecided) {
-      caller.getDirectory(wallet.ledger()).refreshRoute();
+      caller.getDirectory(wallet.ledger()).refreshOrRelayRoute();
     }
     if (open.stream().anyMatch(query -> !query.result.isDone())) {
       caller

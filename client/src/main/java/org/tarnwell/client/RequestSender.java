@@ -102,7 +102,13 @@ final class RequestSender {
         try {
           return Scheduler.awaitResult(tracker.sendRequest(wallet, signed, false, deadlineNs));
         } catch (ConflictException _) {
-          // Another change has taken the slot.
+          // The other change may be the later one, which only a revocation can safely override.
+          if (!(action instanceof Action.RemoveViewKey)) {
+            throw new ClientException(
+                ProblemCode.CONFLICT,
+                "another key change has taken id=%s, so this one did not apply. Check the wallet's keys, and repeat it if it is still needed"
+                    .formatted(id));
+          }
         }
       }
     }

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Block;
@@ -34,8 +36,11 @@ final class RouteRelay {
     this.urlPolicy = urlPolicy;
   }
 
-  /** Asks the next participant for one page of blocks. Fails if it has none past route. */
-  CompletableFuture<Update> advanceRoute(LedgerRoute route) {
+  /**
+   * Asks the next participant for one page of blocks, and for further ones until deadlineNs. Fails
+   * if it has none past route.
+   */
+  CompletableFuture<Update> advanceRoute(LedgerRoute route, long deadlineNs) {
     String nodeUrl =
         route
             .participants()
@@ -45,15 +50,30 @@ final class RouteRelay {
         () -> {
           List<SignedBlock> blocks =
               urlPolicy.findRefusal(nodeUrl) == null
-                  ? Scheduler.awaitResult(
-                          chain.getBlocks(nodeUrl, route.fact().chainHeight() + 1, false))
-                      .blocks()
+                  ? fetchBlocks(nodeUrl, route.fact().chainHeight() + 1, deadlineNs)
                   : List.of();
           if (blocks.isEmpty()) {
             throw new ClientException(ProblemCode.UNAVAILABLE, nodeUrl + " has no newer block");
           }
           return applyBlocks(route.fact(), blocks.stream().map(SignedBlock::block).toList());
         });
+  }
+
+  private List<SignedBlock> fetchBlocks(String nodeUrl, long firstHeight, long deadlineNs)
+      throws InterruptedException {
+    List<SignedBlock> blocks = new ArrayList<>();
+    List<SignedBlock> page =
+        Scheduler.awaitResult(chain.getBlocks(nodeUrl, firstHeight, false)).blocks();
+    while (blocks.addAll(page) && System.nanoTime() - deadlineNs < 0) {
+      page =
+          Scheduler.awaitResult(
+              chain
+                  .getBlocks(nodeUrl, firstHeight + blocks.size(), false)
+                  .thenApply(BlockPage::blocks)
+                  .orTimeout(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)
+                  .exceptionally(_ -> List.of()));
+    }
+    return blocks;
   }
 
   /** A block lists every record that it changed, which includes an operator that gains a seat. */

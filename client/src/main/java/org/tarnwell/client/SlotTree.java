@@ -28,6 +28,9 @@ import org.tarnwell.protocol.wallet.Address;
 final class SlotTree {
   record Content(long amount, String memo) {}
 
+  /** How far along a row's path a concurrent run of the batch is still recognized. */
+  private static final int MAX_LOOKAHEAD_LEVELS = 32;
+
   /** One request id. */
   static final class Slot {
     final SlotTree tree;
@@ -90,14 +93,17 @@ final class SlotTree {
           slot.isMatched = true;
           return true;
         }
-        if (digest == null) {
-          String text = content.amount + ":" + occurrence + ":" + content.memo;
-          digest = Hashing.hashBytes(text.getBytes(StandardCharsets.UTF_8)).getArray();
-        }
-        slot = getChild(slot, digest[depth / 8 % digest.length] >> (7 - depth % 8) & 1);
-        depth++;
+        slot = getNextSlot(slot, depth++);
       }
       return false;
+    }
+
+    Slot getNextSlot(Slot parent, int parentDepth) {
+      if (digest == null) {
+        String text = content.amount + ":" + occurrence + ":" + content.memo;
+        digest = Hashing.hashBytes(text.getBytes(StandardCharsets.UTF_8)).getArray();
+      }
+      return getChild(parent, digest[parentDepth / 8 % digest.length] >> (7 - parentDepth % 8) & 1);
     }
   }
 
@@ -110,12 +116,14 @@ final class SlotTree {
   private final Address recipient;
   private final RowListener listener;
   private final Map<BigInteger, Slot> slots = new HashMap<>();
+  private final Set<UUID> slotIds = new HashSet<>();
   private final Map<Content, Group> groups = new LinkedHashMap<>();
   private final List<Slot> unexpandedSlots = new ArrayList<>();
   private int firstSlotCount;
   private int openRowCount;
   private @Nullable RequestResult unknownResult;
   private @Nullable Content unmatchedPayment;
+  private @Nullable UUID outsideDebitId;
 
   SlotTree(UUID batchId, Address recipient, RowListener listener) {
     this.batchId = batchId;
@@ -195,6 +203,43 @@ final class SlotTree {
     }
   }
 
+  /**
+   * Takes a debit to the recipient that the run's review has not seen. It stops the open rows if it
+   * has the amount of one, and is not the batch's own.
+   */
+  void recordLaterDebit(UUID id, Content content) {
+    if (outsideDebitId == null
+        && !slotIds.contains(id)
+        && groups.entrySet().stream()
+            .anyMatch(
+                group ->
+                    group.getKey().amount == content.amount
+                        && !group.getValue().openRowIndexes.isEmpty())
+        && !isAheadOnPath(id, content)) {
+      outsideDebitId = id;
+    }
+  }
+
+  boolean hasOutsideDebit() {
+    return outsideDebitId != null;
+  }
+
+  /** Returns whether id is one that this run would sign for content after further outcomes. */
+  private boolean isAheadOnPath(UUID id, Content content) {
+    Group group = groups.get(content);
+    if (group == null || !BatchIds.canBeRowId(batchId, id)) {
+      return false;
+    }
+    Slot[] frontier = group.paths.stream().map(path -> path.slot).toArray(Slot[]::new);
+    for (int level = 0; level < MAX_LOOKAHEAD_LEVELS && !slotIds.contains(id); level++) {
+      for (int index = 0; index < frontier.length; index++) {
+        Path path = group.paths.get(index);
+        frontier[index] = path.getNextSlot(frontier[index], path.depth + level);
+      }
+    }
+    return slotIds.contains(id);
+  }
+
   /** Returns a debit that no row has. Any unpaid row of the batch may be an edited copy of it. */
   @Nullable Content findUnmatchedPayment() {
     return unmatchedPayment;
@@ -214,6 +259,11 @@ final class SlotTree {
 
   /** Ends the open rows as UNKNOWN if the slots' results do not allow another attempt. */
   void finishBlockedRows() {
+    if (outsideDebitId != null) {
+      finishOpenRows(
+          "id=%s paid the recipient a row's amount outside this batch during this run"
+              .formatted(outsideDebitId));
+    }
     if (unknownResult == null && unmatchedPayment == null) {
       return;
     }
@@ -263,6 +313,8 @@ final class SlotTree {
   }
 
   private Slot getSlot(BigInteger index) {
-    return slots.computeIfAbsent(index, _ -> new Slot(this, index));
+    Slot slot = slots.computeIfAbsent(index, _ -> new Slot(this, index));
+    slotIds.add(slot.id);
+    return slot;
   }
 }

@@ -183,8 +183,10 @@ public final class Wallet {
    * A repeat retries failed rows, and may reorder rows, add some and correct unpaid ones. Nothing
    * is sent if a row is invalid, a row is unpaid while a paid one is missing, or a row may have
    * been paid under another id ({@link InvalidRowException}); if an unfinished run had other rows
-   * (CONFLICT); or if the balance does not cover the unpaid rows. If a row is unpaid, it reads the
-   * wallet's whole history first. The timeout applies to each row from its submission.
+   * or another batchId (CONFLICT); or if the balance does not cover the unpaid rows. A recipient's
+   * rows end as UNKNOWN, unsent, once the wallet pays it the amount of one outside the batch. If a
+   * row is unpaid, it reads the wallet's whole history first. The timeout applies to each row from
+   * its submission.
    *
    * @param batchId any name or UUID, which no other batch of this wallet has
    * @param onResult gets each row's index and result as it ends, on one thread, and may block
@@ -384,7 +386,7 @@ public final class Wallet {
    * {@link UnexpectedRecoveryKeyException} if, before or after the change, the wallet has a
    * recovery key other than the caller's and expectedRecoveryKey. If newKey is the signing key
    * already, the result is a repeat, or a CONFLICT if the wallet has applied another request of its
-   * own since.
+   * own since. A key that has been replaced is a CONFLICT too.
    */
   public CompletableFuture<RequestResult> rotateKey(
       KeyFile newKey, @Nullable PublicKey expectedRecoveryKey) {
@@ -539,17 +541,22 @@ public final class Wallet {
 
   /**
    * Moves amount to a chain account, as {@link #submitOnce}. COMPLETED means that the chain has
-   * paid. Take account from {@link org.tarnwell.protocol.wallet.AccountAddress#parseAddress}. If
-   * account is that of the signing key, a withdrawal to a key that it has replaced is also a
-   * repeat.
+   * paid. Take account from {@link org.tarnwell.protocol.wallet.AccountAddress#parseAddress}, which
+   * has a checksum.
    */
   public CompletableFuture<RequestResult> withdrawFunds(UUID id, PublicKey account, long amount) {
-    Action.Withdraw withdrawal = new Action.Withdraw(Ed25519.requireValidKey(account), amount);
-    return submitOnce(id, withdrawal)
+    return submitOnce(id, new Action.Withdraw(Ed25519.requireValidKey(account), amount));
+  }
+
+  /**
+   * As above, to the account of the signing key. A withdrawal to a key that it has replaced is also
+   * a repeat.
+   */
+  public CompletableFuture<RequestResult> withdrawFunds(UUID id, long amount) {
+    return withdrawFunds(id, signer.getPublicKey(), amount)
         .exceptionallyCompose(
             failure ->
-                account.equals(signer.getPublicKey())
-                        && Scheduler.unwrapFailure(failure) instanceof ConflictException conflict
+                Scheduler.unwrapFailure(failure) instanceof ConflictException conflict
                     ? client
                         .getScheduler()
                         .runBlocking(() -> repeatFormerWithdrawal(id, amount, conflict))

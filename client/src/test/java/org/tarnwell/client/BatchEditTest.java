@@ -34,14 +34,14 @@ class BatchEditTest extends NetworkFixture {
   }
 
   private void assertRefused(String batchId, int rowIndex, String reason, Payment... rows) {
-    int outcomeCount = source.outcomes.size();
+    long rowSubmissionCount = listRowSubmissions().count();
     assertThatThrownBy(() -> sendRows(batchId, rows))
         .cause()
         .hasMessageContaining(reason)
         .isInstanceOfSatisfying(
             InvalidRowException.class,
             exception -> assertThat(exception.getRowIndex()).isEqualTo(rowIndex));
-    assertThat(source.outcomes).hasSize(outcomeCount);
+    assertThat(listRowSubmissions().count()).isEqualTo(rowSubmissionCount);
   }
 
   private void advanceLedgerTime(Duration duration) {
@@ -67,12 +67,9 @@ class BatchEditTest extends NetworkFixture {
 
   @Test
   void paymentBeforeTheFirstRunNeedsConfirmationForFiveDays() {
-    Payment excessive = new Payment(OTHER, FakeLedger.OPENING_BALANCE, "");
-    assertThatThrownBy(() -> sendRows("March", SALARY, excessive))
-        .hasMessageContaining("exceeds the balance");
     wallet.sendPayment(RECIPIENT, 5, "by hand").join();
     advanceLedgerTime(Duration.ofDays(5));
-    assertRefused("March", 1, "outside this batch", NEW_ROW, SALARY);
+    assertRefused("February", 1, "outside this batch", NEW_ROW, SALARY);
     advanceLedgerTime(Duration.ofMillis(1));
     assertThat(sendRows("March", SALARY).getFirst().status()).isEqualTo(Status.COMPLETED);
   }

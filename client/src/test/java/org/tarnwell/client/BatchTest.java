@@ -179,7 +179,7 @@ class BatchTest extends NetworkFixture {
     assertFailsWith(
         wallet.sendBatch(ID, List.of(half, half, ROW), (_, _) -> {}),
         ProblemCode.INVALID_TRANSACTION);
-    assertThat(listSubmissions()).isEmpty();
+    assertThat(listRowSubmissions()).isEmpty();
     for (int run = 0; run < 2; run++) {
       assertThat(wallet.sendBatch(ID, List.of(half, half), (_, _) -> {}).join())
           .extracting(RequestResult::status)

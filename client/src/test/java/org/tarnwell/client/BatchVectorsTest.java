@@ -34,7 +34,7 @@ class BatchVectorsTest extends NetworkFixture {
 
   record KeyChangeId(KeyFile.Role role, PublicKey key, int slot, UUID id) {}
 
-  record Claim(List<Row> rows, UUID id, String digest) {}
+  record Claim(List<Row> rows, UUID id, String digest, UUID rowLogId, String rowLogDigest) {}
 
   record BatchId(String text, UUID uuid) {}
 
@@ -103,9 +103,13 @@ class BatchVectorsTest extends NetworkFixture {
             .map(row -> new Payment(vectors.recipient, row.amount, row.memo))
             .toList();
     wallet.sendBatch(vectors.batchId, rows, (_, _) -> {}).join();
-    Request request = listSubmissions().findFirst().orElseThrow().request();
-    assertThat(request.id()).isEqualTo(vectors.claim.id);
-    assertThat(((Action.Transfer) request.action()).memo())
+    List<Request> requests = listSubmissions().map(signed -> signed.request()).distinct().toList();
+    assertThat(requests)
+        .extracting(Request::id)
+        .startsWith(vectors.claim.rowLogId, vectors.claim.id);
+    assertThat(((Action.Transfer) requests.getFirst().action()).memo())
+        .matches("claim [0-9a-f]{12} 0 " + vectors.claim.rowLogDigest);
+    assertThat(((Action.Transfer) requests.get(1).action()).memo())
         .matches("claim [0-9a-f]{12} 2 " + vectors.claim.digest);
   }
 

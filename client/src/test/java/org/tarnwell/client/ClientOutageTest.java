@@ -10,7 +10,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.api.ProblemCode;
 
 /** What a client reports while it is cut off from the chain or the nodes, and afterwards. */
 class ClientOutageTest extends NetworkFixture {
@@ -69,6 +72,42 @@ class ClientOutageTest extends NetworkFixture {
     network.chainDown = true;
     openClient(LONG_BLOCK_MS, options);
     assertThat(wallet.getStatus(ID).join().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void pollOfTheMembersFollowsAHandoverWhileTheChainIsDown(boolean checksOpenWallet) {
+    openClient(2000, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(20)));
+    client.prefetchRoutes().join();
+    network.chainDown = true;
+    source.startEpoch(0, List.of(1, 4, 5));
+    source.chainHeight++;
+    List.of(2, 3).forEach(network::stopNode);
+    if (checksOpenWallet) {
+      assertThat(client.isWalletOpen(wallet.getAddress()).join()).isTrue();
+    } else {
+      assertThat(wallet.sendPayment(ID, RECIPIENT, 5, "").join().status())
+          .isEqualTo(Status.COMPLETED);
+    }
+  }
+
+  /** At one page per poll interval, the fake's pages of one block would take 100 s. */
+  @Test
+  void routeThatIsManyPagesBehindCatchesUpWithinOneTimeout() {
+    openClient(10_000, ClientOptions.DEFAULTS);
+    client.prefetchRoutes().join();
+    network.chainDown = true;
+    source.chainHeight += 200;
+    IntStream.range(0, 6)
+        .forEach(
+            node ->
+                network.behaviors.put(
+                    node,
+                    call ->
+                        client.getRoute(0).join().chainHeight() < source.chainHeight
+                            ? FakeNetwork.createProblem(ProblemCode.UNAVAILABLE)
+                            : network.answerByRole(node, call)));
+    assertThat(client.getHead(0).join().header().chainHeight()).isEqualTo(source.chainHeight);
   }
 
   @Test

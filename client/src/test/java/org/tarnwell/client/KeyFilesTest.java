@@ -32,6 +32,16 @@ class KeyFilesTest {
     assertThat(key.toString()).doesNotContain(key.seed().toString());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"s\ufffd\ufffd", "s\u00c3\u00a9"})
+  void readsAFileWhosePassphraseRelease02DecodedByItsLocale(String decoded) throws IOException {
+    Path file = directory.resolve("wallet.key");
+    KeyFile key = KeyFiles.writeKeyFile(file, KeyFile.generateKey(0), decoded.toCharArray());
+    assertThat(KeyFiles.readKeyFile(file, "s\u00e9"::toCharArray)).isEqualTo(key);
+    assertThatThrownBy(() -> KeyFiles.readKeyFile(file, "t\u00e9"::toCharArray))
+        .isInstanceOf(PassphraseException.class);
+  }
+
   @Test
   void readsAFileOfVersion1() throws IOException {
     Path file = directory.resolve("old.key");

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -157,6 +158,23 @@ class RefundTest extends NetworkFixture {
     assertThat(getRefundedAmount()).isEqualTo(-8);
     assertThat(merchant.refundPayment(credit, 500).join().status()).isEqualTo(Status.COMPLETED);
     assertThat(merchant.refundInFull(ID, wallet.getAddress(), null).join().isRepeat()).isTrue();
+  }
+
+  @Test
+  void fullRefundByIdCompletesAlthoughTheHistoryTakesLongerThanTheTimeout() {
+    network.ledgers.get(1).appendCredits(RECIPIENT.key(), 3100);
+    network.behaviors.put(
+        1,
+        call -> {
+          if (call.call() instanceof Call.Read read && read.nonce() == null) {
+            LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
+          }
+          return network.answerByRole(1, call);
+        });
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(10)));
+    Wallet shop = client.getWallet(1, RECIPIENT_KEY);
+    assertThat(shop.refundInFull(ID, wallet.getAddress(), null).join().status())
+        .isEqualTo(Status.COMPLETED);
   }
 
   @Test

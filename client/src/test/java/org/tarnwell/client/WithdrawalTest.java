@@ -2,10 +2,12 @@ package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Answer;
@@ -17,6 +19,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
@@ -80,5 +83,27 @@ class WithdrawalTest extends NetworkFixture {
     SignedRequest request = wallet.signRequest(ID, 130, new Action.Withdraw(RECIPIENT.key(), 9));
     network.answerHonestly(new LedgerCall(0, false, new Call.Submit(request)));
     return request;
+  }
+
+  @Test
+  void mistypedRawKeyReceivesNoWithdrawal() {
+    String key = RECIPIENT.key().toString();
+    PublicKey mistyped =
+        IntStream.range(0, 256)
+            .mapToObj(value -> "%02x".formatted(value) + key.substring(2))
+            .filter(text -> !text.equals(key))
+            .<PublicKey>mapMulti(
+                (text, keys) -> {
+                  try {
+                    keys.accept(AccountAddress.parseRawKey(text).key());
+                  } catch (IllegalArgumentException _) {
+                    // The text is no curve point.
+                  }
+                })
+            .findFirst()
+            .orElseThrow();
+    network.isPaid = true;
+    wallet.withdrawFunds(ID, mistyped, 9).exceptionally(_ -> null).join();
+    expectFailure("j13-raw-account-key", () -> assertThat(source.outcomes).isEmpty());
   }
 }

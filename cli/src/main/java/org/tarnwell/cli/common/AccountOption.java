@@ -19,8 +19,13 @@ public class AccountOption {
       names = "--raw-account",
       required = true,
       paramLabel = "PUBLIC_KEY",
-      description = "A chain account's key in hexadecimal. A typing error can lose the money.")
+      description =
+          "A chain account's key in hexadecimal. It has no checksum, so wallet withdraw needs an account with a balance.")
   private @Nullable PublicKey rawKey;
+
+  public boolean isRaw() {
+    return rawKey != null;
+  }
 
   public PublicKey getKey() {
     return address != null ? address.key() : Objects.requireNonNull(rawKey);

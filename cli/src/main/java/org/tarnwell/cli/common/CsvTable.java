@@ -36,9 +36,10 @@ public final class CsvTable {
   private static final Pattern PADDING = Pattern.compile("^\\h++|(?<!\\h)\\h++$");
   private static final Pattern DESTINATION = Pattern.compile("\\p{Alnum}{40,}");
 
-  /** A number with a thousands separator or a decimal comma. */
+  /** A number with a thousands separator or a decimal comma, and perhaps a currency. */
   private static final Pattern NUMBER_WITH_COMMA =
-      Pattern.compile("([0-9]{1,3},[0-9]{3}(\\.[0-9]+)?|[0-9]+,[0-9]{1,2})( ?\\p{Sc})?");
+      Pattern.compile(
+          "([0-9]{1,3},[0-9]{3}(\\.[0-9]+)?|[0-9]+,[0-9]{1,2})(\\h?(\\p{L}{0,3}\\p{Sc}|\\p{L}{1,3}\\.?))?");
 
   /** A column, which the header may call by any one of names. */
   public record Column(List<String> names) {

@@ -2,15 +2,12 @@ package org.tarnwell.cli.common;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
@@ -52,9 +49,9 @@ public final class Passphrases {
     byte[] bytes =
         configured != null ? configured : Terminal.readSecret("Passphrase of " + container + ": ");
     PassphraseException failure = null;
-    for (String passphrase : listDecodings(bytes)) {
+    for (String passphrase : KeyFiles.listDecodings(bytes)) {
       try {
-        KeyFile key = KeyFiles.readKeyFile(file, passphrase::toCharArray);
+        KeyFile key = KeyFiles.decryptKeyFile(file, passphrase::toCharArray);
         if (passphrase.contains("\uFFFD")) {
           System.err.println(
               TextTable.escapeLines(
@@ -67,19 +64,6 @@ public final class Passphrases {
       }
     }
     throw Objects.requireNonNull(failure);
-  }
-
-  /** Release 0.2 decoded a passphrase by its locale, and as ASCII if that was not installed. */
-  private static List<String> listDecodings(byte[] passphrase) {
-    String localeCharset = System.getProperty("tarnwell.localeCharset", "UTF-8");
-    return Stream.of(
-            StandardCharsets.UTF_8,
-            StandardCharsets.US_ASCII,
-            StandardCharsets.ISO_8859_1,
-            Charset.forName(localeCharset, StandardCharsets.UTF_8))
-        .map(charset -> new String(passphrase, charset))
-        .distinct()
-        .toList();
   }
 
   /** Returns whether {@link #choosePassphrase} has anyone to ask. */

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AccountOption;
 import org.tarnwell.cli.common.AmountOption;
 import org.tarnwell.cli.common.BaseCommand;
+import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.IdOption;
 import org.tarnwell.cli.common.NetworkOptions;
 import org.tarnwell.cli.common.Passphrases;
@@ -106,10 +107,27 @@ final class AccountCommands {
 
     @Override
     int runCommand(NetworkClient client, Wallet wallet) {
-      PublicKey recipient = account != null ? account.getKey() : wallet.getSigner().getPublicKey();
+      if (account == null) {
+        return printRequestResult(
+            waitForRequest(id.getId(), wallet.withdrawFunds(id.getId(), amount.getAmount())));
+      }
+      PublicKey recipient = account.getKey();
+      if (account.isRaw() && !recipient.equals(wallet.getSigner().getPublicKey())) {
+        requireFundedAccount(client, wallet, recipient);
+      }
       return printRequestResult(
           waitForRequest(
               id.getId(), wallet.withdrawFunds(id.getId(), recipient, amount.getAmount())));
+    }
+
+    /** A mistyped key names an empty account. A repeat may find its own account emptied. */
+    private void requireFundedAccount(NetworkClient client, Wallet wallet, PublicKey recipient) {
+      if (client.getChain().getAccount(recipient).join().balance() == 0
+          && (!id.isChosen() || wallet.getStatus(id.getId()).join().outcome() == null)) {
+        throw new CommandException(
+            "nothing was sent: --raw-account %s has no balance, so it may be mistyped. Give --account with the twa1... address that its owner gets from wallet account."
+                .formatted(recipient));
+      }
     }
   }
 }

@@ -2,11 +2,11 @@ package org.tarnwell.cli.wallet;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -14,9 +14,9 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.client.Payment;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.update.Receipt;
@@ -94,27 +94,23 @@ final class BatchResults {
     Path partial =
         Files.createTempFile(file.toAbsolutePath().resolveSibling("."), "results", ".partial");
     try {
-      try (CSVPrinter printer =
-          new CSVPrinter(
-              Files.newBufferedWriter(partial),
-              CSVFormat.RFC4180.builder().setRecordSeparator('\n').get())) {
-        printer.printRecord(List.of(HEADER.split(",", -1)));
+      try (Writer writer = Files.newBufferedWriter(partial)) {
+        writer.write(HEADER + "\n");
         for (int index = 0; index < batch.rows().size(); index++) {
           BatchFile.Row row = batch.rows().get(index);
-          List<Object> cells =
-              new ArrayList<>(
-                  List.of(
-                      batchUuid,
-                      row.line(),
-                      row.payment().recipient(),
-                      row.payment().amount(),
-                      CsvText.protectText(row.payment().memo())));
-          cells.addAll(
+          Payment payment = row.payment();
+          List<Object> resultCells =
               results == null || results.get(index).status() == RequestResult.Status.UNKNOWN
                   ? UNKNOWN_CELLS
-                  : listResultCells(results.get(index)));
-          cells.add(payer);
-          printer.printRecord(cells);
+                  : listResultCells(results.get(index));
+          writer.write(
+              String.join(
+                  ",",
+                  CSVFormat.RFC4180.format(
+                      batchUuid, row.line(), payment.recipient(), payment.amount()),
+                  CsvText.formatCell(payment.memo()),
+                  CSVFormat.RFC4180.format(resultCells.toArray()),
+                  payer + "\n"));
         }
       }
       DurableFiles.syncPath(partial);

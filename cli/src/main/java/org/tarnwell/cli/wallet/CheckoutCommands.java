@@ -125,7 +125,7 @@ final class CheckoutCommands {
         timeout = remaining.isNegative() ? timeout : timeout.plus(remaining);
       }
       RequestResult result = wallet.waitForPayment(request, timeout).join();
-      receipt.saveReceipt(result);
+      receipt.saveReceiptOrWarn(result, this::printDiagnostic);
       return printReport(
           RequestReport.createReport(result),
           "the request has no final status (%s). Repeat the command to keep waiting."

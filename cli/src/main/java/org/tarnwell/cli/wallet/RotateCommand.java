@@ -64,8 +64,8 @@ final class RotateCommand extends KeyCommands.NewKeyCommand {
       if (failure.getCause() instanceof ClientException cause
           && cause.getCode() == ProblemCode.CONFLICT) {
         throw new CommandException(
-            "no key was revoked: %s is the wallet's signing key already, and has been in use. To replace it, give a new file as --output."
-                .formatted(output),
+            "%s. For that, give a new file as --output in place of %s."
+                .formatted(cause.getMessage(), output),
             failure);
       }
       throw failure;

@@ -14,9 +14,6 @@ import org.tarnwell.protocol.update.ResultProof;
 
 /** Verifies that headers and results are saved. Thread-safe if its lookup is. */
 public final class ProofVerifier {
-  /** How long after its end an epoch's members can still be convicted, and so are trusted. */
-  public static final int ENDED_EPOCH_TRUST_BLOCKS = 30;
-
   private static final int CACHE_SLOT_COUNT = 1 << 14;
 
   private final EpochLookup epochs;
@@ -90,14 +87,12 @@ public final class ProofVerifier {
    * Returns whether a verified proof rests only on former members, who have nothing left to lose.
    * It then counts only if {@link StatementTally#isCommitted} confirms its header.
    */
-  public boolean needsConfirmation(HeaderProof proof, long chainHeight) {
+  public boolean needsConfirmation(HeaderProof proof) {
     Header certified = proof.certificate().header();
     EpochRecord epoch = epochs.findEpoch(certified.ledger(), certified.epoch());
     if (epoch == null) {
       throw new UnknownEpochException(certified.ledger(), certified.epoch());
     }
-    return epoch.state() == EpochRecord.State.ENDED
-        && chainHeight - epoch.stoppedAt() > ENDED_EPOCH_TRUST_BLOCKS
-        && !certified.computeId().equals(epoch.end());
+    return epoch.state() == EpochRecord.State.ENDED && !certified.computeId().equals(epoch.end());
   }
 }

@@ -86,13 +86,12 @@ class FormerMembersTest {
   @Test
   void onlyTheRecordedEndStandsWithoutConfirmation() {
     proofs.verifyHeader(0, certifyHeader(END));
-    assertThat(proofs.needsConfirmation(certifyHeader(END), 1000)).isFalse();
+    assertThat(proofs.needsConfirmation(certifyHeader(END))).isFalse();
     assertThatThrownBy(() -> proofs.verifyHeader(0, certifyHeader(createHeader(10, FORGED_ROOT))))
         .isInstanceOf(VerificationException.class);
 
     HeaderProof earlier = certifyHeader(createHeader(9, FORGED_ROOT));
-    assertThat(proofs.needsConfirmation(earlier, 130)).isFalse();
-    assertThat(proofs.needsConfirmation(earlier, 131)).isTrue();
+    assertThat(proofs.needsConfirmation(earlier)).isTrue();
   }
 
   @Test

@@ -6,33 +6,42 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.LedgerRoute.Node;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.wallet.Address;
 
-/**
- * Asks the current members whether one wallet is open. Neither answer has a proof, so each needs a
- * majority.
- */
+/** Sends a call whose answer proves nothing to the current members, until a majority agrees. */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class OpenCheck {
+final class MemberVote {
   private final LedgerCaller caller;
-  private final Address wallet;
+  private final int ledger;
+  private final Call call;
+  private final Function<Answer, @Nullable Boolean> readVote;
   private final Map<Node, Boolean> votes = new ConcurrentHashMap<>();
   private final Set<Node> outstanding = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Boolean> verdict = new CompletableFuture<>();
 
-  OpenCheck(LedgerCaller caller, Address wallet) {
+  /** readVote returns null for an answer that does not count. */
+  MemberVote(
+      LedgerCaller caller, int ledger, Call call, Function<Answer, @Nullable Boolean> readVote) {
     this.caller = caller;
-    this.wallet = wallet;
+    this.ledger = ledger;
+    this.call = call;
+    this.readVote = readVote;
+  }
+
+  /** Ends the vote, because another source has decided it. */
+  void setVerdict(boolean value) {
+    verdict.complete(value);
   }
 
   /** Blocks a virtual thread. Call it once. */
   boolean awaitVerdict(long deadlineNs) throws InterruptedException {
-    LedgerDirectory directory = caller.getDirectory(wallet.ledger());
+    LedgerDirectory directory = caller.getDirectory(ledger);
     try {
       while (true) {
         askMembers(caller.getChain().retryQuery(directory::getRoute, deadlineNs));
@@ -47,9 +56,9 @@ final class OpenCheck {
         if (System.nanoTime() - deadlineNs >= 0) {
           throw new ClientException(
               ProblemCode.TIMEOUT,
-              "timed out waiting for a majority of the members of ledger=" + wallet.ledger());
+              "timed out waiting for a majority of the members of ledger=" + ledger);
         }
-        directory.refreshRoute();
+        directory.refreshOrRelayRoute();
       }
     } finally {
       Scheduler.abandonFuture(verdict);
@@ -60,7 +69,6 @@ final class OpenCheck {
     EpochRecord epoch = route.getCurrentEpoch();
     List<Node> members =
         route.members().stream().filter(member -> epoch.findSeat(member.id()) != null).toList();
-    Call call = new Call.CheckOpen(wallet.key());
     for (Node member : members) {
       if (outstanding.add(member)) {
         caller.sendAttempt(
@@ -77,12 +85,11 @@ final class OpenCheck {
   }
 
   private void recordAnswer(Node member, Answer answer, List<Node> members, int majority) {
-    Boolean isOpen = answer instanceof Answer.Head;
-    if (isOpen
-        || (answer instanceof Answer.Problem problem && problem.code() == ProblemCode.NOT_FOUND)) {
-      votes.put(member, isOpen);
-      if (members.stream().map(votes::get).filter(isOpen::equals).count() >= majority) {
-        verdict.complete(isOpen);
+    Boolean vote = readVote.apply(answer);
+    if (vote != null) {
+      votes.put(member, vote);
+      if (members.stream().map(votes::get).filter(vote::equals).count() >= majority) {
+        verdict.complete(vote);
       }
     }
   }
