@@ -1,5 +1,7 @@
 # TypeScript: `sendBatch` threw after it had paid rows
 
+**Status:** fixed.
+
 **Found by** an independent tester of the TypeScript SDK.
 
 **How it showed.** An `onResult` that threw made `sendBatch` throw after three debits, although a call that throws promises to have sent nothing. The claim stayed unreleased.

@@ -1,5 +1,7 @@
 # Some batch names gave different batches in Java and TypeScript
 
+**Status:** fixed.
+
 **Found by** an independent tester of the clients.
 
 **How it showed.** `payroll-` with U+16EA0, sent in TypeScript and repeated on the command line with `--allow-similar`, paid twice.

@@ -1,5 +1,7 @@
 # A batch that lost the network discarded its results
 
+**Status:** fixed.
+
 **Found by** an independent tester of the Java SDK and the command line.
 
 **How it showed.** `pay-batch` exited with 1 after twice its timeout, without JSON, and its result file listed paid rows as unknown.

@@ -1,5 +1,7 @@
 # A batch overwrote another wallet's receipt
 
+**Status:** fixed.
+
 **Found by** an independent tester of the Java SDK and the command line.
 
 **How it showed.** Two wallets used one batch id and one `--receipts` directory. The first result file then named a receipt of the second wallet.

@@ -1,5 +1,7 @@
 # The payment of a request made later batches look paid
 
+**Status:** fixed.
+
 **Found by** an independent tester of the Java SDK and the command line.
 
 **How it showed.** After a wallet paid a payment request, unrelated rows that shared two fields with it were refused for ever.

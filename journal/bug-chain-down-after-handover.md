@@ -1,5 +1,7 @@
 # After a handover, old entries needed the chain
 
+**Status:** fixed.
+
 **Found by** an independent tester of the Java SDK and the command line.
 
 **How it showed.** During a chain outage, statements, batches, refunds and repeats timed out with `epoch=1 of ledger=0 is unknown`.

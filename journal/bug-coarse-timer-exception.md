@@ -1,5 +1,7 @@
 # A timer that threw dropped other timers
 
+**Status:** fixed.
+
 **Found by** a review of the code.
 
 **How it showed.** Only in a unit test; no task of the SDK is known to throw.

@@ -1,5 +1,7 @@
 # The web wallet and the command line read different memos from one CSV file
 
+**Status:** fixed.
+
 **Found by** an independent tester of the clients.
 
 **How it showed.** A memo cell ended in a line break. The command line paid the batch, and the page refused to continue it, because the paid row seemed edited.

@@ -1,5 +1,7 @@
 # A row of `1,250` paid 1
 
+**Status:** fixed.
+
 **Found by** an independent tester of the Java SDK and the command line. A developer found the padded rows.
 
 **How it showed.** With a column `reference` after the amount, `pay-batch` paid 1 and exited with 0. `operator import` and the web wallet had the same rule. A row that was aligned with spaces passed under any header, as did `12,5` and `1,250 €`.

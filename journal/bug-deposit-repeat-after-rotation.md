@@ -1,5 +1,7 @@
 # A deposit id applied twice across a key rotation
 
+**Status:** fixed.
+
 **Found by** a review of the code, and shown by an independent tester of the clients.
 
 **How it showed.** `deposit --id`, a rotation and the same command deposited again, or said that the account was empty.

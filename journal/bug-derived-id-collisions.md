@@ -1,5 +1,7 @@
 # Derived ids fell into reserved ranges
 
+**Status:** fixed.
+
 **Found by** an independent tester of the TypeScript SDK.
 
 **How it showed.** (a) One in 65,536 batch rows has an id of a payment request's form, and its status was a conflict. (b) A shop with a recovery key could not refund a payment whose id starts with `ffffffff-ffff`.

@@ -1,5 +1,7 @@
 # A full disk left an empty key file
 
+**Status:** fixed.
+
 **Found by** an independent tester of operations.
 
 **How it showed.** `rotate-key` failed without naming the path, and every repeat said that the file exists.

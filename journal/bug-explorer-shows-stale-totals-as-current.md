@@ -1,5 +1,7 @@
 # The explorer showed a cut-off operator's old totals as current
 
+**Status:** fixed.
+
 **Found by** an independent tester of the clients.
 
 **How it showed.** With the operator cut off from the other nodes, the ledger's panel kept update 21, "verified just now", while the leader was at update 90.

@@ -1,5 +1,7 @@
 # During a chain outage, an idle TypeScript client signed expired payments
 
+**Status:** fixed.
+
 **Found by** an independent tester of the TypeScript SDK.
 
 **How it showed.** After 60 idle blocks and a stop of the chain, payments and refunds ended as `expired`, although every node ran.

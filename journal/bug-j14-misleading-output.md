@@ -1,5 +1,7 @@
 # Misleading ids and exit codes of the wallet commands
 
+**Status:** open for the counts of concurrent runs, and for release 0.1.0. The rest is fixed.
+
 **Found by** earlier reviews and testers.
 
 **How it showed.** A refund that timed out printed an id of zeros. A memo of 129 bytes and `history --limit 0` exited with 1, not 2. `pay --dry-run` accepted an expired request. Concurrent batch runs each count a shared row as paid.
@@ -8,8 +10,8 @@
 
 **Fix.** The report omits the id. Those arguments, a long `--reference` and an invalid refund are usage errors. The dry run compares the expiry with the ledger's time. `refund` and `pay --request` exit with 4 if they time out before sending.
 
-The counts are unchanged. Concurrent runs sign equal requests, and a debit does not show which signature applied ([batch-identity.md](batch-identity.md)). The output says "paid during this run", which is true of each.
+**What is open.** Release 0.1.0 prints its own `MalformedException`, which no answer can improve ([outdated-clients.md](outdated-clients.md)). The counts are unchanged. Concurrent runs sign equal requests, and a debit does not show which signature applied ([batch-identity.md](batch-identity.md)). The output says "paid during this run", which is true of each.
 
-**Test.** `WalletRepeatIT`: `repeatableCommandsThatTimeOutAreUnknown`, `invalidArgumentsExitWithTwo` and `dryRunRefusesAnExpiredRequest`. All failed before the fix.
+**Test.** `WalletRepeatIT`: `repeatableCommandsThatTimeOutAreUnknown`, `invalidArgumentsExitWithTwo` and `dryRunRefusesAnExpiredRequest`. All failed before the fix. `BatchOverlapTest.concurrentRunsCountARowOnce` is marked as expected to fail.
 
 **Cost.** None.

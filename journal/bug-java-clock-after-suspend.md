@@ -1,5 +1,7 @@
 # After a suspend, the Java SDK signed expired requests
 
+**Status:** fixed.
+
 **Found by** a review of the code.
 
 **How it showed.** In a test whose chain and wall clock advance by 100 blocks while monotonic time stands still, the chosen expiry was in the past. No host was suspended.

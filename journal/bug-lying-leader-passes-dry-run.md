@@ -1,5 +1,7 @@
 # One node's answer made an unopened wallet count as open
 
+**Status:** fixed.
+
 **Found by** an independent tester of the clients.
 
 **How it showed.** A proxy replaced the leader's answer to `CheckOpen` by a head. A batch's review then called an address open that no wallet has. The payment would have been refunded.

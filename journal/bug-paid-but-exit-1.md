@@ -1,5 +1,7 @@
 # A completed payment exited with 1 and no id
 
+**Status:** fixed.
+
 **Found by** an independent tester of the Java SDK and the command line.
 
 **How it showed.** With standard output on a full disk, `pay` paid, and printed only `cannot write to standard output`. A repeat paid again.

@@ -1,5 +1,7 @@
 # A repeat said that the current key was revoked
 
+**Status:** fixed.
+
 **Found by** an independent tester of the Java SDK and the command line.
 
 **How it showed.** After an interrupted `pay --id` and a rotation whose file replaced the old one, the repeat failed for 30 blocks.

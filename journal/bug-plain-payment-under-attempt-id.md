@@ -1,5 +1,7 @@
 # A plain payment passed for the payment of a request
 
+**Status:** fixed.
+
 **Found by** an independent tester of the clients.
 
 **How it showed.** A payer sent a request's amount under the id of its first attempt, without `terms`. Paying the request then gave `completed`, but the shop's request stayed open.

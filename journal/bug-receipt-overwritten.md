@@ -1,5 +1,7 @@
 # `--receipt` overwrote another payment's receipt
 
+**Status:** fixed.
+
 **Found by** a review of the code.
 
 **How it showed.** A second payment with the same `--receipt` replaced the first one's proof.

@@ -1,5 +1,7 @@
 # `recover` reported success and revoked nothing
 
+**Status:** fixed.
+
 **Found by** an independent tester of the Java SDK and the command line.
 
 **How it showed.** A second recovery with the same `--output` exited with 0 and claimed to have revoked the other keys. The stolen key still paid, and the thief's view key still read.

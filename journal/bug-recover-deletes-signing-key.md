@@ -1,5 +1,7 @@
 # A repeated `recover` deleted the wallet's signing key
 
+**Status:** fixed.
+
 **Found by** an independent tester of the clients.
 
 **How it showed.** The first run's delayed request installed the key while the second run's request expired. The second run reported `expired` and deleted the file.

@@ -1,5 +1,7 @@
 # TypeScript: `sendPayment` under a paid request's id paid again
 
+**Status:** fixed.
+
 **Found by** an independent tester of the TypeScript SDK.
 
 **How it showed.** `payRequest` returns the request's id. `sendPayment` with that id paid the amount a second time. With a payer, `getIncomingStatus` and `refundPayment` did not find the request's payment.

@@ -1,5 +1,7 @@
 # A delayed request undid a later key change
 
+**Status:** fixed.
+
 **Found by** an independent tester of the clients. A developer found the same for recoveries.
 
 **How it showed.** `addViewKey` timed out, a repeat and a revocation completed, and then the first request arrived: the key read the wallet again. In the same way, a delayed recovery replaced the key of a later one.

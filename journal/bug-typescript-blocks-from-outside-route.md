@@ -1,5 +1,7 @@
 # The TypeScript SDK asked operators outside a route for blocks
 
+**Status:** fixed.
+
 **Found by** a reader of the code, as a lead. A developer reproduced it against a mock network only.
 
 **How it showed.** While the chain was down, the client contacted the URL of an operator that had no seat on the ledger.

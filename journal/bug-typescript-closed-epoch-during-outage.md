@@ -1,5 +1,7 @@
 # After a handover, the TypeScript SDK needed the chain to verify older proofs
 
+**Status:** fixed.
+
 **Found by** a developer, who looked for the mistake of `bug-chain-down-after-handover.md` in this SDK. It was shown against a mock network only.
 
 **How it showed.** A client that had refreshed its route after a handover could not verify a certificate of the closed epoch once the chain was down.

@@ -1,5 +1,7 @@
 # During a chain outage, an idle TypeScript client could not read
 
+**Status:** fixed.
+
 **Found by** a reader of the code, as a lead. A developer reproduced it on a real cluster.
 
 **How it showed.** After 1,500 idle blocks and a stop of the chain, `getBalance` timed out after 6 blocks, the default ratio, with `the credential has expiry=900; expected 1541..2081`.

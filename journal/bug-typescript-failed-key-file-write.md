@@ -1,5 +1,7 @@
 # A failed write left key files that blocked a repeat in TypeScript
 
+**Status:** fixed.
+
 **Found by** a developer, who looked for the mistake of `bug-empty-key-file-after-full-disk.md` in this SDK.
 
 **How it showed.** If `KEY.recovery` existed, `createWallet` failed and left a new `KEY` beside another wallet's recovery key. A failed write or sync left its incomplete file.

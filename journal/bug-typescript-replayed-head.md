@@ -1,5 +1,7 @@
 # One node's old head set the TypeScript SDK's expiries
 
+**Status:** fixed.
+
 **Found by** a developer, after an independent tester of the clients had shown the same in the Java SDK. It was shown against a mock network only.
 
 **How it showed.** With the chain down, an idle client took its height from the leader's head. A leader that replayed an old one made it sign requests that had already expired.

@@ -1,5 +1,7 @@
 # After a suspend, the TypeScript SDK signed expired payments
 
+**Status:** fixed.
+
 **Found by** a reader of the code, as a lead. A developer reproduced it on a real cluster whose chain was stopped, by setting the client's `performance.now` back by its 1,500 idle blocks, as a suspend does. No host was suspended.
 
 **How it showed.** The first payment ended as `expired`, which is final for its id.

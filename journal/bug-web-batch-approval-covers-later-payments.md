@@ -1,5 +1,7 @@
 # A resumed web batch paid a row twice under an earlier approval
 
+**Status:** fixed.
+
 **Found by** an independent tester of the clients.
 
 **How it showed.** The user approved one row that resembled an earlier payment, and the batch stopped in an outage. Another row was then paid by hand. At the next unlock the batch paid it again without a question.

@@ -1,5 +1,7 @@
 # The web wallet deleted a stored batch when its key had been replaced
 
+**Status:** fixed.
+
 **Found by** an independent tester of the clients.
 
 **How it showed.** After a rotation elsewhere, unlocking the old key deleted the unfinished batch, unpaid and without a message.

@@ -1,5 +1,7 @@
 # The web wallet lost keys that it had created
 
+**Status:** fixed.
+
 **Found by** a reader of the code, as a lead. A developer and an independent tester of the clients each reproduced it in Chromium against a real cluster.
 
 **How it showed.**

@@ -1,5 +1,7 @@
 # A browser crash lost a recovery key and a payment in flight
 
+**Status:** fixed.
+
 **Found by** an independent tester of the clients.
 
 **How it showed.** Chromium was killed 2 s after an action. The ledger named a recovery key of which no copy existed. A payment in flight was no longer listed, so the user paid again.

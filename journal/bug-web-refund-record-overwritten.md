@@ -1,5 +1,7 @@
 # Refunds from two tabs overwrote each other's stored record
 
+**Status:** fixed.
+
 **Found by** a reader of the code, as a lead. A developer reproduced it in Chromium against a real cluster, and an independent tester of the clients did so with one tab.
 
 **How it showed.** Two tabs signed refunds of 30 and 20 of one payment while the ledger was unreachable. The ledger paid 30, and the page listed one refund: 20, completed.

@@ -1,5 +1,7 @@
 # A payer's memo became a formula in the web wallet's statement
 
+**Status:** fixed.
+
 **Found by** an independent tester of the clients.
 
 **How it showed.** LibreOffice Calc, with a semicolon among its separators, evaluated the memo `order 17;=1234*2;` of an exported statement.

@@ -1,5 +1,7 @@
 # The repeat of a paid withdrawal was a conflict after a key rotation
 
+**Status:** fixed.
+
 **Found by** an independent tester of the TypeScript SDK.
 
 **How it showed.** A withdrawal without an account, a rotation, and the same call again gave `ConflictError`. The command line advised a new id, which would withdraw twice.
@@ -13,4 +15,4 @@ Ignoring the account altogether would have reported a withdrawal to a third part
 
 **Cost.** Such a repeat reads the history up to that key's entry.
 
-**Java.** The rule applies if the account is that of the caller's signing key: `WalletRepeatIT.withdrawalAndDepositRepeatAfterARotation`.
+**Java.** The rule applies to `withdrawFunds(id, amount)`: `WalletRepeatIT.withdrawalAndDepositRepeatAfterARotation`.

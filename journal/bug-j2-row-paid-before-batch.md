@@ -1,0 +1,19 @@
+# A row that was paid outside its batch over 5 days earlier is paid again (J2)
+
+**Status:** open before the first run. Fixed after a refused run.
+
+**Found by** an earlier review of batches ([batch-identity.md](batch-identity.md)).
+
+**How it showed.** A run was refused for its balance, a row was paid by hand, and the repeat paid it again a week later. Likewise, the refusal of a similar row lapsed after 5 days, so a job that retried daily paid it in the end.
+
+**Cause.** The 5 days count back from the first record of the batch, and a refused run left none.
+
+**Fix.** In both SDKs, a run that is refused for its balance or by its review commits a release record if the batch has none. It moves no money, and is no history entry.
+
+**What is open.** A payment more than 5 days before the first such run. No fix is possible: the ledger then holds the same entries as for last week's payroll, which must not stop this week's.
+A dry run, and a file that is refused as invalid, do not date a batch either. The review lists an equal older payment.
+
+**Tests.** `BatchOverlapTest`: `runThatIsRefusedForItsBalanceDatesTheBatch` and `refusalOfASimilarRowDoesNotLapse` failed before the fix, as did their counterparts in `batches.test.ts`.
+`rowThatWasPaidByHandSixDaysBeforeTheFirstRunIsNotPaidAgain` is marked as expected to fail.
+
+**Cost.** One commit in the first refused run. Waiting no longer lifts a refusal; a confirmation does.

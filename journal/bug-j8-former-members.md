@@ -1,0 +1,19 @@
+# Former members could forge proofs for 30 blocks (J8)
+
+**Status:** open for a client with an outdated route. Fixed for every client that knows of the epoch's end.
+
+**Found by** an earlier review ([member-statements.md](member-statements.md)). A developer found the case of the cached route. Both were shown against a mock network only.
+
+**How it showed.** For 30 blocks after an epoch, a receipt that only its former majority had signed verified. Later, the Java SDK asked the members of its cached route to confirm it, who could be the same former members.
+
+**Cause.** Both SDKs trusted such members while they could be convicted. `verifyReceipt` in Java refreshed the epoch, but not the route.
+
+**Fix.** Every proof of an ended epoch, except of its recorded end, needs a majority of the current members. Java polls no route whose epoch it knows to have ended.
+
+**What is open.** A client that has not learned of the end takes the former members for the current ones: during a chain outage, or for its first call after up to 10 (Java) or 30 (TypeScript) idle blocks.
+Closing that needs the chain for every answer, and payments must go on without it. The check of a receipt always asks the chain. The chain itself still accepts an ended epoch's certificate for 30 blocks ([chain.md](../docs/chain.md)).
+
+**Tests.** `DishonestNodeTest`: `formerMembersForgeNoReceiptInTheFirstBlockAfterTheirEpoch` and `formerMembersOfACachedRouteConfirmNoReceipt` failed before the fix, as did "a proof of an ended epoch" in `statements.test.ts`.
+`formerMembersForgeNoOutcomeForAClientThatCannotReachTheChain` is marked as expected to fail.
+
+**Cost.** Right after a handover, a proof of the old epoch waits for one poll, and for a majority of the new members to hold that update.
