@@ -8,7 +8,7 @@
 
 **Cause.** The page opened IndexedDB once.
 
-**Fix.** It opens the database again when the browser closes it.
+**Fix.** Each transaction opens its own connection. Reopening at the `close` event was tried first, and failed with an `AbortError`.
 
 **Tests.** `web/test/wallet-crashes.ts`, "a tab pays after".
 

@@ -15,15 +15,22 @@ function waitForRequest<T>(request: IDBRequest<T>): Promise<T> {
   });
 }
 
+/** Each transaction has its own connection, because clearing the site's data closes an open one. */
+function openDatabase(): Promise<IDBDatabase> {
+  const request = indexedDB.open(DATABASE_NAME);
+  request.onupgradeneeded = () => request.result.createObjectStore(STORE_NAME);
+  return waitForRequest(request);
+}
+
 /** The durable copy of the localStorage items whose names start with `prefix`. */
 export class StorageSnapshots {
   /** Settles once the items that a crash has lost are back. Use no item before that. */
-  database: Promise<IDBDatabase>;
+  readonly restoration: Promise<void>;
   readonly #revisionItem: string;
 
   constructor(private readonly prefix: string) {
     this.#revisionItem = prefix + REVISION_ITEM;
-    this.database = this.#openDatabase();
+    this.restoration = this.#restoreSnapshot();
     // Another tab's snapshot may lack a change that this tab made at the same time.
     addEventListener("storage", ({ key }) => {
       if (key === this.#revisionItem) this.saveSnapshot().catch(() => {});
@@ -40,8 +47,10 @@ export class StorageSnapshots {
 
   /** Resolves once the current items are on disk. */
   async saveSnapshot(): Promise<void> {
-    const database = await this.database;
+    await this.restoration;
+    const database = await openDatabase();
     const transaction = database.transaction(STORE_NAME, "readwrite", { durability: "strict" });
+    database.close();
     const store = transaction.objectStore(STORE_NAME);
     // The items are read once the transaction runs, so no tab replaces a snapshot by an older one.
     store.count().onsuccess = () => store.put(this.#loadItems(), this.prefix);
@@ -51,22 +60,16 @@ export class StorageSnapshots {
     });
   }
 
-  async #openDatabase(): Promise<IDBDatabase> {
-    const request = indexedDB.open(DATABASE_NAME);
-    request.onupgradeneeded = () => request.result.createObjectStore(STORE_NAME);
-    const database = await waitForRequest(request);
-    // The browser closes the connection when the user clears the site's data.
-    database.onclose = () => {
-      this.database = this.#openDatabase();
-    };
+  async #restoreSnapshot(): Promise<void> {
+    const database = await openDatabase();
     const snapshot: Snapshot | undefined = await waitForRequest(
       database.transaction(STORE_NAME).objectStore(STORE_NAME).get(this.prefix),
     );
+    database.close();
     if (snapshot && Number(snapshot[this.#revisionItem] ?? 0) > this.#loadRevision())
       this.#restoreItems(snapshot);
     // The item has its final length from now on, so a full storage fails a change and not its revision.
     if (this.#loadRevision() === 0) localStorage.setItem(this.#revisionItem, `${Date.now()}`);
-    return database;
   }
 
   #restoreItems({ [this.#revisionItem]: revision = "", ...items }: Snapshot): void {

@@ -31,7 +31,7 @@ export class WalletStorage {
   /** Without IndexedDB the stored key can still be read and downloaded, and flushWrites fails. */
   static async openStorage(networkId: string): Promise<WalletStorage> {
     const storage = new WalletStorage(networkId);
-    await storage.#snapshots.database.catch(() => {});
+    await storage.#snapshots.restoration.catch(() => {});
     return storage;
   }
 
