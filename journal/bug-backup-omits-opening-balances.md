@@ -12,4 +12,4 @@
 
 **Test.** `BackupIntegrityTest.restoresProcessesThatHaveNeverStarted` and `refusesToBackUpALostStore` failed before the fix.
 
-**Cost.** None.
+**Cost.** A chain from `genesis` cannot be backed up before its first start, because it looks like one without its disk.

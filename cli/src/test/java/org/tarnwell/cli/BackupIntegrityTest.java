@@ -164,6 +164,9 @@ class BackupIntegrityTest {
         .isEqualTo(GenesisFiles.readUpdates(operator.resolve("data")));
     assertThat(restored.resolve("data/restored")).exists();
     Files.delete(archive);
+    // Only this file, which genesis does not write, tells a new chain from one without its disk.
+    backUpChain().requireFailure("start the process first");
+    Files.createFile(chain.resolve("data/skip-unreachable-nodes"));
     backUpChain().requireSuccess();
     runMain("chain", "restore", "--config", chain.resolve("config.json"), archive).requireSuccess();
     assertThat(chain.resolve("data/skip-unreachable-nodes")).doesNotExist();
@@ -178,6 +181,13 @@ class BackupIntegrityTest {
     Map<Path, Hash> before = hashFiles(operator);
     restoreOperator(operator).requireSuccess();
     assertThat(hashFiles(operator)).containsAllEntriesOf(before);
+  }
+
+  @Test
+  void restoreExplainsAMissingKey() throws IOException {
+    backUpOperator().requireSuccess();
+    Files.delete(operator.resolve("key.json"));
+    restoreOperator(operator).requireFailure("Restore into a new directory");
   }
 
   /** Moves the TLS files to target, and configures their absolute paths as operator init does. */

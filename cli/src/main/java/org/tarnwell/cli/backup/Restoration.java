@@ -145,6 +145,11 @@ public final class Restoration {
   }
 
   private void requireSameOwner(Owner owner, BackupArchive.Manifest manifest) throws IOException {
+    if (Files.notExists(owner.keyFile())) {
+      throw new CommandException(
+          "key_file=%s does not exist, so the backup's owner cannot be checked. Restore into a new directory, which installs the key."
+              .formatted(owner.keyFile()));
+    }
     PublicKey key = KeyFiles.readPublicPart(owner.keyFile()).publicKey();
     if (!key.equals(manifest.operatorKey()) || !owner.networkId().equals(manifest.networkId())) {
       throw new CommandException(
