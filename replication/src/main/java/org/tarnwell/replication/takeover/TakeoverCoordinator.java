@@ -118,9 +118,46 @@ public final class TakeoverCoordinator {
       context.host().logEvent("freeze", log.getLedgerId(), "epoch=" + rules.getRecord().epoch());
       renewal.restartTimeout(context.getTimeouts().getAbsenceMicros());
       repeatStallAccusations();
-
-      context.host().scheduleTask(context.getTickMicros() / 2, rules::markReportDue);
+      scheduleReport(new Deadline(peers.getClock(), context.getTimeouts().getProgressMicros()));
     }
+  }
+
+  /** Leaves time to fetch longer heads: half a tick, or until fetchWait if the base needs them. */
+  private void scheduleReport(Deadline fetchWait) {
+    context
+        .host()
+        .scheduleTask(
+            context.getTickMicros() / 2,
+            () -> {
+              // The clock of a closed replica stops.
+              if (!log.isClosed() && !fetchWait.isExpired() && wouldDisputeBase()) {
+                scheduleReport(fetchWait);
+              } else {
+                rules.markReportDue();
+              }
+            });
+  }
+
+  /**
+   * Returns whether a report at this node's head would leave the window open for dispute_blocks: a
+   * member is silent, and too many of the others hold longer logs. Once the window can have
+   * started, the report must not be late, so this is false.
+   */
+  private boolean wouldDisputeBase() {
+    int silentCount = 0;
+    int aheadCount = 0;
+    for (int member : rules.getRecord().listMembers()) {
+      if (member != context.self() && !context.submitter().isConvicted(member)) {
+        PeerMessage.Status status = peers.findRecentStatus(member);
+        silentCount += status == null ? 1 : 0;
+        aheadCount += status != null && status.head().height() > log.getHeight() ? 1 : 0;
+      }
+    }
+    return rules.getRecord().state() == EpochRecord.State.ACTIVE
+        && reports.size() < thresholds.majority()
+        && silentCount > 0
+        && aheadCount > 0
+        && thresholds.memberCount() - silentCount - aheadCount < thresholds.agreementThreshold();
   }
 
   private void repeatStallAccusations() {
