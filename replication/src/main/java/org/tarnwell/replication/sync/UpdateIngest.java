@@ -45,6 +45,12 @@ public final class UpdateIngest {
 
   private static final long MAX_METERED_BYTES = 32 << 20;
 
+  /**
+   * As many updates as an honest leader has in flight. The checks of a dropped candidate still run,
+   * and no peer is charged for them, so nothing else bounds a leader's share of the verifier.
+   */
+  private static final int MAX_VERIFYING_UPDATES = 12;
+
   private enum Stage {
     UNCHECKED,
     VERIFYING,
@@ -99,6 +105,9 @@ public final class UpdateIngest {
   private int lastProposer = -1;
 
   private boolean isDraining;
+
+  /** The updates whose checks are at the verifier, whether or not they are still candidates. */
+  private int verifyingCount;
 
   /** The execution time since this replica last yielded the thread. */
   private long usedMicros;
@@ -262,6 +271,7 @@ public final class UpdateIngest {
 
   private void beginChecks(Candidate candidate) {
     if (candidate.stage != Stage.UNCHECKED
+        || isVerifierFull()
         || candidate.update.header().chainHeight() > context.chain().getHeight()
         || getPermission(candidate) != UpdateValidator.Permission.APPEND) {
       return;
@@ -283,19 +293,29 @@ public final class UpdateIngest {
       return;
     }
     candidate.stage = Stage.VERIFYING;
+    verifyingCount++;
     context
         .host()
         .verifySignatures(
             checks,
             passed -> {
+              boolean wasFull = isVerifierFull();
+              verifyingCount--;
               int firstFailed = passed.nextClearBit(0);
               if (candidate.stage == Stage.VERIFYING) {
                 Stage failure =
                     firstFailed < requestCheckCount ? Stage.BAD_SIGNATURE : Stage.BAD_DELIVERY;
                 candidate.stage = firstFailed < checks.size() ? failure : Stage.VERIFIED;
                 drainCandidates();
+              } else if (wasFull) {
+                // The update after the head may have waited for its checks.
+                drainCandidates();
               }
             });
+  }
+
+  private boolean isVerifierFull() {
+    return verifyingCount >= MAX_VERIFYING_UPDATES;
   }
 
   /**
@@ -441,6 +461,9 @@ public final class UpdateIngest {
   /** Returns whether the update after the head has arrived, and waits for checks or the thread. */
   public boolean isBusy() {
     Candidate next = byParent.get(log.getId().hash());
-    return next != null && (next.stage == Stage.VERIFYING || usedMicros >= SLICE_MICROS);
+    return next != null
+        && (next.stage == Stage.VERIFYING
+            || (next.stage == Stage.UNCHECKED && isVerifierFull())
+            || usedMicros >= SLICE_MICROS);
   }
 }
