@@ -3,11 +3,12 @@ package org.tarnwell.server.peer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,10 @@ public final class PeerTransport implements AutoCloseable {
   private final PeerTls tls = new PeerTls();
   private final Map<Integer, PeerLink> linksById = new HashMap<>();
   private final Map<PublicKey, PeerLink> linksByKey = new HashMap<>();
-  private final LinkedHashSet<PeerConnection> unauthenticated = new LinkedHashSet<>();
+
+  /** The client address of each accepted connection without a hello, oldest first. */
+  private final Map<PeerConnection, InetAddress> unauthenticated = new LinkedHashMap<>();
+
   private final Map<Class<?>, long[]> sentMessages = new HashMap<>();
   private int ownId = -1;
   private boolean isParticipant;
@@ -119,9 +123,24 @@ public final class PeerTransport implements AutoCloseable {
     int maxCount =
         DescriptorBudget.UNAUTHENTICATED_PEERS.limitCount(MAX_UNAUTHENTICATED_CONNECTIONS);
     while (unauthenticated.size() >= maxCount) {
-      unauthenticated.removeFirst().closeConnection();
+      evictUnauthenticated();
     }
-    unauthenticated.add(new PeerConnection(this, channel, null));
+    unauthenticated.put(new PeerConnection(this, channel, null), Sockets.getClientAddress(channel));
+  }
+
+  /** Closes the oldest connection among those of the addresses that have the most. */
+  private void evictUnauthenticated() {
+    Map<InetAddress, Integer> counts = new HashMap<>();
+    unauthenticated.values().forEach(address -> counts.merge(address, 1, Integer::sum));
+    Integer maxCount = Collections.max(counts.values());
+    PeerConnection oldest =
+        unauthenticated.entrySet().stream()
+            .filter(entry -> maxCount.equals(counts.get(entry.getValue())))
+            .findFirst()
+            .orElseThrow()
+            .getKey();
+    unauthenticated.remove(oldest);
+    oldest.closeConnection();
   }
 
   public void updatePeer(OperatorRecord operator) {
