@@ -1,6 +1,7 @@
 package org.tarnwell.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -97,5 +98,20 @@ final class EntryPrivacyTest {
     Result.WalletEntry debit = (Result.WalletEntry) ledger.results.get(debitIndex);
     assertThat(debit.previous()).isEqualTo(Hash.ZERO);
     assertThat(debit.predatesFormatThree()).isFalse();
+  }
+
+  @Test
+  void outcomeOfFormatOneShowsNoBalance() {
+    TestLedger ledger = new TestLedger(0, new TestChain(), 2, 1000, 200);
+    ledger.skipsUpgrade = true;
+    ledger.clockMillis = 0;
+    ledger.salt = null;
+    UpdateBuilder builder = ledger.beginUpdate();
+    builder.addEntry(ledger.createTransfer(0, ledger.getAddress(1), 10));
+    String credit =
+        Json.writeString(TestLedger.createProof(ledger.finishUpdate(builder), 1).redact().result());
+    assertThat(credit).contains("\"amount\":\"10\"");
+
+    expectFailure("j44-format-1-balances", () -> assertThat(credit).doesNotContain("balance"));
   }
 }

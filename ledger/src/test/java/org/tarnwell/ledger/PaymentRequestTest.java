@@ -1,6 +1,7 @@
 package org.tarnwell.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.HashSet;
 import java.util.List;
@@ -145,5 +146,23 @@ final class PaymentRequestTest {
         .filter(Result.RequestPayment.class::isInstance)
         .map(result -> ((Result.RequestPayment) result).requestId())
         .toList();
+  }
+
+  /** The capacity is a 1,024th of a ledger's. The flooded source's other wallets share its rows. */
+  @Test
+  void floodOfPaidRequestsRefusesNoOtherPayer() {
+    PaidRequests requests = new PaidRequests(4096);
+    for (int index = 0; index < 2048; index++) {
+      assertThat(requests.checkPayment(TERMS, new UUID(0, index), 0, 1)).isNull();
+      requests.addRow(0, new PaidRequests.Row(new UUID(0, index), 0));
+    }
+    for (int index = 0; index < 4; index++) {
+      requests.addRow(0, new PaidRequests.Row(new UUID(1, index), 1));
+    }
+
+    for (int sourceLedger : List.of(0, 1)) {
+      Reason reason = requests.checkPayment(TERMS, new UUID(2, 0), sourceLedger, 1);
+      expectFailure("j41-paid-request-quota", () -> assertThat(reason).isNull());
+    }
   }
 }

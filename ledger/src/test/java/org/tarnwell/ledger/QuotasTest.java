@@ -1,6 +1,7 @@
 package org.tarnwell.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.UUID;
 import java.util.function.IntFunction;
@@ -93,5 +94,27 @@ final class QuotasTest {
     assertThat(floodLedger(5, _ -> ledger.createTransfer(1, funded, 1))).isEqualTo(5);
     chain.advanceBlocks(10);
     assertThat(floodLedger(100, _ -> createFreeRequest(overdraft))).isBetween(16, 19);
+  }
+
+  /** The SDKs search for at most 24 bits. The counters are precomputed, at 2^24 hashes each. */
+  @Test
+  void openWithTheSdksWorkIsAdmittedDuringAFloodWithWork() {
+    floodLedger(Quotas.FREE_WALLETS + 2000, _ -> createFreeRequest(new Action.Open()));
+    chain.advanceBlocks(1);
+    for (int bitCount = 0; bitCount < 24; bitCount += Quotas.WORK_STEP_BITS) {
+      assertThat(ledger.offerEntry(createOpenWithWork(ledger.getAddress(600 + bitCount), bitCount)))
+          .isEqualTo(Admission.APPLIED);
+    }
+    assertThat(ledger.offerEntry(createOpenWith24Bits(501, 8_352_866)))
+        .isEqualTo(Admission.APPLIED);
+    Admission admission = ledger.offerEntry(createOpenWith24Bits(502, 1_974_972));
+
+    expectFailure("j41-work-flood", () -> assertThat(admission).isEqualTo(Admission.APPLIED));
+  }
+
+  private Entry createOpenWith24Bits(int walletIndex, long startCounter) {
+    Address wallet = ledger.getAddress(walletIndex);
+    UUID id = RequestWork.findId(wallet.key(), new UUID(1, startCounter), 24);
+    return TestLedger.wrapRequest(new Request(wallet, id, chain.getHeight(), new Action.Open()));
   }
 }

@@ -1,6 +1,7 @@
 package org.tarnwell.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -37,6 +38,7 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.replication.host.NodeQueries.ReadAccess;
 import org.tarnwell.server.config.ResourceLimits;
 
@@ -273,5 +275,47 @@ class ReadAuthorizationTest {
       }
     }
     assertThat(fixture.node.calls).isEmpty();
+  }
+
+  /** Each call to the node is a lookup, so their number determines the response time. */
+  @Test
+  void wrongPaymentCredentialCostsEqualLookupsForUsedAndUnusedIds() throws Exception {
+    Answer debit = createOutcome(createEntry(EntryType.DEBIT, WALLET, new Address(3, WALLET), 5));
+    Answer notFound = Answer.Problem.createProblem(ProblemCode.NOT_FOUND, "");
+    Call usedId = new Call.GetOutcome(WALLET, ID);
+    fixture.node.callHandler =
+        (call, reply) -> reply.accept(call.call().equals(usedId) ? debit : notFound);
+    List<Integer> lookupCounts = new ArrayList<>();
+    for (Call call : List.of(usedId, new Call.GetOutcome(WALLET, new UUID(3, 4)))) {
+      fixture.node.calls.clear();
+      assertThat(findCode(sendCall(call, new Credential.Payment(Hash.ZERO))))
+          .isEqualTo(ProblemCode.NOT_FOUND);
+      lookupCounts.add(fixture.node.calls.size());
+    }
+
+    expectFailure(
+        "j44-timing-shows-used-id",
+        () -> assertThat(lookupCounts.getFirst()).isEqualTo(lookupCounts.getLast()));
+  }
+
+  /** The second request needs no key, only the bytes of the first one's credential. */
+  @Test
+  void copiedReadGrantOpensNoOtherCall() throws Exception {
+    Credential.Reader grant = createReader(OWNER);
+    assertThat(sendCall(new Call.GetOutcome(WALLET, ID), grant)).isEqualTo(SECRET);
+    Credential copy =
+        new Credential.Reader(grant.key(), grant.node(), grant.expiry(), grant.signature());
+    Answer answer = sendCall(READ, copy);
+
+    expectFailure("j44-bearer-read-grant", () -> assertThat(answer).isNotEqualTo(SECRET));
+  }
+
+  @Test
+  void refusalNeedsItsOwnPaymentCredential() throws Exception {
+    Answer refusal = createOutcome(new Result.Refusal(3, 1, Reason.NO_HEADROOM));
+    fixture.node.callHandler = (_, reply) -> reply.accept(refusal);
+    Answer answer = sendCall(new Call.GetCredit(3, 1), new Credential.Payment(Hash.ZERO));
+
+    expectFailure("j44-public-refusal", () -> assertThat(answer).isNotEqualTo(refusal));
   }
 }

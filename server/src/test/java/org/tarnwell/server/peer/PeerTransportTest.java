@@ -2,6 +2,7 @@ package org.tarnwell.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.server.testing.Polling.waitUntil;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -9,8 +10,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -617,5 +622,57 @@ class PeerTransportTest {
     assertThat(hub.receivedBySender.get(flooder.id))
         .isEqualTo(
             IntStream.range(0, floodCount).mapToObj(PeerTransportTest::createMessage).toList());
+  }
+
+  /** A valid message has one tag list per destination ledger. Decoding is not preemptible. */
+  @Test
+  void peerWithoutALedgerCannotHaveAMillionItemsDecodedInOneEvent() throws Exception {
+    TestPeer hub = new TestPeer(0);
+    TestPeer faulty = new TestPeer(1);
+    introducePeers(hub, faulty);
+    hub.setParticipants(0);
+    Attestation vote = new Attestation(Attestation.Kind.VOTE, UpdateId.createOrigin(0));
+    faulty.sendMessage(
+        0,
+        new PeerMessage.Attest(
+            0,
+            new SignedAttestation(vote, 1, createSigner(1).signRecord(vote)),
+            Collections.nCopies(1_000_000, new ChannelTags(1, Bytes.EMPTY))));
+    waitUntil(
+        "the message arrives or is refused", () -> hub.received.size() + hub.getRejections() > 0);
+
+    expectFailure("j40-large-peer-frame", () -> assertThat(hub.received.size()).isZero());
+  }
+
+  @Test
+  void connectionsFromOneAddressEvictNoOtherAddressesHandshake() throws Exception {
+    TestPeer server = new TestPeer(0);
+    InetAddress serverAddress = InetAddress.getByName("127.0.0.1");
+    List<SocketChannel> flood = new ArrayList<>();
+    try (Socket other =
+        new Socket(serverAddress, server.port, InetAddress.getByName("127.0.0.2"), 0)) {
+      for (int index = 0; index < 600; index++) {
+        flood.add(SocketChannel.open(new InetSocketAddress(serverAddress, server.port)));
+        flood.getLast().configureBlocking(false);
+      }
+      waitUntil(
+          "the connections beyond the limit of 512 are closed",
+          () -> flood.stream().filter(PeerTransportTest::isClosedByServer).count() >= 600 - 512);
+
+      other.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      waitUntil("the server reads the other address's input", () -> server.getRejections() > 0);
+    } finally {
+      for (SocketChannel socket : flood) {
+        socket.close();
+      }
+    }
+  }
+
+  private static boolean isClosedByServer(SocketChannel socket) {
+    try {
+      return socket.read(ByteBuffer.allocate(64)) < 0;
+    } catch (IOException reset) {
+      return true;
+    }
   }
 }

@@ -1,0 +1,58 @@
+package org.tarnwell.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.Transaction;
+
+/** The block space and the memory that transactions within the free allowances take. */
+class ResourceUseTest {
+  private static final int FLOODED_LEDGER_COUNT = 25;
+
+  /** Two payouts per block stay within a ledger's allowance for ever. */
+  @Test
+  void payoutsThatFillEveryBlockPayAFee() {
+    TestNetwork network = new TestNetwork(30, 5, 2 * FLOODED_LEDGER_COUNT, 1);
+    network.checksReplay = false;
+    long height = 0;
+    for (int block = 0; block < 2 * SlotFees.FREE_USAGE; block++) {
+      for (int index = 0; index < 2 * FLOODED_LEDGER_COUNT; index++) {
+        network.submitValid(
+            network.createWithdrawal(
+                index % FLOODED_LEDGER_COUNT, ++height, 50, 1, network.getHeight()));
+      }
+      List<Transaction> transactions = network.createBlock().transactions();
+      assertThat(transactions).hasSize(network.genesis.blockCapacity());
+    }
+
+    expectFailure(
+        "j41-free-payouts", () -> assertThat(network.chain.getSummary().burned()).isPositive());
+  }
+
+  /** The snapshot holds what the chain keeps in memory. Each period outlasts an order's expiry. */
+  @Test
+  void stateStopsGrowingUnderAConstantLoad() {
+    TestNetwork network = TestNetwork.createNetwork(5);
+    network.checksReplay = false;
+    runConstantLoad(network, 200);
+    int earlierBytes = network.chain.createSnapshot().length;
+    runConstantLoad(network, 200);
+    int laterBytes = network.chain.createSnapshot().length;
+
+    expectFailure(
+        "j42-unbounded-growth", () -> assertThat(laterBytes).isLessThanOrEqualTo(earlierBytes));
+  }
+
+  private static void runConstantLoad(TestNetwork network, int blockCount) {
+    for (int block = 0; block < blockCount; block++) {
+      long height = network.getHeight();
+      Transaction order =
+          network.createOrder(0, height, new AccountOrder.Pay(network.getKey(1), 1));
+      Transaction payout = network.createWithdrawal(0, height + 1, 50, 1, height);
+      assertThat(network.commitTransactions(order, payout).transactions()).contains(order, payout);
+    }
+  }
+}
