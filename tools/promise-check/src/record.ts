@@ -30,8 +30,8 @@ export interface RequestRecord {
   startMs: number;
   /** When the final status was verified. */
   endMs?: number;
-  /** The nodes that answered a submission with `overloaded`. */
-  overloadedNodes: Set<number>;
+  /** The submissions that were answered with `overloaded`, in order. */
+  overloadRefusals: { node: number; timeMs: number }[];
   /** One item per answered send: the first, duplicates, conflicting content and status queries. */
   outcomes: SavedResult[];
   /** The credit or refusal of a debit. */
@@ -131,6 +131,8 @@ export class RunRecord {
   absences: AbsenceRecord[] = [];
   deferredSubmissions: DeferredSubmission[] = [];
   boundedFaults: BoundedFault[] = [];
+  /** When each round's faults had ended. No fault starts until every ledger has recovered. */
+  faultEndTimesMs: number[] = [];
   /** One operator index per damaged disk, and per `store_corrupt` event in a log. */
   damagedStores: number[] = [];
   discardedStores: number[] = [];

@@ -56,7 +56,8 @@ async function submitRequest(
       (answer, { node }) => {
         if (answer.kind !== "problem")
           return client.verifyOutcome(wallet.address, request.id, answer);
-        if (answer.code === "overloaded") record.overloadedNodes.add(node);
+        if (answer.code === "overloaded")
+          record.overloadRefusals.push({ node, timeMs: performance.now() });
         if (answer.code === "destination_unavailable")
           client.record.deferredSubmissions.push({ node, request, timeMs: performance.now() });
         return !isInHistory && client.chain.getHeight() > expiry ? null : undefined;
@@ -144,7 +145,7 @@ export async function executeRequest(
     request,
     startMs: performance.now(),
     outcomes: [],
-    overloadedNodes: new Set(),
+    overloadRefusals: [],
     status: "unknown",
   };
   client.record.requests.push(record);

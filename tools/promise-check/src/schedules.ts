@@ -109,6 +109,7 @@ export async function runRounds(
       const operators = listByzantineOperators(faults);
       record.falseAccusations.push({ operators, startHeight, endHeight: faultEndHeight + 2 });
     }
+    record.faultEndTimesMs.push(performance.now());
     const slowestLedger = await session.waitForRecovery();
     const resources = network.measureResources();
     console.log(

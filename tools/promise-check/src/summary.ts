@@ -34,7 +34,7 @@ export function summarizeRecord(record: RunRecord): object {
       ),
       String,
     ),
-    overloaded_requests: record.requests.filter((request) => request.overloadedNodes.size > 0)
+    overloaded_requests: record.requests.filter((request) => request.overloadRefusals.length > 0)
       .length,
     deferred_submissions: record.deferredSubmissions.length,
     paid_payment_requests: record.requestPayments.length,

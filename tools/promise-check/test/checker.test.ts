@@ -6,7 +6,12 @@ import { after, before, test } from "node:test";
 import { computeRequestId, parseAddress, ZERO_HASH } from "../src/api/encoding.js";
 import type { Transfer, WalletEntry } from "../src/api/types.js";
 import { checkOutcomeDeadline, checkSettlementDeadline } from "../src/checks/deadlines.js";
-import { checkDeferredSubmissions, checkOneWayPartitions } from "../src/checks/faults.js";
+import {
+  checkDeferredSubmissions,
+  checkOneWayPartitions,
+  checkOverloadRefusals,
+  checkRecoveryDeadline,
+} from "../src/checks/faults.js";
 import { CHECKS, checkRecord } from "../src/checks/index.js";
 import { checkLedgersKept, listVacancies } from "../src/checks/operators.js";
 import type { BoundedFault, RequestRecord, RunRecord } from "../src/record.js";
@@ -167,6 +172,28 @@ function deferSubmission(record: RunRecord, outageMs: number): void {
   const { id } = findEntry(record, "credit").entry;
   const { request } = getLast(record.requests.filter((item) => item.request.id === id));
   record.deferredSubmissions = [{ node: 0, request, timeMs: fault.startMs + 10_000 }];
+}
+
+/** Replaces the requests by `requestCount` concurrent ones, and refuses the first after `waitMs`. */
+function refuseRequest(record: RunRecord, requestCount: number, waitMs: number): void {
+  const request = { ...getLast(record.requests), startMs: 0, endMs: 10_000, outcomes: [] };
+  record.requests = Array.from({ length: requestCount }, (_, index) => ({
+    ...request,
+    overloadRefusals: index === 0 ? [{ node: 0, timeMs: waitMs }] : [],
+  }));
+}
+
+/** Ends a fault after the last read, and appends `blockCount` blocks in which ledger 0 is down. */
+function extendOutage(record: RunRecord, blockCount: number, reporters?: number[]): void {
+  const last = getLast(record.blocks);
+  const ledger = requireValue(record.blocks[0]?.ledgers[0], "ledger");
+  const startMs = Number(last.timestamp_ms) + 60_000;
+  record.reads = record.reads.filter(({ address }) => parseAddress(address).ledger === 0);
+  record.faultEndTimesMs = [startMs - record.timeOriginMs];
+  for (let index = 1; index <= blockCount; index++) {
+    const ledgers = reporters && index === 1 ? [{ ...ledger, takeover: { reporters } }] : [];
+    record.blocks.push({ ...last, timestamp_ms: String(startMs + index), ledgers });
+  }
 }
 
 const MUTATIONS: [check: string, defect: string, mutate: (record: RunRecord) => unknown][] = [
@@ -480,6 +507,8 @@ const MUTATIONS: [check: string, defect: string, mutate: (record: RunRecord) => 
     "an undamaged store that is discarded",
     (record) => record.discardedStores.push(0),
   ],
+  ["checkOverloadRefusals", "a refusal by an idle ledger", (record) => refuseRequest(record, 1, 5)],
+  ["checkRecoveryDeadline", "an outage of 16 blocks", (record) => extendOutage(record, 16)],
   ["checkRunCompleted", "a crash", (record) => record.failures.push("crash")],
 ];
 
@@ -550,16 +579,43 @@ test("a late debit is excused by an outage or an honest node's overload, and not
     ),
     0,
   );
-  assert.equal(
-    countViolations(4, (_, transfer) => transfer.overloadedNodes.add(0)),
-    0,
-  );
+  const refuseAfter = (blockCount: number) => (record: RunRecord, transfer: RequestRecord) =>
+    transfer.overloadRefusals.push({
+      node: 0,
+      timeMs: transfer.startMs + blockCount * record.blockIntervalMs,
+    });
+  assert.equal(countViolations(4, refuseAfter(1.1)), 0);
+  assert.equal(countViolations(4, refuseAfter(0.9)), 1);
   assert.equal(
     countViolations(4, (record, transfer) => {
-      transfer.overloadedNodes.add(0);
+      refuseAfter(1.1)(record, transfer);
       record.byzantineOperators.add(0);
     }),
     1,
+  );
+});
+
+test("a refusal for overload needs many undecided requests, or an old one", () => {
+  const countViolations = (requestCount: number, waitMs: number) => {
+    const record = structuredClone(cleanRecord);
+    refuseRequest(record, requestCount, waitMs);
+    return [...checkOverloadRefusals(record)].length;
+  };
+  assert.deepEqual(
+    [countViolations(15, 399), countViolations(16, 5), countViolations(1, 400)],
+    [1, 0, 0],
+  );
+});
+
+test("only a missing report excuses an outage of over 15 blocks", () => {
+  const countViolations = (blockCount: number, reporters?: number[]) => {
+    const record = structuredClone(cleanRecord);
+    extendOutage(record, blockCount, reporters);
+    return [...checkRecoveryDeadline(record)].length;
+  };
+  assert.deepEqual(
+    [countViolations(15), countViolations(30, [1, 2]), countViolations(30, [1, 2, 3])],
+    [0, 0, 1],
   );
 });
 

@@ -62,10 +62,9 @@ function findNewestLog(name: ProcessName): string {
   return requireValue(logs.at(-1), "write-ahead log");
 }
 
-test("wall clocks jump four hours forward and back", {
-  ...OPTIONS,
-  skip: !existsSync(FAKETIME_LIBRARY) && "needs libfaketime",
-}, async () => {
+test("wall clocks jump four hours forward and back", OPTIONS, async () => {
+  // The loader ignores a missing LD_PRELOAD.
+  assert.ok(existsSync(FAKETIME_LIBRARY), "libfaketime is missing; run tools/install-test-tools");
   const offsetFile = `${cluster.directory}/faketime`;
   const setOffset = (offset: string) => {
     writeFileSync(`${offsetFile}.new`, offset);

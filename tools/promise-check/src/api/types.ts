@@ -164,6 +164,7 @@ export interface LedgerRecord {
   current_epoch: number;
   pending_epoch: number;
   vault: { balance: string };
+  takeover?: { reporters: number[] };
   vacancy?: { cause: string; epoch: number; vacated_at: string };
 }
 

@@ -1,13 +1,20 @@
 // What an overload, a one-way partition, a long silence and a crash may cost.
 import { parseAddress } from "../api/encoding.js";
-import type { Block } from "../api/types.js";
+import type { Block, EpochRecord, LedgerRecord } from "../api/types.js";
 import type { BoundedFault, RunRecord } from "../record.js";
+import { groupBy } from "../support.js";
 import { listLiveIntervals } from "./deadlines.js";
 import { listVacancies } from "./operators.js";
 
 const MAX_ONE_WAY_OUTAGE_MS = 2000;
 /** The activity timeout is at most 7 ticks or 4 s, and a verdict on a destination may be as old. */
 const MIN_LIVE_MS = 8000;
+/** The smallest queue holds 32 submissions, and the checker sends a request at most twice at once. */
+const MIN_BACKLOG_COUNT = 16;
+/** A node also refuses calls behind one that has waited this long. */
+const MIN_BACKLOG_WAIT_MS = 500;
+/** Two freezes of about 5 blocks each, and the start of a node. */
+const MAX_RECOVERY_BLOCKS = 15;
 
 function listFaults(record: RunRecord, kind: BoundedFault["kind"]): BoundedFault[] {
   return record.boundedFaults.filter((fault) => fault.kind === kind);
@@ -35,6 +42,69 @@ export function* checkLoadCausesNoFreeze(record: RunRecord): Iterable<string> {
   for (const fault of listFaults(record, "overload")) {
     for (const ledger of new Set(listFrozenLedgers(record, fault)))
       yield `ledger ${ledger} froze while ledger ${fault.ledger} was overloaded`;
+  }
+}
+
+/**
+ * The checker is the only client that submits requests, so it knows each ledger's backlog. A refusal
+ * is true if, in the block before it, many of the ledger's requests were undecided, or one was old.
+ */
+export function* checkOverloadRefusals(record: RunRecord): Iterable<string> {
+  // A request is escalated after a fifth of a block, and may then find a member's slots full.
+  const minWaitMs = Math.min(MIN_BACKLOG_WAIT_MS, record.blockIntervalMs / 5);
+  const byLedger = groupBy(record.requests, ({ request }) => parseAddress(request.wallet).ledger);
+  for (const [ledger, requests] of byLedger) {
+    const waits = requests.map(({ startMs, endMs, outcomes }) => ({
+      startMs,
+      endMs: outcomes[0]?.endMs ?? endMs ?? Number.POSITIVE_INFINITY,
+    }));
+    for (const { request, overloadRefusals } of requests) {
+      // Later refusals may follow from the wait that the first one caused.
+      const refusal = overloadRefusals.find(({ node }) => !record.byzantineOperators.has(node));
+      if (!refusal) continue;
+      const { node, timeMs } = refusal;
+      const started = waits.filter(({ startMs }) => startMs <= timeMs);
+      const hasBacklog =
+        started.filter(({ endMs }) => endMs >= timeMs - minWaitMs).length >= MIN_BACKLOG_COUNT ||
+        started.some(
+          ({ startMs, endMs }) =>
+            endMs >= timeMs - record.blockIntervalMs &&
+            Math.min(endMs, timeMs) - startMs >= minWaitMs,
+        );
+      if (!hasBacklog)
+        yield `operator ${node} refused ${request.id} as overloaded, but ledger ${ledger} had no backlog`;
+    }
+  }
+}
+
+/** Lists the times of the blocks in which `ledger` was not frozen with a member's report missing. */
+function listUndisputedBlockTimes(record: RunRecord, ledger: number): number[] {
+  const epochs = new Map<number, EpochRecord>();
+  let state: LedgerRecord | undefined;
+  return record.blocks.flatMap((block) => {
+    for (const epoch of block.epochs) if (epoch.ledger === ledger) epochs.set(epoch.epoch, epoch);
+    state = block.ledgers.find(({ id }) => id === ledger) ?? state;
+    const memberCount = epochs.get(state?.current_epoch ?? 0)?.members.length ?? 0;
+    const lacksReport = state?.takeover && state.takeover.reporters.length < memberCount;
+    return lacksReport ? [] : [getBlockTime(record, block)];
+  });
+}
+
+/** Only a report window that waits for a member may be long: journal/bug-j27-disputed-freeze.md. */
+export function* checkRecoveryDeadline(record: RunRecord): Iterable<string> {
+  const byLedger = groupBy(record.reads, (read) => parseAddress(read.address).ledger);
+  for (const [ledger, reads] of byLedger) {
+    const blockTimes = listUndisputedBlockTimes(record, ledger);
+    for (const faultEndMs of record.faultEndTimesMs) {
+      const recoveredMs = reads
+        .filter(({ startMs }) => startMs >= faultEndMs)
+        .reduce((earliest, { endMs }) => Math.min(earliest, endMs), Number.POSITIVE_INFINITY);
+      const blockCount = blockTimes.filter(
+        (timeMs) => faultEndMs < timeMs && timeMs < recoveredMs,
+      ).length;
+      if (blockCount > MAX_RECOVERY_BLOCKS)
+        yield `ledger ${ledger} was down for ${blockCount} blocks after the faults, expected at most ${MAX_RECOVERY_BLOCKS}`;
+    }
   }
 }
 

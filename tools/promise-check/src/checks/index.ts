@@ -4,6 +4,8 @@ import {
   checkDeferredSubmissions,
   checkLoadCausesNoFreeze,
   checkOneWayPartitions,
+  checkOverloadRefusals,
+  checkRecoveryDeadline,
   checkSilenceEndsInVacancy,
   checkStoresSurviveCrashes,
 } from "./faults.js";
@@ -64,10 +66,10 @@ export const CHECKS: Record<string, ((record: RunRecord) => Iterable<string>)[]>
   payout: [checkWithdrawalsPaid, checkPayoutBalance],
   privacy: [checkReadsNeedCredentials, checkReceiptsHideBalances],
   operators: [checkHonestStake, checkLedgersKept, checkSilenceEndsInVacancy],
-  load: [checkLoadCausesNoFreeze, checkDeferredSubmissions],
+  load: [checkLoadCausesNoFreeze, checkDeferredSubmissions, checkOverloadRefusals],
   failover: [checkOneWayPartitions],
   api: [checkHonestAnswers],
-  availability: [checkRunCompleted],
+  availability: [checkRecoveryDeadline, checkRunCompleted],
 };
 
 export function checkRecord(record: RunRecord): Violation[] {
