@@ -35,6 +35,21 @@ class AvailabilityLimitTest extends NetworkFixture {
   }
 
   @Test
+  void clientWithoutARoutePaysWhileTheChainIsDown() {
+    network.chainDown = true;
+    openClient(SHORT_BLOCK_MS, SHORT_TIMEOUT);
+    CompletableFuture<Status> status =
+        wallet.sendPayment(RECIPIENT, 5, "").thenApply(RequestResult::status);
+    waitUntil(status::isDone);
+    network.chainDown = false;
+    openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS);
+    assertThat(wallet.sendPayment(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
+    expectFailure(
+        "first-payment-needs-chain",
+        () -> assertThat(status).isCompletedWithValue(Status.COMPLETED));
+  }
+
+  @Test
   void expiryOfARequestIsProvenWhileTheChainMakesNoBlock() {
     PaymentRequest request = network.createRequest(wallet.getAddress(), 5);
     source.timeMillis += Duration.ofHours(2).toMillis();

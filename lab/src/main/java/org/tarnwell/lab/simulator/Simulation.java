@@ -74,7 +74,7 @@ public final class Simulation {
     coverage = new CoverageRecorder(world, model);
     accounts = new SimulatedAccounts(world);
     world.getObservers().add(model);
-    invariants = new Invariants(world, model, faults::isNetworkHealthy);
+    invariants = new Invariants(world, model, faults);
     world.getObservers().addAll(List.of(coverage, faults, triggers, accounts));
     wallets = new SimulatedWallets(world, model, invariants, accounts);
     traffic = new RandomTraffic(world, wallets, accounts);

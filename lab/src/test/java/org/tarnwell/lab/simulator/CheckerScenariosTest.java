@@ -49,6 +49,45 @@ class CheckerScenariosTest {
   }
 
   @Test
+  void deadMemberAndLostDiskExemptALedgerOnlyFromLiveness() {
+    Scenario scenario = new Scenario(createTopology(6), 1);
+    FaultModel model = scenario.simulation.getModel();
+    assertThat(scenario.faults.terminateNode(1)).isTrue();
+    assertThat(model.mustProgress(0)).isTrue();
+    scenario.faults.wipeDisks(List.of(2), 0.1);
+    scenario.simulation.runBlocks(70);
+
+    assertThat(model.mustProgress(0)).isFalse();
+    assertThat(model.isCaptured(0)).isFalse();
+  }
+
+  @Test
+  void onlyAByzantineMajorityCapturesALedger() {
+    Scenario scenario = new Scenario(createTopology(6), 1);
+    FaultModel model = scenario.simulation.getModel();
+    scenario.corruptNodes(List.of(1));
+    scenario.faults.wipeDisks(List.of(2), 0.1);
+    assertThat(model.mustProgress(0)).isTrue();
+
+    scenario.corruptNodes(List.of(3));
+    assertThat(model.isCaptured(0)).isTrue();
+  }
+
+  @Test
+  void faultOfAnUninvolvedProcessDoesNotStopTheTransferDeadline() {
+    Scenario scenario = new Scenario(createTopology(12), 1);
+    scenario.faults.pauseNode(11, Scenario.UNTIL_HEALED);
+    scenario
+        .world
+        .getNetwork()
+        .getDropFilters()
+        .add((sender, recipient, _) -> sender < 4 && recipient >= 4 && recipient < 8);
+    scenario.sendPayment(0, 4, 100);
+
+    assertThatThrownBy(() -> scenario.simulation.runBlocks(5)).hasMessageStartingWith("Atomicity");
+  }
+
+  @Test
   void emptyEpochsOfAnHonestQuorumViolateStallsEnd() {
     Scenario scenario = new Scenario(createTopology(4), 1);
     scenario.dropMessages(

@@ -1,7 +1,6 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,12 +60,10 @@ class ForgottenIdTest {
     scenario.faults.wipeDisks(List.of(5), 0.1);
     awaitNextEpoch(scenario);
     assertThat(List.of(4, 5)).allMatch(node -> scenario.getReplica(node).backfillHeight() > 0);
-    long balance = readBalance(scenario, 3);
     proposeRepeat(scenario, first);
-    scenario.simulation.runBlocks(3);
-    long finalBalance = readBalance(scenario, 3);
 
-    expectFailure("j5-repeated-id", () -> assertThat(finalBalance).isEqualTo(balance));
+    ExpectedViolation.expectViolation(
+        "j5-repeated-id", "NoSilentLoss", () -> scenario.simulation.runBlocks(3));
   }
 
   @Test
@@ -171,15 +168,6 @@ class ForgottenIdTest {
   }
 
   /** The invariants exempt a ledger on which dishonest and wiped members are a majority. */
-  private static long readBalance(Scenario scenario, int node) {
-    return scenario
-        .world
-        .getNode(node)
-        .copyLedger(0)
-        .findWallet(scenario.getWallet(0).key())
-        .balance();
-  }
-
   private static void awaitNextEpoch(Scenario scenario) {
     int epoch = scenario.getEpoch().epoch();
     scenario.simulation.runUntil("the next epoch", 10, () -> scenario.getEpoch().epoch() > epoch);

@@ -40,6 +40,8 @@ public final class FaultInjector implements SimulationObserver {
   private final int[] downCounts;
   private int chainDownCount;
   private long lastFaultMicros = Long.MIN_VALUE / 2;
+  private int linkFaultCount;
+  private long lastLinkFaultMicros = Long.MIN_VALUE / 2;
   private boolean stopped;
   private boolean evidenceHidden;
   private @Nullable FalseHead falseHead;
@@ -58,6 +60,12 @@ public final class FaultInjector implements SimulationObserver {
   public boolean isNetworkHealthy() {
     return activeUndos.isEmpty()
         && world.getLoop().getTimeMicros() - lastFaultMicros >= EventLoop.BLOCK_MICROS;
+  }
+
+  /** Returns whether no link lost or delayed messages during the last block interval. */
+  public boolean areLinksHealthy() {
+    return linkFaultCount == 0
+        && world.getLoop().getTimeMicros() - lastLinkFaultMicros >= EventLoop.BLOCK_MICROS;
   }
 
   /** Undoes every transient fault and refuses new ones. Byzantine nodes stay Byzantine. */
@@ -127,7 +135,7 @@ public final class FaultInjector implements SimulationObserver {
    */
   public void blockLinks(
       Collection<Integer> senders, Collection<Integer> recipients, double blocks) {
-    injectFault(
+    injectLinkFault(
         "block " + senders + "->" + recipients,
         blocks,
         sign -> forEachLink(senders, recipients, link -> link.addBlock(sign)));
@@ -156,7 +164,7 @@ public final class FaultInjector implements SimulationObserver {
       Collection<Integer> recipients,
       long delayMicros,
       double blocks) {
-    injectFault(
+    injectLinkFault(
         "delay " + senders + "->" + recipients + " delayMicros=" + delayMicros,
         blocks,
         sign -> forEachLink(senders, recipients, link -> link.addDelayMicros(sign * delayMicros)));
@@ -164,7 +172,7 @@ public final class FaultInjector implements SimulationObserver {
 
   public void losePackets(
       Collection<Integer> senders, Collection<Integer> recipients, int percent, double blocks) {
-    injectFault(
+    injectLinkFault(
         "loss " + senders + "->" + recipients + " percent=" + percent,
         blocks,
         sign -> forEachLink(senders, recipients, link -> link.addLossPercent(sign * percent)));
@@ -174,7 +182,7 @@ public final class FaultInjector implements SimulationObserver {
       String description, SimulatedNetwork.MessageFilter filter, double blocks) {
     world.getNodes().forEach(node -> model.markImpaired(node.getId()));
     List<SimulatedNetwork.MessageFilter> filters = world.getNetwork().getDropFilters();
-    injectFault(
+    injectLinkFault(
         "drop " + description,
         blocks,
         sign -> {
@@ -324,6 +332,17 @@ public final class FaultInjector implements SimulationObserver {
 
   private boolean isOpen() {
     return !stopped && !model.isReportWindowAtRisk();
+  }
+
+  private void injectLinkFault(String description, double blocks, IntConsumer change) {
+    injectFault(
+        description,
+        blocks,
+        sign -> {
+          linkFaultCount += sign;
+          lastLinkFaultMicros = world.getLoop().getTimeMicros();
+          change.accept(sign);
+        });
   }
 
   /** Calls change with 1 now and with -1 when the fault ends. */

@@ -20,9 +20,9 @@ import org.tarnwell.protocol.update.UpdateId;
 
 /**
  * Tracks which ledgers the promises cover. A ledger is covered until, in one of its epochs, the
- * members that are Byzantine, have lost their disk or are gone for good form a majority. No fault
- * is injected that would cause that at once, but nothing keeps a draw from causing it. A faulty
- * minority that blocks commits voids no safety promise.
+ * Byzantine members form a majority. No fault is injected that would cause that at once, but
+ * nothing keeps a draw from causing it. Members that block commits, lose their disk or are gone for
+ * good void no safety promise.
  */
 public final class FaultModel implements SimulationObserver {
   /** How long after its restart a node with a lost disk may still be named by a new epoch. */
@@ -45,9 +45,6 @@ public final class FaultModel implements SimulationObserver {
   private static final class EpochFaults {
     private final BitSet faulty = new BitSet();
     private final BitSet corrupt = new BitSet();
-
-    /** Whether any faulty member is worse than absent. */
-    private boolean untrusted;
   }
 
   private final World world;
@@ -56,6 +53,7 @@ public final class FaultModel implements SimulationObserver {
   private final Map<Integer, IntPredicate> targetsByNode = new HashMap<>();
   private final Map<Integer, Integer> blockedRedrawCounts = new HashMap<>();
   private final BitSet stalledLedgers = new BitSet();
+  private final BitSet ledgersWithoutMajority = new BitSet();
   private final BitSet capturedLedgers = new BitSet();
   private final BitSet exposedNodes = new BitSet();
   private final BitSet terminatedNodes = new BitSet();
@@ -79,7 +77,7 @@ public final class FaultModel implements SimulationObserver {
     targetsByNode.merge(node, isTarget, IntPredicate::or);
     listSeats(node).stream()
         .filter(epoch -> isCorruptSeat(node, epoch))
-        .forEach(epoch -> chargeFault(node, epoch, true));
+        .forEach(epoch -> chargeFault(node, epoch));
   }
 
   /** Returns whether a quorum of ledger has lost its honest majority, which voids its promises. */
@@ -93,7 +91,15 @@ public final class FaultModel implements SimulationObserver {
 
   /** Returns whether a run waits for the calls, transfers and replicas of ledger. */
   public boolean mustProgress(int ledger) {
-    return !isCaptured(ledger) && !stalledLedgers.get(ledger);
+    return hasIntactMajority(ledger) && !stalledLedgers.get(ledger);
+  }
+
+  /**
+   * Returns false once ledger is captured, or a terminated member and other faulty ones have formed
+   * a majority. Its freeze may then wait until lost_operators lists that member.
+   */
+  public boolean hasIntactMajority(int ledger) {
+    return !isCaptured(ledger) && !ledgersWithoutMajority.get(ledger);
   }
 
   /** Returns whether journal/bug-vacancy-without-candidate.md keeps ledger vacant. */
@@ -236,18 +242,19 @@ public final class FaultModel implements SimulationObserver {
 
   void recordTermination(int node) {
     terminatedNodes.set(node);
-    listSeats(node).forEach(epoch -> chargeFault(node, epoch, false));
+    listSeats(node).forEach(epoch -> chargeFault(node, epoch));
   }
 
   void recordDiskLoss(int node, long downtimeMicros) {
     diskLostUntilMicros[node] =
         world.getLoop().getTimeMicros() + downtimeMicros + CONFIGURATION_LIFETIME_MICROS;
-    listSeats(node).forEach(epoch -> chargeFault(node, epoch, true));
+    listSeats(node).forEach(epoch -> chargeFault(node, epoch));
   }
 
   /**
-   * Returns whether a report window has been open for a block while its faulty members and the
-   * honest ones yet to report form a majority. The honest ones must then be able to report.
+   * Returns whether a report window has been open for a block while its faulty members, of which
+   * one is Byzantine, and the honest ones yet to report form a majority. The honest ones must then
+   * be able to report, because of journal/bug-liars-with-late-members.md.
    */
   boolean isReportWindowAtRisk() {
     for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
@@ -262,7 +269,8 @@ public final class FaultModel implements SimulationObserver {
                         faults.faulty.get(seat.operator())
                             || !takeover.reporters().contains(seat.operator()))
                 .count();
-        if (faults.untrusted && unreliableCount >= epoch.getThresholds().majority()) {
+        if (faults.faulty.stream().anyMatch(this::isByzantine)
+            && unreliableCount >= epoch.getThresholds().majority()) {
           return true;
         }
       }
@@ -275,9 +283,11 @@ public final class FaultModel implements SimulationObserver {
     for (EpochRecord epoch : block.epochs()) {
       for (Seat seat : epoch.members()) {
         boolean diskLost = world.getLoop().getTimeMicros() < diskLostUntilMicros[seat.operator()];
-        boolean isUntrusted = diskLost || isCorruptSeat(seat.operator(), epoch);
-        if (epoch.stoppedAt() == 0 && (isUntrusted || isTerminated(seat.operator()))) {
-          chargeFault(seat.operator(), epoch, isUntrusted);
+        if (epoch.stoppedAt() == 0
+            && (diskLost
+                || isCorruptSeat(seat.operator(), epoch)
+                || isTerminated(seat.operator()))) {
+          chargeFault(seat.operator(), epoch);
         }
       }
       if (isCaptured(epoch.ledger())) {
@@ -295,10 +305,10 @@ public final class FaultModel implements SimulationObserver {
     // The report windows count a convicted member as one of the Byzantine minority.
     for (OperatorRecord operator : block.operators()) {
       if (operator.convicted()) {
-        listSeats(operator.id()).forEach(epoch -> chargeFault(operator.id(), epoch, true));
+        listSeats(operator.id()).forEach(epoch -> chargeFault(operator.id(), epoch));
         block.epochs().stream()
             .filter(epoch -> epoch.end() != null && epoch.findSeat(operator.id()) != null)
-            .forEach(epoch -> chargeFault(operator.id(), epoch, true));
+            .forEach(epoch -> chargeFault(operator.id(), epoch));
       }
     }
   }
@@ -350,16 +360,16 @@ public final class FaultModel implements SimulationObserver {
     return faulty.get(node) || faulty.cardinality() + 1 < epoch.getThresholds().majority();
   }
 
-  private void chargeFault(int node, EpochRecord epoch, boolean untrusted) {
+  private void chargeFault(int node, EpochRecord epoch) {
     EpochFaults faults = getFaults(epoch);
     faults.faulty.set(node);
     faults.corrupt.set(node, isCorruptSeat(node, epoch));
-    faults.untrusted |= untrusted;
-    // Lost disks alone capture nothing, because the intact members restore them.
-    if (faults.faulty.cardinality() >= epoch.getThresholds().majority()
-        && faults.faulty.stream()
-            .anyMatch(member -> isByzantine(member) || isTerminated(member) || isExposed(member))) {
+    int majority = epoch.getThresholds().majority();
+    if (faults.faulty.stream().filter(this::isByzantine).count() >= majority) {
       recordCapture(epoch);
+    } else if (faults.faulty.cardinality() >= majority
+        && faults.faulty.stream().anyMatch(this::isTerminated)) {
+      ledgersWithoutMajority.set(epoch.ledger());
     }
   }
 

@@ -40,18 +40,21 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
 
   private final World world;
   private final FaultModel model;
-  private final BooleanSupplier networkHealthy;
+  private final BooleanSupplier linksHealthy;
   private final Map<Position, OpenTransfer> openTransfers = new LinkedHashMap<>();
   private final BitSet committingLedgers = new BitSet();
 
   /** Per ledger, the number of consecutive block intervals in which it committed an update. */
   private final Map<Integer, Integer> liveIntervalCounts = new HashMap<>();
 
-  /** networkHealthy says whether the last block interval had no link or process fault. */
-  public Atomicity(World world, FaultModel model, BooleanSupplier networkHealthy) {
+  /**
+   * linksHealthy says whether the last block interval had no link fault, which stops the deadline
+   * because of journal/bug-j23-deadline-across-partition.md.
+   */
+  public Atomicity(World world, FaultModel model, BooleanSupplier linksHealthy) {
     this.world = world;
     this.model = model;
-    this.networkHealthy = networkHealthy;
+    this.linksHealthy = linksHealthy;
   }
 
   /** Describes a transfer that has neither its credit nor its refund, or returns null. */
@@ -106,7 +109,7 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
 
   @Override
   public void onBlock(Block block) {
-    boolean healthy = networkHealthy.getAsBoolean();
+    boolean healthy = linksHealthy.getAsBoolean();
     for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
       boolean live =
           healthy

@@ -1,8 +1,8 @@
 package org.tarnwell.lab.simulator.invariant;
 
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.World;
 
@@ -17,10 +17,10 @@ public final class Invariants {
   private final Durability durability;
   private final HonestNodeSafety honestNodeSafety;
 
-  public Invariants(World world, FaultModel model, BooleanSupplier networkHealthy) {
-    atomicity = new Atomicity(world, model, networkHealthy);
+  public Invariants(World world, FaultModel model, FaultInjector faults) {
+    atomicity = new Atomicity(world, model, faults::areLinksHealthy);
     solvency = new Solvency(world, model, linearHistory);
-    progress = new Progress(world, model, networkHealthy);
+    progress = new Progress(world, model, faults::isNetworkHealthy);
     noSilentLoss = new NoSilentLoss(world.getVerifier());
     durability =
         new Durability(

@@ -173,7 +173,7 @@ public final class Progress implements CommittedUpdateListener, SimulationObserv
     BitSet interruptedLedgers = new BitSet();
     for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
       interruptedLedgers.set(ledger, advanceLedger(ledger, isHealthy));
-      if (!model.isCaptured(ledger)) {
+      if (model.hasIntactMajority(ledger)) {
         checkLedger(ledger);
       }
       Vacancy vacancy = world.getChain().getLedger(ledger).vacancy();
@@ -270,7 +270,7 @@ public final class Progress implements CommittedUpdateListener, SimulationObserv
   }
 
   private boolean isDischarged(Obligation obligation) {
-    return obligation.ledgers.stream().anyMatch(model::isCaptured)
+    return !obligation.ledgers.stream().allMatch(model::hasIntactMajority)
         || obligation.isMet.getAsBoolean();
   }
 }

@@ -1,0 +1,50 @@
+# What the checkers excuse (J47, J48, J49)
+
+A reviewer that wrote none of the checkers compared each exemption with the brief, which assumes only an honest majority in each quorum.
+An exemption may stay if the brief does not promise its case. Otherwise it must be as narrow as an open bug that has its own expected failure.
+
+## Simulator
+
+| Exemption | Verdict | Argument |
+| --- | --- | --- |
+| A "captured" ledger has no checks. Byzantine, terminated and diskless members all counted towards that majority. | **Narrowed** to a Byzantine majority. | A member that lost its disk is honest. The old rule switched off every check in 20 of 1,500 seeds that had an honest majority, and none of them breaks a safety check. It also hid [J5](bug-j5-repeated-id.md)'s double payment from `NoSilentLoss`, which that bug's test now expects. |
+| The rest of J47's 13.6%: 177 of those 1,500 seeds | Stays. | They have a Byzantine majority somewhere, which the brief excludes. Their other ledgers are checked. |
+| A terminated member and other faulty ones are a majority. | **Narrowed** from all checks to the deadlines. | No honest majority runs. Seed 1163 waited for a dead member behind a convicted one, which is the cost of [J7's fix](bug-j7-restored-members-late-operator.md) until `lost_operators` lists it. |
+| All faults end if a report window is at risk. | **Narrowed** to quorums with a Byzantine member. | Lost disks among honest members are safe since J7's fix. The rest is [open](bug-liars-with-late-members.md). |
+| `Atomicity` stops its deadline during any fault. | **Narrowed** to faults of links. | A crash, pause or slow disk now excuses only the blocks in which a ledger commits nothing. Links are [J23](bug-j23-deadline-across-partition.md). This is still wider than J23, because a fault of any link counts; the black-box checker is exact there. |
+| `Atomicity` starts at the debit, and needs a commit in each block. | Stays. | The wait before the debit is [J25](bug-j25-backlog-beyond-capacity.md) and [J29](bug-j29-full-escalation-slots.md), and a ledger that pauses under a live operator is [J27](bug-j27-disputed-freeze.md) and [J28](bug-j28-minority-pauses-ledger.md). |
+| `Atomicity` counts whole intervals, so it allows just under 4 blocks. | Stays. | It fails at the first block after three whole ones. `checkOutcomeDeadline` allows exactly 3 intervals. |
+| A "stalled" ledger need not progress, and each blocked redraw adds 36 blocks. | Stays; **it had no test.** | An honest majority is promised its balances. Now an [open bug](bug-minority-stalls-every-redraw.md). Safety is still checked. |
+| An undetectable rollback makes its node Byzantine. | Stays; **it had no test.** | It applies only once the node signs twice, and only if no answering peer held the first signature. Now an [open bug](bug-undetected-rollback.md). |
+| An operator that any fault has touched may be deposed. | Stays. | It must still get its stake back. The brief promises no more, scripts and `checkLedgersKept` bound the absence, and [J17](bug-j17-minority-and-partitioned-member.md) is open. |
+| A captured quorum may convict its participants, and former members that turn Byzantine may certify. | Stays. | Both need a dishonest majority. |
+| `Progress` counts only blocks without a fault and with room. | Stays. | The brief has none of its deadlines. Its 8 blocks for an escalated call cover several dishonest leaders, which is [J22](bug-j22-successive-dishonest-leaders.md). |
+| A vacancy without a candidate need not end. | Stays. | It needs every honest member at 8 ledgers, which is [that bug](bug-vacancy-without-candidate.md). |
+| A member whose disk hangs, and a substitute, may lose its seat. | Stays. | The first cannot vote, and no draw chose the second ([J16](bug-j16-substitute-seat.md)). |
+| `BoundedWork` allows three messages per completed call. | Stays. | It is no promise. The allowance is per ledger, a loop completes no call, and `SimulatedNetworkTest` shows that both limits can fail. |
+
+With these changes, seeds 1 to 5,000 pass.
+
+## Black-box checker
+
+| Exemption | Verdict | Argument |
+| --- | --- | --- |
+| `overloaded` was taken on trust. | **Removed.** | `checkOverloadRefusals` requires a backlog in the checker's own record. That is a necessary condition, and does not show that each refusal was needed. |
+| After such a refusal the deadline started at the debit. | **Narrowed** to the last refusal. | The wait until then is J25. |
+| Any outage below 40 blocks passed. | **Narrowed** to 15 blocks after a round's faults. | `checkRecoveryDeadline` leaves out only the blocks in which a freeze waits for a member's report, which is J27. The 40 blocks remain the limit for that case, and for faults that are injected from outside. |
+| The clock test was skipped without libfaketime. | **Removed.** | It now fails, and `bin/test` installs the library. |
+| The deadline stops across a partition. | Stays. | Only for ledgers whose majorities are on different sides, and only then: J23. |
+| The deadline needs both ledgers live. | Stays. | That is the brief's condition. Pauses under a live operator are J27 and J28, and are now bounded. |
+| A majority of false accusers may depose an operator (`aff7804`). | Stays. | It has no honest majority. It is limited to that epoch, that time and two causes, and [J20](bug-j20-redraw-seats-false-accusers.md) has a test. |
+| Any payment credential opens a refusal (`aff7804`). | Stays. | The brief promises no privacy, but the API's page did. It is limited to that result and that credential, and [J44](bug-j44-public-refusal.md) has a test. |
+| A silent operator may keep its ledger if most seats changed. | Stays. | [J39](bug-j39-redraw-restarts-silence.md) has a test. |
+| A payment may be refunded for `no_headroom`. | Stays. | The brief allows a refusal, and [J37](bug-j37-missing-headroom.md) has a test. |
+| An operator that has cheated may lose its stake and answer wrongly. | Stays. | The promises are to the honest. |
+
+## Other entries
+
+- The overload scenario that needed `-Dsimulator.large` has run by default since `7f32d23`. The list of bugs was out of date.
+- `ParserFuzzTest` is the only test that `bin/test` does not run. It is a fuzzing tool, and `RoundTripTest` checks the same properties in every build.
+- The flood test's changes made it stricter: it must outlast `silence_blocks`, reach each call's own limit, and have its read served.
+- The workload runner times a whole ledger from the debit once it has refused a call, which is wider than J25. It was not narrowed, because its log has no time of a refusal.
+- The random seeds found 9 of 21 planted defects on release 0.2. That was neither measured again nor improved.
