@@ -46,6 +46,7 @@ import org.tarnwell.replication.replica.PeerRequests;
 import org.tarnwell.replication.replica.Replica;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
+import org.tarnwell.replication.takeover.RedemptionRelay;
 
 /** One operator's state machine: follows the chain, and routes events to its replicas. */
 public final class Node implements NodeEvents {
@@ -79,6 +80,7 @@ public final class Node implements NodeEvents {
   private @Nullable NodeContext context;
   private @Nullable PeerRequests requests;
   private @Nullable FormerReplicas formerReplicas;
+  private @Nullable RedemptionRelay redemptionRelay;
   private long lostStateHeight;
   private long startedAtMicros;
   private long pollDueAtMicros;
@@ -247,6 +249,7 @@ public final class Node implements NodeEvents {
                   this::onPeerMessage,
                   lostStateHeight);
           requests = new PeerRequests(context);
+          redemptionRelay = new RedemptionRelay(context);
           formerReplicas = new FormerReplicas(context);
           for (LedgerRecord ledger : chain.listLedgers()) {
             formerReplicas.addLedger(ledger.id());
@@ -308,6 +311,7 @@ public final class Node implements NodeEvents {
     if (requests != null && context != null && formerReplicas != null) {
       requests.onTick();
       formerReplicas.onTick();
+      Objects.requireNonNull(redemptionRelay).onTick();
       leaders.onTick(context);
     }
     for (Replica replica : replicas.values()) {
@@ -325,6 +329,8 @@ public final class Node implements NodeEvents {
       case PeerMessage.Announce announce when leaders.applyAnnouncement(context, announce) ->
           replicas.values().forEach(each -> each.onLeaderAnnounced(announce.ledger()));
       case PeerMessage.ChannelPause pause -> leaders.onPause(peer, pause, host.getTimeMicros());
+      case PeerMessage.RelayRedemption relay ->
+          Objects.requireNonNull(redemptionRelay).onRedemption(peer, relay.redemption());
       case PeerMessage.StallNotice notice ->
           leaders.getStallWatcher().onNotice(peer, notice.ledger());
       case PeerMessage.Certified(int _, Certificate certificate) ->

@@ -180,7 +180,13 @@ class CompetingDeliveriesTest implements Interceptor {
   private Entry.Delivery createCredits(int source, int messageCount) {
     PublicKey key = scenario.getWallet(source).key();
     ChannelMessage.Payload credit =
-        new ChannelMessage.Credit(key, key, new UUID(0, 0), 1, ScriptedLeader.LONG_MEMO);
+        new ChannelMessage.Credit(
+            key,
+            key,
+            new UUID(0, 0),
+            1,
+            ScriptedLeader.LONG_MEMO,
+            scenario.world.getChain().getHeight());
     return createDelivery(source, Collections.nCopies(messageCount, credit), 0);
   }
 

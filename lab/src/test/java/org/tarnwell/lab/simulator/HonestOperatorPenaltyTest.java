@@ -12,9 +12,8 @@ import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.replication.message.PeerMessage;
 
-/** What an operator that follows the protocol can lose: its ledger, seat, stake or free balance. */
+/** What an operator that follows the protocol can lose: its ledger, seat or free balance. */
 class HonestOperatorPenaltyTest {
-  private static final int SILENCE_BLOCKS = 10;
   private static final List<Integer> BYZANTINE_MEMBERS = List.of(1, 2);
 
   @Test
@@ -111,23 +110,5 @@ class HonestOperatorPenaltyTest {
         .getState()
         .getAccount(scenario.world.getChain().getOperator(0).getAccountKey())
         .balance();
-  }
-
-  /** The operator returns from a long partition, except for its route to the chain. */
-  @Test
-  void operatorThatReachesOnlyItsPeersRedeemsItsStake() {
-    Scenario scenario =
-        new Scenario(Topology.createTopology(5).withSilenceBlocks(SILENCE_BLOCKS), 1);
-    List<StakeEvent> returns = scenario.recordStakeEvents(StakeEvent.Kind.RETURNED);
-    scenario.faults.partitionNetwork(
-        List.of(0), List.of(scenario.world.getNetwork().getChainEndpoint()), UNTIL_HEALED);
-    scenario.faults.isolateNodes(List.of(0), SILENCE_BLOCKS + 10);
-    scenario.awaitVacancy(SILENCE_BLOCKS + 5);
-
-    ExpectedViolation.expectViolation(
-        "redemption-needs-chain-route",
-        "HonestNodesLoseNoStake",
-        () -> scenario.simulation.runBlocks(32));
-    assertThat(returns).isEmpty();
   }
 }

@@ -1,5 +1,6 @@
 package org.tarnwell.replication.chain;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +44,7 @@ public final class TransactionSubmitter {
   private final NodeHost host;
   private final ChainView chain;
   private final Map<Integer, Conviction> convictions = new TreeMap<>();
+  private final List<Transaction.Redeem> redemptions = new ArrayList<>();
   private IntPredicate hasCapacity = _ -> true;
 
   public TransactionSubmitter(NodeSettings settings, NodeHost host, ChainView chain) {
@@ -75,6 +77,7 @@ public final class TransactionSubmitter {
 
   /** Submits what is still outstanding. Called once per block. */
   public void submitOutstanding(int self) {
+    redemptions.clear();
     convictions
         .entrySet()
         .removeIf(
@@ -116,9 +119,15 @@ public final class TransactionSubmitter {
     for (StakeRecord stake : ledger.heldStakes()) {
       if (stake.operator() == self && stake.status() == StakeRecord.Status.SEIZED) {
         Presence presence = new Presence(ledger.id(), stake.epoch());
-        host.submitTransaction(new Transaction.Redeem(presence, signer.signRecord(presence)));
+        redemptions.add(new Transaction.Redeem(presence, signer.signRecord(presence)));
+        host.submitTransaction(redemptions.getLast());
       }
     }
+  }
+
+  /** Returns this node's redemptions whose effect the newest block does not show. */
+  public List<Transaction.Redeem> listOutstandingRedemptions() {
+    return List.copyOf(redemptions);
   }
 
   private void submitCommitment(int ledger, int epoch, int self) {

@@ -216,6 +216,10 @@ public sealed interface PeerMessage {
   @Tag(67)
   record FetchCertificate(int ledger) implements PeerMessage {}
 
+  /** Asks a member of ledger to submit the sender's redemption, which has not reached the chain. */
+  @Tag(71)
+  record RelayRedemption(int ledger, Transaction.Redeem redemption) implements PeerMessage {}
+
   @Tag(23)
   record FetchBlocks(int ledger, long fromHeight) implements PeerMessage {}
 

@@ -110,6 +110,7 @@ record MessageRouter(ReplicaParts parts) {
           PeerMessage.KeyGrant _,
           PeerMessage.Blocks _,
           PeerMessage.StallNotice _,
+          PeerMessage.RelayRedemption _,
           PeerMessage.ChannelPause _ -> {
         // The node handles these, because they need no replica.
         return false;
