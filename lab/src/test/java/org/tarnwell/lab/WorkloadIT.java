@@ -64,7 +64,7 @@ class WorkloadIT {
     assertTakeover(
         "fraud",
         runWorkload(
-            writeWorkload(
+            writeFraudWorkload(
                 """
         {'at_s': 3, 'action': 'double_vote', 'target': 'members_of:0:minority'},
         {'at_s': 4, 'action': 'equivocate', 'target': 'operator:0'}
@@ -76,7 +76,7 @@ class WorkloadIT {
     assertTakeover(
         "fraud",
         runWorkload(
-            writeWorkload(
+            writeFraudWorkload(
                 """
         {'at_s': 3, 'action': 'withhold_reveal', 'target': 'members_of:0:1'},
         {'at_s': 3, 'action': 'crash_after_win', 'target': 'members_of:0:1'},
@@ -136,6 +136,14 @@ class WorkloadIT {
     } finally {
       runCommand("host", file, shared, data, processes, "--stop");
     }
+  }
+
+  /**
+   * An operator can cheat only while it leads, and a pause of its process moves the lead. It leads
+   * again within two thirds of silence_blocks, which is 20 s.
+   */
+  private Path writeFraudWorkload(String faults) throws IOException {
+    return writeWorkload("'quorum_sizes': {'3': 1}, 'silence_blocks': 15", 32, faults);
   }
 
   private Path writeWorkload(String faults) throws IOException {

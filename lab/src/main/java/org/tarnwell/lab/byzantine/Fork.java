@@ -76,6 +76,13 @@ final class Fork {
     return header.epoch() == epoch.epoch() && header.height() > branchHeight;
   }
 
+  /** Returns whether the ledger left the fork's parent behind before this node proposed header. */
+  boolean isOutdated(Header header) {
+    return branches.isEmpty()
+        && isPastBranch(header)
+        && !header.parent().equals(state.getHeadId().hash());
+  }
+
   boolean showsOriginalTo(int member) {
     assignRecipients();
     return originalRecipients.contains(member);

@@ -50,6 +50,12 @@ final class ForkAttack implements Attack {
     if (fork == null || fork.getEpoch().findSeat(peer) == null) {
       return message;
     }
+    if (message instanceof PeerMessage.Propose propose
+        && fork.isOutdated(propose.update().header())) {
+      forks.remove(message.ledger());
+      context.host.scheduleTask(0, this::advanceAttack);
+      return message;
+    }
     boolean seesOriginal = fork.showsOriginalTo(peer);
     boolean seesCertificates = seesOriginal && !context.collusion.hidesEvidence();
     return switch (message) {

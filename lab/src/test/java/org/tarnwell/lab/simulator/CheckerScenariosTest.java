@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.simulator.coalition.Forger;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
@@ -85,6 +87,21 @@ class CheckerScenariosTest {
     scenario.sendPayment(0, 4, 100);
 
     assertThatThrownBy(() -> scenario.simulation.runBlocks(5)).hasMessageStartingWith("Atomicity");
+  }
+
+  /** The fork starts at a head that the ledger leaves behind before the operator leads again. */
+  @ParameterizedTest
+  @EnumSource(names = {"EQUIVOCATE", "FORGE_TRANSFER"})
+  void operatorThatIsCorruptedWhileAnotherLeadsCheatsOnceItLeads(Behavior behavior) {
+    Scenario scenario = new Scenario(createTopology(7), 1);
+    scenario.faults.pauseNode(0, 0.3);
+    scenario.awaitOutcome(scenario.payLocally(), 1);
+    scenario.simulation.runBlocks(0.4);
+    assertThat(scenario.getReplica(0).leader()).isPositive();
+    scenario.corruptNodes(List.of(0), behavior);
+    scenario.awaitOutcome(scenario.payLocally(), 1);
+
+    scenario.simulation.runUntil("a conviction", 8, () -> scenario.isConvicted(0));
   }
 
   @Test
