@@ -34,6 +34,7 @@ class BatchEditTest extends NetworkFixture {
   }
 
   private void assertRefused(String batchId, int rowIndex, String reason, Payment... rows) {
+    int outcomeCount = source.outcomes.size();
     long rowSubmissionCount = listRowSubmissions().count();
     assertThatThrownBy(() -> sendRows(batchId, rows))
         .cause()
@@ -42,6 +43,8 @@ class BatchEditTest extends NetworkFixture {
             InvalidRowException.class,
             exception -> assertThat(exception.getRowIndex()).isEqualTo(rowIndex));
     assertThat(listRowSubmissions().count()).isEqualTo(rowSubmissionCount);
+    // A refused run may commit only the record that dates the batch.
+    assertThat(source.outcomes).hasSizeLessThanOrEqualTo(outcomeCount + 1);
   }
 
   private void advanceLedgerTime(Duration duration) {

@@ -180,6 +180,8 @@ class BatchTest extends NetworkFixture {
         wallet.sendBatch(ID, List.of(half, half, ROW), (_, _) -> {}),
         ProblemCode.INVALID_TRANSACTION);
     assertThat(listRowSubmissions()).isEmpty();
+    // A refused run commits only the record that dates the batch.
+    assertThat(source.outcomes).hasSize(1);
     for (int run = 0; run < 2; run++) {
       assertThat(wallet.sendBatch(ID, List.of(half, half), (_, _) -> {}).join())
           .extracting(RequestResult::status)

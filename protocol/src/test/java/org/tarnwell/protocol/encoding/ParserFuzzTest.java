@@ -4,17 +4,15 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tarnwell.protocol.api.Batch;
 import org.tarnwell.protocol.chain.Transaction;
 
 /**
  * Coverage-guided fuzzing: {@code JAZZER_FUZZ=1 bin/mvn test -pl protocol
- * -Dtest=ParserFuzzTest#fuzzJson}. {@link RoundTripTest} checks the same properties on seeded
- * mutations in every build.
+ * -Dtest=ParserFuzzTest#fuzzJson}. Without that variable it runs only the seed inputs, and {@link
+ * RoundTripTest} checks seeded mutations.
  */
-@EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
 class ParserFuzzTest {
   private static final List<Class<?>> TYPES =
       List.of(Samples.Everything.class, Batch.class, Batch.Item.class, Transaction.class);
