@@ -12,5 +12,6 @@
 
 **Tests.** `web/test/batch-file.test.ts`, "a memo loses the same padding"; it failed before the fix. Once, both parsers read 60,000 generated files with unusual white space. The first attempt differed in 380, because Java's `$` also matches
 before a final line break. Now the 39,656 that both accept give equal rows. The page accepts 2,215 more, with unusual white space after a closing quotation mark or around an amount, which the command line refuses with their line.
+The tester then found a memo that ends in a space, U+0085 and a space. After that fix, all 90,480 files with memos of up to four of 12 characters, most of them white space, are read alike.
 
 **Cost.** If the previous page paid a row whose memo it trimmed differently, a repeat from the file takes that row for an edit and is refused, until the character is removed.

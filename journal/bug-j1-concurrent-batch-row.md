@@ -20,6 +20,8 @@ The second equals a payment by hand just after the row, which nothing refuses.
 
 **Tests.** `BatchOverlapTest` and `sdk-typescript/test/batches.test.ts`; the cases of a payment by hand and of another batch id failed before the fix.
 `BatchOverlapTest.rowInFlightIsNotPaidByABatchWithOtherRows` is marked as expected to fail.
+On a real cluster, 0.3.0 paid all 400 rows twice under two ids, and a row that was paid by hand twice. This release paid neither twice.
 
 **Cost.** One linearizable read per 256 rows, and the verification of the run's own entries. A run stores four rejections instead of two, so under an exhausted quota a wallet runs half as many batches.
 An intended equal payment during a run leaves that recipient's rows `unknown` until a confirmed repeat. A client of 0.3.0 does not read the new log.
+10,000 rows to 8 recipients took 3.5 and 3.4 s on the command line (0.3.0: 3.0 and 2.4 s), and 6.1 and 5.4 s in TypeScript (5.4 and 5.2 s), at a load average of about 50 on 32 cores. The versions were not alternated.

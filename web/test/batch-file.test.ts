@@ -71,3 +71,9 @@ test("a mutated file gives all of its rows or an InputError", () => {
   );
   assert.ok(parsedCount > 0);
 });
+
+test("a space before a memo's final U+0085 is padding, as in the command line", () => {
+  const address = "tw1qqqqqqqpa3luvns62typ4d5s9s77axvasnh0r04nt9jfjfqaw9rkwmgmtmds4yzh45";
+  const [row] = parseBatchFile(`address,amount,memo\n${address},5,a \x85 \n`, 2);
+  assert.equal(row?.payment.memo, "a\x85");
+});

@@ -11,6 +11,7 @@ import {
 import { readKeyFile } from "@tarnwell/sdk/node";
 import type { Locator, Page } from "playwright-core";
 import { waitUntil } from "../../sdk-typescript/test/cluster.js";
+import { openTab } from "./browser.js";
 import {
   chooseKeyFile,
   clickButton,
@@ -26,6 +27,7 @@ import {
   client,
   createSdkWallet,
   directory,
+  errors,
   openFundedWallet,
   openWalletPage,
   reloadUnblocked,
@@ -142,4 +144,31 @@ test("key retention: a pending rotation finishes after its new key has been used
   await waitForBalance(page, "4");
   assert.equal(await page.locator("#pending-rotation").count(), 0);
   await page.context().close();
+});
+
+test("key retention: of two tabs that recover, the later one's key stays stored", async () => {
+  const wallet = await createSdkWallet();
+  const recoveryKey = createKeyForWallet(wallet.address, "recovery");
+  await wallet.setRecoveryKey(recoveryKey);
+  const file = writeFile("recovery.json", formatKeyFile(recoveryKey));
+  const slowTab = await openWalletPage();
+  const fastTab = await openTab(slowTab.context(), slowTab.url(), errors);
+  const startRecovery = async (tab: Page) => {
+    await chooseKeyFile(tab, file);
+    await fillNewPassphrase(tab.locator("#import"));
+    await clickButton(tab, "Recover wallet");
+  };
+  const readSigningKey = async () =>
+    (await new Wallet(client, recoveryKey).getHistory()).keys.signingKey;
+  await blockCalls(slowTab, "get_absence");
+  await startRecovery(slowTab);
+  await fastTab.locator("#stored-keys").waitFor();
+  await startRecovery(fastTab);
+  await waitForBalance(fastTab, "0");
+  const replacedKey = await readSigningKey();
+  await slowTab.unrouteAll({ behavior: "ignoreErrors" });
+  await waitUntil(async () => (await readSigningKey()) !== replacedKey);
+  const currentKey = await readSigningKey();
+  await waitUntil(async () => (await listStoredPublicKeys(fastTab)).includes(currentKey));
+  await slowTab.context().close();
 });

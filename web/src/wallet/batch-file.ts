@@ -53,7 +53,9 @@ function normalizeSpaces(text: string, delimiter: string): string {
   const outerSpace = new RegExp(`^${space}+|(?<!${space})${space}+$`, "g");
   return text.replace(
     new RegExp(`(?<=^|[\\n${delimiter}])(?:${cell})`, "g"),
-    (match, quotedCell?: string) => quotedCell ?? match.replace(outerSpace, " "),
+    // A space after U+0085 would hide it from CELL_END.
+    (match, quotedCell?: string) =>
+      quotedCell ?? match.replace(outerSpace, " ").replace(/\x85 $/, "\x85"),
   );
 }
 

@@ -68,6 +68,8 @@ function ImportedKeyForm(props: Omit<Props, "ledgers"> & { keyFile: string }) {
             storeUnsavedKey(storage, newKey.keyFile);
             await storage.flushWrites();
             requireCompleted(await new Wallet(client, recoveryKey).rotateKey(newKey.key));
+            // A recovery in another tab may have completed before this one, and removed its key.
+            storeUnsavedKey(storage, newKey.keyFile);
             for (const earlierKey of earlierKeys)
               if (earlierKey.role === "signing")
                 storage.removeRecord("unsaved-key", earlierKey.publicKey);

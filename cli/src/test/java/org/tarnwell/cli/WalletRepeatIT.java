@@ -232,6 +232,8 @@ class WalletRepeatIT {
       assertThat(wallet.revokeViewKey(viewKey).join().status()).isEqualTo(Status.COMPLETED);
       transport.isDelaying = false;
       assertThatThrownBy(addition::join).hasMessageContaining("another key change");
+      assertThatThrownBy(wallet.addNewViewKey(viewKey)::join)
+          .hasMessageContaining("different content");
       assertThat(wallet.getBalance().join().state().getKeys().viewKeys()).isEmpty();
     }
   }
@@ -461,6 +463,57 @@ class WalletRepeatIT {
             "refund", payee, "--id", UUID.randomUUID(), "--from", payerAddress, "--timeout", "1ms");
     assertThat(refund.exitCode()).as("%s", refund).isEqualTo(4);
     assertThat(refund.output()).contains("unknown").doesNotContain("00000000-0000");
+  }
+
+  @Test
+  void rotationThatTimesOutIsUnknown() throws Exception {
+    CommandRun run =
+        cluster.runWallet(
+            "recover", recovery, "--output", directory.resolve("new.key"), "--timeout", "1ms");
+    assertThat(run.exitCode()).as("%s", run).isEqualTo(4);
+    assertThat(run.getString("status")).isEqualTo("unknown");
+  }
+
+  @Test
+  void dryRunRefusesAPaidRequestAndAReservedId() throws Exception {
+    String uri = cluster.runWallet("request", payee, "--amount", 1).getString("uri");
+    cluster.runWallet("pay", payer, "--request", uri, "--dry-run").requireSuccess();
+    String requestId = cluster.runWallet("pay", payer, "--request", uri).getString("id");
+    cluster.runWallet("pay", payer, "--request", uri, "--dry-run").requireFailure("paid already");
+    for (String id : List.of(requestId, "ffffffff-ffff-ffff-ffff-ffffffffffff")) {
+      CommandRun run =
+          cluster.runWallet(
+              "pay", payer, "--to", payeeAddress, "--amount", 1, "--id", id, "--dry-run");
+      assertThat(run.exitCode()).as("%s", run).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void depositIdAppliesOnceAlthoughItsRepeatNamesAReplacedKey() throws Exception {
+    cluster.runWallet("withdraw", payer, "--amount", 100).requireSuccess();
+    Path second = recoverWallet("second.key");
+    cluster.runWallet("withdraw", second, "--amount", 100).requireSuccess();
+    UUID id = UUID.randomUUID();
+    for (Path account : List.of(payer, second)) {
+      cluster
+          .runWallet("deposit", second, "--amount", 100, "--id", id, "--account-key", account)
+          .requireSuccess();
+    }
+    UUID laterId = UUID.randomUUID();
+    cluster.runWallet("deposit", second, "--amount", 100, "--id", laterId).requireSuccess();
+    cluster
+        .runWallet(
+            "withdraw",
+            second,
+            "--amount",
+            100,
+            "--account",
+            new AccountAddress(KeyFiles.readPublicPart(payer).publicKey()))
+        .requireSuccess();
+    cluster
+        .runWallet("deposit", second, "--amount", 100, "--id", laterId, "--account-key", payer)
+        .requireSuccess();
+    assertThat(cluster.getBalance(second)).isEqualTo("" + (OPENING_BALANCE - 100));
   }
 
   @Test

@@ -33,18 +33,21 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
       WalletView latest = history.readLatest(wallet, deadlineNs);
       AccountOrder.Deposit deposit = new AccountOrder.Deposit(wallet.address(), amount);
       PublicKey key = account.getPublicKey();
-      boolean isRotatedAccount =
-          key.equals(latest.state().getKeys().signingKey()) && !key.equals(wallet.address().key());
+      PublicKey signingKey = latest.state().getKeys().signingKey();
       AppliedOrder earlier = null;
       ChainClient chain = client.getChain();
-      if (isRotatedAccount
+      if (!signingKey.equals(wallet.address().key())
           && !isNewId
           && chain.retryQuery(() -> chain.getOrderStatus(key, id), deadlineNs).appliedAt() == 0) {
         // Each page has its own timeout, or no repeat could finish in a long history.
         long scanStartNs = System.nanoTime();
-        Map<PublicKey, Long> formerKeys = FormerKeys.readReplacementHeights(client, wallet);
+        Map<PublicKey, Long> otherKeys = FormerKeys.readReplacementHeights(client, wallet);
         deadlineNs += System.nanoTime() - scanStartNs;
-        earlier = findFormerOrder(id, formerKeys, deposit, deadlineNs);
+        // The signing key can sign at any time, so no wait excludes its orders.
+        otherKeys.put(signingKey, Long.MIN_VALUE);
+        if (otherKeys.remove(key) != null) {
+          earlier = findFormerOrder(id, otherKeys, deposit, deadlineNs);
+        }
       }
       AppliedOrder order =
           earlier != null
@@ -71,7 +74,8 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
 
   /**
    * The chain applies an id once per account, and a rotation changes the wallet's own account.
-   * Returns the deposit with id from the account of a replaced key, or null once none can apply.
+   * Returns the deposit with id from the account of another of its keys, or null once none can
+   * apply.
    */
   private @Nullable AppliedOrder findFormerOrder(
       UUID id, Map<PublicKey, Long> formerKeys, AccountOrder.Deposit deposit, long deadlineNs)
@@ -91,7 +95,7 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
           if (!applied.equals(deposit)) {
             throw new ClientException(
                 ProblemCode.CONFLICT,
-                "id=%s has already deposited amount=%d from the account of a replaced key"
+                "id=%s has already deposited amount=%d from the account of another key of this wallet"
                     .formatted(id, applied.amount()));
           }
           return new AppliedOrder(key, status.appliedAt());

@@ -150,21 +150,29 @@ final class RequestSender {
 
   /** Returns the outcome of id, which is that of action if id has none yet. */
   CompletableFuture<RequestResult> sendOnce(UUID id, Action action, long deadlineNs) {
-    if (!isPayment(action)
-        || (RequestIds.getAttemptNumber(id) < 0 && !RequestIds.hasRecoveryPrefix(id))) {
+    if (!isPayment(action) || !mayBeReserved(id)) {
       return sendUnreserved(id, action, deadlineNs);
     }
     return client
         .getScheduler()
         .runBlocking(
             () -> {
-              // The id of a batch's row or of a refund may have any form.
-              if (tracker.findCurrentOutcome(wallet, id, deadlineNs).isEmpty()) {
-                requireUnreservedId(id, deadlineNs);
-              }
+              checkPaymentId(id, deadlineNs);
               return Scheduler.awaitResult(sendUnreserved(id, action, deadlineNs));
             })
         .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
+  }
+
+  /** Throws {@link ReservedIdException} if {@link #sendOnce} would refuse a payment under id. */
+  void checkPaymentId(UUID id, long deadlineNs) throws InterruptedException {
+    // The id of a batch's row or of a refund may have any form.
+    if (mayBeReserved(id) && tracker.findCurrentOutcome(wallet, id, deadlineNs).isEmpty()) {
+      requireUnreservedId(id, deadlineNs);
+    }
+  }
+
+  private static boolean mayBeReserved(UUID id) {
+    return RequestIds.getAttemptNumber(id) >= 0 || RequestIds.hasRecoveryPrefix(id);
   }
 
   private static boolean isPayment(Action action) {

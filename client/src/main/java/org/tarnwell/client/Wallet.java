@@ -158,6 +158,18 @@ public final class Wallet {
     return sender.sendOpening(client.computeDeadlineNs());
   }
 
+  /** Fails with {@link ReservedIdException} if a payment under id would. Sends nothing. */
+  public CompletableFuture<UUID> checkPaymentId(UUID id) {
+    long deadlineNs = client.computeDeadlineNs();
+    return client
+        .getScheduler()
+        .runBlocking(
+            () -> {
+              sender.checkPaymentId(id, deadlineNs);
+              return id;
+            });
+  }
+
   /** Pays under a new id. */
   public CompletableFuture<RequestResult> sendPayment(Address recipient, long amount, String memo) {
     UUID id = RequestIds.createId();
@@ -364,6 +376,17 @@ public final class Wallet {
     return changeKey(new Action.AddViewKey(Ed25519.requireValidKey(key)));
   }
 
+  /**
+   * As {@link #addViewKey}, for a key that was never added. Fails with CONFLICT if it has been
+   * revoked since its creation, also before this call.
+   */
+  public CompletableFuture<RequestResult> addNewViewKey(PublicKey key) {
+    return sender.sendIfAbsent(
+        RequestIds.deriveViewKeyId(key, 0),
+        new Action.AddViewKey(Ed25519.requireValidKey(key)),
+        client.computeDeadlineNs());
+  }
+
   public CompletableFuture<RequestResult> revokeViewKey(PublicKey key) {
     return changeKey(new Action.RemoveViewKey(key));
   }
@@ -515,8 +538,8 @@ public final class Wallet {
 
   /**
    * Moves amount from a chain account into this open wallet, once per account and id, and returns
-   * the DEPOSIT entry. After a TIMEOUT, repeat the call with the same id. The account of the
-   * signing key shares its ids with those of the keys that it has replaced.
+   * the DEPOSIT entry. After a TIMEOUT, repeat the call with the same id. The accounts of the
+   * wallet's present and former signing keys share their ids.
    */
   public CompletableFuture<Result.WalletEntry> depositFunds(UUID id, Signer account, long amount) {
     return sendDeposit(id, false, account, amount);

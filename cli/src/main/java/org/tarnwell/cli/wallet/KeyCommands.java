@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.BaseCommand;
@@ -17,6 +18,7 @@ import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.cli.common.RequestReport;
 import org.tarnwell.cli.common.Subcommands;
 import org.tarnwell.cli.common.TextTable;
+import org.tarnwell.client.ConflictException;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
@@ -158,11 +160,20 @@ final class KeyCommands {
   static final class AddViewCommand extends NewKeyCommand {
     @Override
     int runCommand(NetworkClient client, Wallet wallet) throws IOException {
-      return installKey(
-          wallet,
-          KeyFile.Role.VIEW,
-          wallet::addViewKey,
-          "It reads the wallet's balance and whole history until it is revoked.");
+      try {
+        return installKey(
+            wallet,
+            KeyFile.Role.VIEW,
+            wallet::addNewViewKey,
+            "It reads the wallet's balance and whole history until it is revoked.");
+      } catch (CompletionException failure) {
+        if (failure.getCause() instanceof ConflictException) {
+          throw new CommandException(
+              output + " was revoked before this command had added it, and reads nothing.",
+              failure);
+        }
+        throw failure;
+      }
     }
   }
 

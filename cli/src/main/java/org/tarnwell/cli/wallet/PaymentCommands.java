@@ -111,14 +111,14 @@ final class PaymentCommands {
           request != null ? this::printRepeatableResult : this::printRequestResult);
     }
 
-    private static void refuseExpiredRequest(
+    /** Only the request's recipient can learn that another wallet has paid it. */
+    private static void refuseFinishedRequest(
         Wallet wallet, PaymentRequest request, long ledgerTimeMillis) {
+      if (wallet.getStatus(request).join().status() == RequestResult.Status.COMPLETED) {
+        throw new CommandException("the payment request is paid already");
+      }
       if (ledgerTimeMillis >= request.expiry().toEpochMilli()) {
-        RequestResult.Status status = wallet.getStatus(request).join().status();
-        throw new CommandException(
-            status == RequestResult.Status.COMPLETED
-                ? "the payment request is paid already"
-                : "the payment request expired at " + request.expiry());
+        throw new CommandException("the payment request expired at " + request.expiry());
       }
     }
 
@@ -130,7 +130,9 @@ final class PaymentCommands {
       if (dryRun) {
         WalletView view = wallet.getBalance().join();
         if (request != null) {
-          refuseExpiredRequest(wallet, request, view.header().timeMillis());
+          refuseFinishedRequest(wallet, request, view.header().timeMillis());
+        } else if (id.isChosen()) {
+          wallet.checkPaymentId(id.getId()).join();
         }
         long balance = view.getBalance();
         if (payment.amount() > balance - fee) {

@@ -5,10 +5,12 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.Errors;
 import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.cli.common.RequestReport;
 import org.tarnwell.client.ClientException;
@@ -48,6 +50,25 @@ final class RotateCommand extends KeyCommands.NewKeyCommand {
 
   @Override
   int runCommand(NetworkClient client, Wallet wallet) throws IOException {
+    try {
+      return rotateKey(wallet);
+    } catch (CompletionException failure) {
+      // This run has sent nothing, but the request of an earlier one may still apply.
+      if (failure.getCause() instanceof ClientException cause
+          && cause.getCode() == ProblemCode.TIMEOUT) {
+        return printUnfinished(
+            new RequestResult(
+                new UUID(0, 0),
+                RequestResult.Status.UNKNOWN,
+                null,
+                null,
+                Errors.describeError(cause)));
+      }
+      throw failure;
+    }
+  }
+
+  private int rotateKey(Wallet wallet) throws IOException {
     PublicKey expectedKey =
         recoveryPublicKey != null
             ? recoveryPublicKey
@@ -81,6 +102,10 @@ final class RotateCommand extends KeyCommands.NewKeyCommand {
               : "Wrote %s. It is the wallet's only signing key, and earlier view keys are revoked."
                   .formatted(output));
     }
+    return printUnfinished(result);
+  }
+
+  private int printUnfinished(RequestResult result) {
     int exitCode =
         printReport(
             RequestReport.createReport(result),
