@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
@@ -91,6 +92,29 @@ public final class LedgerEpochs {
     return participants;
   }
 
+  /**
+   * Returns the participants of the epochs that were still open after the block at chainHeight. No
+   * other node can hold an update of that chainHeight or a later one, because a node executes an
+   * update only after its block, and closes its replica in the block that ends its part.
+   */
+  public Set<Integer> listParticipantsSince(long chainHeight) {
+    Set<Integer> operators = new LinkedHashSet<>();
+    for (int number = getRecord().nextEpoch() - 1; number >= 1; number--) {
+      EpochRecord epoch = findEpoch(number);
+      if (epoch == null) {
+        continue;
+      }
+      boolean isEnded = epoch.state() == EpochRecord.State.ENDED;
+      boolean isClosed = isEnded || epoch.state() == EpochRecord.State.CANCELLED;
+      if (!isClosed || Math.max(epoch.stoppedAt(), epoch.endedAt()) > chainHeight) {
+        operators.addAll(epoch.listParticipants());
+      } else if (isEnded) {
+        break;
+      }
+    }
+    return operators;
+  }
+
   /** Returns the peers that may hold the ledger's recent data, newest epochs first. */
   public List<Integer> listHolders() {
     UpdateId start = Objects.requireNonNull(findEpoch(getRecord().currentEpoch())).start();
@@ -103,7 +127,8 @@ public final class LedgerEpochs {
     int current = getRecord().currentEpoch();
     // An epoch that committed nothing may have had no holder, so only the others are counted.
     int remainingCount = EPOCH_LOOKBACK;
-    for (int number = current - 1; number >= 1 && remainingCount > 0; number--) {
+    int number = current - 1;
+    for (; number >= 1 && remainingCount > 0; number--) {
       EpochRecord epoch = findEpoch(number);
       if (epoch != null && epoch.state() != EpochRecord.State.CANCELLED) {
         holders.addAll(epoch.listParticipants());
@@ -111,7 +136,17 @@ public final class LedgerEpochs {
             number < oldestEpoch && !Objects.equals(epoch.start(), epoch.end()) ? 1 : 0;
       }
     }
+    holders.addAll(listCancelledParticipants(number + 1));
     holders.remove(context.self());
     return new ArrayList<>(holders);
+  }
+
+  /** A newcomer keeps what it copied before its epoch was cancelled. */
+  private List<Integer> listCancelledParticipants(int fromEpoch) {
+    return IntStream.range(fromEpoch, getRecord().nextEpoch())
+        .mapToObj(this::findEpoch)
+        .filter(epoch -> epoch != null && epoch.state() == EpochRecord.State.CANCELLED)
+        .flatMap(epoch -> epoch.listParticipants().stream())
+        .toList();
   }
 }

@@ -354,6 +354,7 @@ final class EpochSession {
       fraud.repeatEvidence();
       member.shareAttestation();
       failover.requestLeadIfDue();
+      recovery.pollOutsideHolders();
       recovery.logAwaitedPeers();
     }
     member.onTick();

@@ -1,6 +1,9 @@
 package org.tarnwell.replication.replica;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.consensus.SigningRules;
@@ -8,11 +11,12 @@ import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.sync.Synchronizer;
 
 /**
  * Decides when a member that lost its state may report (docs/protocol.md, "Restart and disk loss").
- * A majority of intact members holds every committed update. With fewer, any participant may hold
- * the last copy of one, so the member waits for all of them.
+ * A majority of intact members holds every committed update. With fewer, any participant, newcomer
+ * or former participant may hold the last copy of one, so the member waits for all of them.
  */
 final class StateRecovery {
   /** Where a peer's log ends, relative to this node's. */
@@ -62,17 +66,65 @@ final class StateRecovery {
   }
 
   private List<Integer> listAwaitedPeers() {
-    return listPeers().stream().filter(peer -> !isCaughtUp(peer) || isContested(peer)).toList();
+    return Stream.concat(
+            listPeers().stream().filter(peer -> !isCaughtUp(peer) || isContested(peer)),
+            listOutsideHolders().stream().filter(holder -> !isCaughtUpWithHolder(holder)))
+        .toList();
   }
 
   private List<Integer> listPeers() {
-    return rules.listParticipants().stream()
-        .filter(
-            peer ->
-                peer != context.self()
-                    && !context.submitter().isConvicted(peer)
-                    && !context.settings().lostOperators().contains(peer))
+    return rules.listParticipants().stream().filter(this::isAwaitable).toList();
+  }
+
+  private boolean isAwaitable(int peer) {
+    return peer != context.self()
+        && !context.submitter().isConvicted(peer)
+        && !context.settings().lostOperators().contains(peer);
+  }
+
+  /**
+   * Returns the nodes outside this epoch that may hold a newer update of it than this node does.
+   * They append only committed updates, so their certificates describe their logs.
+   */
+  private List<Integer> listOutsideHolders() {
+    Certificate certificate = log.findCertificate();
+    long chainHeight =
+        Math.max(
+            rules.getRecord().registeredAt(),
+            certificate == null ? 0 : certificate.header().chainHeight());
+    return log.getEpochs().listParticipantsSince(chainHeight).stream()
+        .filter(holder -> !peers.isParticipant(holder) && isAwaitable(holder))
         .toList();
+  }
+
+  private @Nullable UpdateId findCertifiedHead(int holder) {
+    Synchronizer.CertifiedHead head = parts.synchronizer.findCertifiedHead(holder);
+    return head == null
+            || context.getTimeMicros() - head.receivedAtMicros()
+                > context.getTimeouts().getActivityMicros()
+        ? null
+        : head.update();
+  }
+
+  /** The chain has decided the earlier epochs, and a former participant's log may be void there. */
+  private boolean isCaughtUpWithHolder(int holder) {
+    UpdateId head = findCertifiedHead(holder);
+    return head != null
+        && (head.epoch() < rules.getRecord().epoch()
+            || (head.height() <= rules.getProofHeight() && log.containsUpdate(head)));
+  }
+
+  /** Asks the nodes that send no heartbeats in this epoch for their certificates and updates. */
+  void pollOutsideHolders() {
+    if (!isRecovering() || hasIntactMajority()) {
+      return;
+    }
+    for (int holder : listOutsideHolders()) {
+      if (findCertifiedHead(holder) != null && !isCaughtUpWithHolder(holder)) {
+        parts.synchronizer.fetchUpdates(holder);
+      }
+      parts.synchronizer.requestCertifiedHead(holder);
+    }
   }
 
   private List<Integer> listIntactMembers() {
@@ -145,7 +197,7 @@ final class StateRecovery {
     return isRecovering() && !isIntactMember(peer) && countIntactMembers(Position.AHEAD) > 0;
   }
 
-  /** Names the participants that delay this member's report, whenever they change. */
+  /** Names the nodes that delay this member's report, whenever they change. */
   void logAwaitedPeers() {
     List<Integer> awaited = isRecovering() && !hasRecovered() ? listAwaitedPeers() : List.of();
     if (!awaited.isEmpty() && !awaited.equals(loggedPeers)) {

@@ -295,6 +295,24 @@ public final class LedgerLog {
         limit);
   }
 
+  /** Returns the highest stored certificate whose epoch is at most maxEpoch. */
+  public @Nullable Certificate findLastCertificate(int maxEpoch) {
+    Certificate last = null;
+    long lowHeight = 1;
+    long highHeight = state.certifiedHeight();
+    while (lowHeight <= highHeight) {
+      long middleHeight = (lowHeight + highHeight) / 2;
+      List<Certificate> next = listCertificates(middleHeight, highHeight, 1);
+      if (next.isEmpty() || next.getFirst().header().epoch() > maxEpoch) {
+        highHeight = middleHeight - 1;
+      } else {
+        last = next.getFirst();
+        lowHeight = last.header().height() + 1;
+      }
+    }
+    return last;
+  }
+
   /** Returns proof that the update at height is committed, or null if a part of it is missing. */
   public @Nullable HeaderProof findHeaderProof(long height) {
     return headerProofs.loadValue(height, () -> readHeaderProof(height));

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Header;
@@ -23,6 +24,9 @@ import org.tarnwell.replication.message.PeerMessage;
 
 /** Fetches the updates that a replica lacks. */
 public final class Synchronizer {
+
+  /** The newest certified update in a peer's store, by its own account. */
+  public record CertifiedHead(UpdateId update, long receivedAtMicros) {}
 
   private static final int NO_PEER = -1;
 
@@ -49,6 +53,8 @@ public final class Synchronizer {
 
   /** For each peer, the last head of this log that the peer's next update did not extend. */
   private final Map<Integer, UpdateId> unlinkedHeads = new HashMap<>();
+
+  private final Map<Integer, CertifiedHead> certifiedHeads = new HashMap<>();
 
   public Synchronizer(
       NodeContext context,
@@ -164,8 +170,24 @@ public final class Synchronizer {
     context.sendMessage(peer, new PeerMessage.FetchUpdates(log.getLedgerId(), log.getHeight() + 1));
   }
 
+  /** Asks for peer's newest certificate, which it sends also if it has left the ledger. */
+  public void requestCertifiedHead(int peer) {
+    context.sendMessage(peer, new PeerMessage.FetchUpdates(log.getLedgerId(), Long.MAX_VALUE));
+  }
+
+  public @Nullable CertifiedHead findCertifiedHead(int peer) {
+    return certifiedHeads.get(peer);
+  }
+
   public void onUpdates(int peer, PeerMessage.Updates response) {
     List<Update> updates = response.updates();
+    if (updates.isEmpty()) {
+      UpdateId certified =
+          response.certificate() == null
+              ? UpdateId.createOrigin(log.getLedgerId())
+              : response.certificate().header().computeId();
+      certifiedHeads.put(peer, new CertifiedHead(certified, context.getTimeMicros()));
+    }
     if (!requestedPeers.remove(peer) || updates.size() > LedgerHead.WINDOW) {
       return;
     }

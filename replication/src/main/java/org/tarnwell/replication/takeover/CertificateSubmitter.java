@@ -44,7 +44,13 @@ public final class CertificateSubmitter {
    */
   public void onChainAdvanced(@Nullable QuorumProof proof) {
     ticksSinceBlock = 0;
-    for (QuorumProof held : Arrays.asList(log.findCertificate(), proof)) {
+    int currentEpoch = log.getEpochs().getRecord().currentEpoch();
+    // Once a pending epoch has committed an update, the handover is not the newest certificate.
+    Certificate stored =
+        log.getId().epoch() > currentEpoch
+            ? log.getStorage().findLastCertificate(currentEpoch)
+            : log.findCertificate();
+    for (QuorumProof held : Arrays.asList(stored, proof)) {
       if (held instanceof Certificate certificate) {
         onHandover(certificate);
         context.submitToReportWindow(certificate);
