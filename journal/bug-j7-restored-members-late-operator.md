@@ -36,8 +36,8 @@ the operator deleted the only certified copy of a payment with an `info` line, a
 ## Tests
 
 - `LostStateScenariosTest`, `AwaitedReportsTest` and `ReportSuppressionTest.paymentSurvivesConvictedLiarsAndLateMembers`.
-- `tools/check_recovery.py` checks both rules exhaustively for 3 and 5 honest members, and finds a loss for each of six weakened variants.
-  It models one update and one fork of it, and no rotation.
+- `tools/check_recovery.py` checks both rules exhaustively for 3 and 5 honest members, and finds a loss for each weakened variant.
+  It models one update and one fork of it.
 - Two older tests relied on a window that closes without a majority of intact reports. They now list the missing members as lost, and keep their
   assertions: `Format1MigrationTest.finishesEveryFreezeThatFormatOneBegan` and `ReportSuppressionTest.destinationMembersStoreTheDebitOfACreditThatTheyExecuted`.
 
@@ -48,4 +48,4 @@ Once fewer than a majority are intact, unconvicted and running, the ledger waits
 by themselves: one dead member and one lost disk out of 3; a vanished operator and a majority of lost disks. A Byzantine participant can then
 prolong the wait by claiming updates that it does not serve, until it is listed as lost. The ledger's other deadlines on the chain wait too.
 
-Not covered: a copy that only a newcomer of a pending epoch holds, and a disk rollback that no peer detects.
+Not covered: a disk rollback that no peer detects. Copies on newcomers and former participants needed [a second fix](bug-newcomer-copy-is-rolled-back.md).

@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.Set;
@@ -234,5 +235,29 @@ class RotationRecoveryTest {
       stopNode(scenario, member, 0.1);
     }
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 25)).isEqualTo(State.COMPLETED);
+  }
+
+  /** The newcomer's snapshot postdates the handover, so no node holds the handover's header. */
+  @Test
+  void ledgerResumesFromANewcomersSnapshotAlone() {
+    Rotation rotation = startRotation();
+    Scenario scenario = rotation.scenario();
+    scenario.world.getChain().crashChain();
+    scenario.world.getNode(rotation.newcomer()).killNode();
+    awaitHandover(scenario);
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.History);
+    scenario.world.getNode(rotation.newcomer()).startNode();
+    completePayment(scenario, rotation.newcomer());
+    assertThat(scenario.getReplica(rotation.newcomer()).backfillHeight()).isPositive();
+    stopAfterCatchUp(scenario, rotation.newcomer());
+    rotation.loseDisks(false);
+    scenario.world.getNode(rotation.newcomer()).startNode();
+    scenario.world.getNode(rotation.leaver()).startNode();
+    scenario.world.getChain().startChain();
+    scenario.simulation.runBlocks(20);
+
+    expectFailure(
+        "last-copy-without-handover",
+        () -> assertThat(scenario.getEpoch().epoch()).isNotEqualTo(1));
   }
 }
