@@ -44,7 +44,7 @@ With these changes, seeds 1 to 5,000 pass.
 ## Other entries
 
 - The overload scenario that needed `-Dsimulator.large` has run by default since `7f32d23`. The list of bugs was out of date.
-- `ParserFuzzTest` is the only test that `bin/test` does not run. It is a fuzzing tool, and `RoundTripTest` checks the same properties in every build.
+- `ParserFuzzTest` was skipped without `JAZZER_FUZZ`. It now runs its seed inputs in every build, so no test is skipped.
 - The flood test's changes made it stricter: it must outlast `silence_blocks`, reach each call's own limit, and have its read served.
 - The workload runner times a whole ledger from the debit once it has refused a call, which is wider than J25. It was not narrowed, because its log has no time of a refusal.
 - The random seeds found 9 of 21 planted defects on release 0.2. That was neither measured again nor improved.
