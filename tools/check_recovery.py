@@ -4,7 +4,9 @@
 Update "a" is saved, "b" is its fork, and "" is their parent. Any members have lost their state, and hold any
 backup. Any participant is silent, and any member that answers may fail to report. The model covers the rule
 by which a member that lost its state reports, and the rule by which the chain waits for reports; the base is
-that of check_report_windows.py. Exits 0 if the rules hold and every weakened variant fails.
+that of check_report_windows.py. A rotation adds an outsider: a newcomer or former participant, which holds
+only certified updates. "a" may be the handover, whose certificate it holds if it holds a later update.
+Exits 0 if the rules hold and every weakened variant fails.
 """
 import sys
 from dataclasses import dataclass, replace
@@ -27,14 +29,24 @@ class Participant(NamedTuple):
     presence: str
 
 
+# A silent outsider without the update only prevents reports, so it adds no loss.
+OUTSIDERS = (
+    Participant("", "", False, ANSWERS),
+    Participant(SAVED, SAVED, False, ANSWERS),
+    Participant(SAVED, SAVED, False, SILENT),
+)
+
+
 class Execution(NamedTuple):
     operator: Participant
+    outsider: Participant
     members: tuple[Participant, ...]
 
 
 @dataclass(frozen=True)
 class Rules:
     awaits_operator: bool = True
+    awaits_outsider: bool = True
     awaits_restored_members: bool = True
     needs_intact_majority: bool = True
     awaits_contested_fork: bool = True
@@ -53,7 +65,7 @@ def can_have_saved(thresholds: Thresholds, members: tuple[Participant, ...]) -> 
 
 
 def iterate_executions(thresholds: Thresholds) -> Iterator[Execution]:
-    """Yields the executions in which the update was saved and some participant still holds it."""
+    """Yields the executions in which the update was saved and some node still holds it."""
     states = [
         Participant(*log, is_intact, presence)
         for log, is_intact, presence in product(LOGS, (False, True), (SILENT, ANSWERS, REPORTS))
@@ -62,9 +74,9 @@ def iterate_executions(thresholds: Thresholds) -> Iterator[Execution]:
     for members in combinations_with_replacement(states, thresholds.member_count):
         report_count = sum(member.presence == REPORTS for member in members)
         if report_count >= thresholds.majority and can_have_saved(thresholds, members):
-            for operator in operators:
-                if any(participant.head == SAVED for participant in (operator, *members)):
-                    yield Execution(operator, members)
+            for operator, outsider in product(operators, OUTSIDERS):
+                if any(node.head == SAVED for node in (operator, outsider, *members)):
+                    yield Execution(operator, outsider, members)
 
 
 def is_forked(left: str, right: str) -> bool:
@@ -92,18 +104,22 @@ def list_reports(thresholds: Thresholds, rules: Rules, execution: Execution, ind
     operator = execution.operator
     if rules.awaits_operator or operator.presence != SILENT:
         awaited.append(operator)
-    sources = {peer.head for peer in (own, operator, *others) if peer.presence != SILENT}
+    outsider = execution.outsider
+    sources = {peer.head for peer in (own, operator, outsider, *others) if peer.presence != SILENT}
     reports = []
     for head in sorted(head for head in sources if head.startswith(drop_fork(own).head)):
         caught_up_count = sum(len(peer.head) <= len(head) for peer in intact)
         if caught_up_count >= (thresholds.majority if rules.needs_intact_majority else max_abstainers + 1):
             reports.append((head, own.proof))
+        elif rules.awaits_outsider and (outsider.presence == SILENT or not head.startswith(outsider.head)):
+            continue
         elif all(peer.presence != SILENT and len(peer.head) <= len(head) for peer in awaited):
             is_contested = any(is_forked(peer.head, head) for peer in awaited) and (
                 sum(head.startswith(peer.head) for peer in intact) <= max_abstainers
             )
             if not (is_contested and rules.awaits_contested_fork):
-                reports.append((head, own.proof or (operator.proof if operator in awaited else "")))
+                outsider_proof = outsider.proof if rules.awaits_outsider else ""
+                reports.append((head, own.proof or outsider_proof or (operator.proof if operator in awaited else "")))
     return reports
 
 
