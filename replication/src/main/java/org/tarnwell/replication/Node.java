@@ -389,7 +389,8 @@ public final class Node implements NodeEvents {
   @Override
   public NodeQueries getQueries() {
     return new NodeInspector(
-        chain, ledger -> replicas.containsKey(ledger) ? replicas.get(ledger).findLedger() : null);
+        chain,
+        ledger -> replicas.containsKey(ledger) ? replicas.get(ledger).findReadableLedger() : null);
   }
 
   @Override

@@ -144,7 +144,7 @@ class ReadAuthorizationTest {
       for (Credential credential : invalid) {
         assertThat(findCode(sendCall(call, credential))).isEqualTo(ProblemCode.UNAUTHORIZED);
       }
-      assertThat(fixture.node.calls).isEmpty();
+      assertThat(fixture.node.calls).singleElement().matches(ReadAuthorizationTest::isKeyCheck);
     }
     assertThat(findCode(sendCall(READ, new Credential.Payment(Hash.ZERO))))
         .isEqualTo(ProblemCode.UNAUTHORIZED);
@@ -164,7 +164,7 @@ class ReadAuthorizationTest {
     List<LedgerCall> calls = new ArrayList<>();
     for (int id = 10; id < 310; id++) {
       Signer signer = createSigner(id);
-      Credential.Reader reader = createReader(id % 3 == 0 ? STRANGER : signer);
+      Credential.Reader reader = createReader(id % 3 == 0 ? createSigner(id + 300) : signer);
       calls.add(
           new LedgerCall(LEDGER, false, new Call.Read(signer.getPublicKey(), null, -1, 0), reader));
     }
@@ -176,7 +176,7 @@ class ReadAuthorizationTest {
       }
     }
     assertThat(ServerFixture.readMetrics(fixture.apiPort))
-        .contains("tarnwell_credential_checks_total 200.0");
+        .contains("tarnwell_credential_checks_total 300.0");
   }
 
   @Test
@@ -191,7 +191,42 @@ class ReadAuthorizationTest {
       assertThat(findCode(sendCall(new Call.Watch(WALLET, 0), createReader(VIEWER))))
           .isEqualTo(ProblemCode.UNAUTHORIZED);
     }
-    assertThat(fixture.node.calls).hasSize(1);
+    assertThat(fixture.node.calls).filteredOn(call -> !isKeyCheck(call)).hasSize(1);
+  }
+
+  /** Returns whether call is the linearizable read that precedes a denial. */
+  private static boolean isKeyCheck(LedgerCall call) {
+    return call.credential() == null
+        && call.call() instanceof Call.Read read
+        && read.nonce() != null;
+  }
+
+  @Test
+  void laggingNodeDeniesNoKeyThatItCannotCheck() throws Exception {
+    Answer unavailable = Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, "no leader");
+    fixture.node.callHandler =
+        (call, reply) -> reply.accept(isKeyCheck(call) ? unavailable : SECRET);
+    for (Call call : listWalletCalls()) {
+      assertThat(sendCall(call, createReader(VIEWER))).isEqualTo(unavailable);
+    }
+  }
+
+  @Test
+  void laggingNodeAcceptsAKeyThatItsCheckBringsIn() throws Exception {
+    fixture.node.callHandler =
+        (_, reply) -> {
+          fixture.node.readPolicy = (_, _) -> ReadAccess.GRANTED;
+          reply.accept(SECRET);
+        };
+    assertThat(sendCall(READ, createReader(VIEWER))).isEqualTo(SECRET);
+  }
+
+  @Test
+  void nodeWithAnOutdatedStateLooksUpNoId() throws Exception {
+    fixture.node.readPolicy = (_, _) -> ReadAccess.UNKNOWN;
+    assertThat(findCode(sendCall(new Call.GetOutcome(WALLET, ID), createReader(STRANGER))))
+        .isEqualTo(ProblemCode.UNAVAILABLE);
+    assertThat(fixture.node.calls).singleElement().matches(ReadAuthorizationTest::isKeyCheck);
   }
 
   @Test
@@ -274,7 +309,7 @@ class ReadAuthorizationTest {
         assertThat(response.headers().firstValue("www-authenticate")).hasValue("Bearer");
       }
     }
-    assertThat(fixture.node.calls).isEmpty();
+    assertThat(fixture.node.calls).allMatch(ReadAuthorizationTest::isKeyCheck);
   }
 
   /** Each call to the node is a lookup, so their number determines the response time. */

@@ -10,7 +10,7 @@ public interface NodeQueries {
   enum ReadAccess {
     GRANTED,
     DENIED,
-    /** The node holds no state of the ledger. */
+    /** The node holds no state of the ledger, or knows that its state may be outdated. */
     UNKNOWN
   }
 

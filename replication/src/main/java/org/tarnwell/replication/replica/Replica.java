@@ -13,6 +13,7 @@ import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Thresholds;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.chain.LiquidityManager;
 import org.tarnwell.replication.chain.PayoutSubmitter;
 import org.tarnwell.replication.context.NodeContext;
@@ -247,6 +248,21 @@ public final class Replica {
   /** Returns the state at the head, which the caller must not modify. */
   public @Nullable Ledger findLedger() {
     return log.findLedger();
+  }
+
+  /**
+   * Returns the state whose keys decide who may read. It is null after a loss of the disk, and
+   * while the log ends before the current epoch, because a revocation may be missing then.
+   */
+  public @Nullable Ledger findReadableLedger() {
+    EpochSession live = sessions.findLiveSession();
+    EpochRecord current = context.chain().findCurrentEpoch(log.getLedgerId());
+    UpdateId start = current == null ? null : current.start();
+    return live == null
+            || live.rules.getState().hasLostState()
+            || (start != null && log.getHeight() < start.height())
+        ? null
+        : log.findLedger();
   }
 
   public NodeStatus.ReplicaStatus getStatus() {

@@ -3,7 +3,6 @@ package org.tarnwell.server.node;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -54,11 +53,7 @@ final class ReadAuthorizer {
       case Call.GetAbsence get -> readWallet(call, get.wallet(), reply);
       case Call.GetIncoming get -> readWallet(call, get.wallet(), reply);
       case Call.GetCredit _ -> readCredit(call, reply);
-      case Call.GetUpdates _ ->
-          readWithKey(
-              call,
-              key -> node.getQueries().isAuditor(key) ? ReadAccess.GRANTED : ReadAccess.DENIED,
-              reply);
+      case Call.GetUpdates _ -> readUpdates(call, reply);
     }
   }
 
@@ -82,10 +77,7 @@ final class ReadAuthorizer {
   }
 
   private static Answer filterPayment(LedgerCall call, Answer answer) {
-    return isOwnPayment(call, answer)
-            || (answer instanceof Answer.Problem problem && problem.code() != ProblemCode.NOT_FOUND)
-        ? answer
-        : NO_PAYMENT;
+    return isOwnPayment(call, answer) || isUnanswered(answer) ? answer : NO_PAYMENT;
   }
 
   private void readCredit(LedgerCall call, Consumer<Answer> reply) {
@@ -111,40 +103,93 @@ final class ReadAuthorizer {
             .equals(Credential.Payment.findCredential(call.ledger(), outcome.proof().result()));
   }
 
+  /** Checks the key again for the answer, so that a revocation also ends the calls that wait. */
   private void readWallet(LedgerCall call, PublicKey wallet, Consumer<Answer> reply) {
-    readWithKey(call, key -> node.getQueries().getReadAccess(call.ledger(), wallet, key), reply);
+    verifyReader(
+        call,
+        reply,
+        key -> {
+          Consumer<Answer> checkAgain =
+              answer -> {
+                if (isUnanswered(answer)) {
+                  reply.accept(answer);
+                } else {
+                  authorizeKey(call, wallet, key, reply, () -> reply.accept(answer));
+                }
+              };
+          authorizeKey(call, wallet, key, reply, () -> node.onCall(call, checkAgain));
+        });
   }
 
-  /** Asks policy again for the answer, so that a revocation also ends the calls that wait. */
-  private void readWithKey(
-      LedgerCall call, Function<PublicKey, ReadAccess> policy, Consumer<Answer> reply) {
-    if (!(call.credential() instanceof Credential.Reader reader)) {
-      reply.accept(DENIED);
+  /** Returns whether answer says nothing about the ledger's content. */
+  private static boolean isUnanswered(Answer answer) {
+    return answer instanceof Answer.Problem problem && problem.code() != ProblemCode.NOT_FOUND;
+  }
+
+  /**
+   * Runs onGranted if key may read wallet. A denial is final, and this node's state may predate the
+   * key, so a linearizable read precedes it. That read depends on neither key nor the call's ids.
+   */
+  private void authorizeKey(
+      LedgerCall call,
+      PublicKey wallet,
+      PublicKey key,
+      Consumer<Answer> reply,
+      Runnable onGranted) {
+    ReadAccess access = node.getQueries().getReadAccess(call.ledger(), wallet, key);
+    if (access == ReadAccess.GRANTED) {
+      onGranted.run();
       return;
     }
-    Answer refusal = findRefusal(reader);
-    if (refusal != null || policy.apply(reader.key()) == ReadAccess.DENIED) {
-      reply.accept(Objects.requireNonNullElse(refusal, DENIED));
-      return;
-    }
-    credentials.verifyCheck(
-        reader.createCheck(call.ledger()),
-        isValid -> {
-          if (isValid) {
-            node.onCall(
-                call, answer -> reply.accept(filterAnswer(answer, policy.apply(reader.key()))));
+    Call read = new Call.Read(wallet, UUID.randomUUID(), Call.Read.LATEST, 0);
+    node.onCall(
+        new LedgerCall(call.ledger(), call.escalate() || access == ReadAccess.DENIED, read),
+        page -> {
+          if (isUnanswered(page)) {
+            reply.accept(page);
+            return;
+          }
+          switch (node.getQueries().getReadAccess(call.ledger(), wallet, key)) {
+            case GRANTED -> onGranted.run();
+            case DENIED -> reply.accept(DENIED);
+            case UNKNOWN -> reply.accept(page instanceof Answer.Problem ? page : NO_STATE);
+          }
+        });
+  }
+
+  private void readUpdates(LedgerCall call, Consumer<Answer> reply) {
+    verifyReader(
+        call,
+        reply,
+        key -> {
+          if (node.getQueries().isAuditor(key)) {
+            node.onCall(call, reply);
           } else {
             reply.accept(DENIED);
           }
         });
   }
 
-  private static Answer filterAnswer(Answer answer, ReadAccess access) {
-    return switch (access) {
-      case GRANTED -> answer;
-      case DENIED -> DENIED;
-      case UNKNOWN -> answer instanceof Answer.Problem ? answer : NO_STATE;
-    };
+  /** Passes onValid the key of the call's reader credential, or passes reply a refusal. */
+  private void verifyReader(LedgerCall call, Consumer<Answer> reply, Consumer<PublicKey> onValid) {
+    if (!(call.credential() instanceof Credential.Reader reader)) {
+      reply.accept(DENIED);
+      return;
+    }
+    Answer refusal = findRefusal(reader);
+    if (refusal != null) {
+      reply.accept(refusal);
+      return;
+    }
+    credentials.verifyCheck(
+        reader.createCheck(call.ledger()),
+        isValid -> {
+          if (isValid) {
+            onValid.accept(reader.key());
+          } else {
+            reply.accept(DENIED);
+          }
+        });
   }
 
   private @Nullable Answer findRefusal(Credential.Reader reader) {
