@@ -31,6 +31,9 @@ No message and no stored format changed.
 
 - `RotationRecoveryTest`. The tester's script passes with backups, with empty disks and with a late newcomer.
 - `tools/check_recovery.py` has a node outside the epoch, and finds a loss if members do not wait for it. It does not model which nodes those are.
+- An experiment ran 400 seeds without Byzantine nodes and without the early healing of `FaultModel.isReportWindowAtRisk`. Each wiped up to a majority of a quorum's
+  disks amid 2 to 13 other faults and a resignation. None lost a committed update. Three stalled: two on [unproven logs](bug-two-unproven-logs.md), and one on
+  [a base without a copy](bug-base-without-a-copy.md). The simulator therefore keeps its restriction.
 
 ## Cost
 

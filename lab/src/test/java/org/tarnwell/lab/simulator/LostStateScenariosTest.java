@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.Set;
@@ -167,6 +168,43 @@ class LostStateScenariosTest {
       scenario.world.getNode(image.node()).replaceDisk(image.disk().createCopy(), true);
     }
     assertResumesWith(scenario, committed);
+  }
+
+  @Test
+  void ledgerResumesBesideTwoUnprovenLogs() {
+    Scenario scenario = new Scenario(5, 1);
+    loseCommitBesideFork(scenario, 3);
+    scenario.simulation.runBlocks(10);
+
+    expectFailure("two-unproven-logs", () -> assertThat(scenario.listOutcomes()).isNotEmpty());
+  }
+
+  /** Member 1 gets no more updates, so none commits. The others' reports put them in the base. */
+  @Test
+  void ledgerResumesAfterTheLossOfItsUncommittedBase() {
+    Scenario scenario = new Scenario(3, 1);
+    scenario.dropMessages(
+        (_, recipient, message) ->
+            recipient == 1
+                && (message instanceof PeerMessage.Propose
+                    || message instanceof PeerMessage.Updates));
+    scenario.simulation.runBlocks(0.05);
+    List<DiskImage> images = captureDisks(scenario, List.of(0, 2, 3));
+    UpdateId committed = scenario.getCommittedHead();
+    UpdateId base = scenario.awaitOutcome().base();
+    assertThat(base.height()).isGreaterThan(committed.height());
+    for (DiskImage image : images) {
+      stopNode(scenario, image.node(), 0.1);
+      scenario.world.getNode(image.node()).replaceDisk(image.disk().createCopy(), true);
+    }
+    scenario.world.getNetwork().getDropFilters().clear();
+    scenario.simulation.runBlocks(25);
+    assertThat(new LedgerLog(scenario.world.getNode(1).getDisk(), 0).findUpdate(committed.height()))
+        .isNotNull();
+
+    expectFailure(
+        "base-without-a-copy",
+        () -> assertThat(scenario.getCommittedHead().height()).isGreaterThan(base.height()));
   }
 
   /** The members' own copies are complete, but they cannot know that. */

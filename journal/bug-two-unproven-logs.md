@@ -1,0 +1,18 @@
+# A ledger stalls if most disks are lost while two uncommitted logs conflict
+
+**Status:** open. It is a cost of the fix of [J7](bug-j7-restored-members-late-operator.md).
+
+## How it shows
+
+A developer's random seeds with a majority of wiped disks showed it. Leader changes leave two participants with conflicting updates, for which no lock or
+certificate survives. The members that lost their disks log `recovery_waiting` for one of the two, although every node runs. An administrator ends the wait
+by listing one of the two in `lost_operators`, at the risk of choosing the wrong one.
+
+## Why no fix is possible
+
+With 5 members, either update may have been committed by its holder and the three that lost their disks, and acknowledged to a wallet. The surviving disks
+are the same in both runs, so any choice loses a completed payment in one of them.
+
+## Test
+
+`LostStateScenariosTest.ledgerResumesBesideTwoUnprovenLogs` is marked as expected to fail.
