@@ -1,6 +1,7 @@
 package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -171,6 +172,21 @@ class CheckoutTest extends NetworkFixture {
 
   private long countWatches() {
     return network.receivedCalls.stream().filter(call -> call.call() instanceof Call.Watch).count();
+  }
+
+  @Test
+  void idOfAnUnpaidRequestIsNotCompletedByAPlainPayment() {
+    PaymentRequest request = network.createRequest(RECIPIENT, 300);
+    sendRawPayment(wallet, request.id(), 1, "");
+    Status status =
+        wallet
+            .getStatus(request.id())
+            .thenApply(RequestResult::status)
+            .exceptionally(_ -> Status.UNKNOWN)
+            .join();
+
+    expectFailure(
+        "plain-payment-under-request-id", () -> assertThat(status).isNotEqualTo(Status.COMPLETED));
   }
 
   @Test

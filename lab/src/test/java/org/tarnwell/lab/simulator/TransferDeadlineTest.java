@@ -93,6 +93,9 @@ class TransferDeadlineTest {
     expectFailure(
         "j22-successive-dishonest-leaders",
         () -> assertThat(listEntryTypes(scenario, payer)).contains(EntryType.REFUND));
+    // The refund is late, and not missing for another reason.
+    ExpectedViolation.expectViolation(
+        "j22-successive-dishonest-leaders", "Atomicity", () -> scenario.simulation.runBlocks(2));
   }
 
   /** Both sides reach the chain and the wallets. */
