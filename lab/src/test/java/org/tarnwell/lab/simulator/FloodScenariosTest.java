@@ -49,9 +49,43 @@ class FloodScenariosTest {
     SimulatedNode victim = scenario.world.getNode(1);
     scenario.simulation.getModel().markByzantine(0, ledger -> ledger == 0);
     victim.setCpuCosts(CpuCosts.TYPICAL);
+    List<PeerMessage> proposals = createProposals(scenario, 300, Limits.MAX_UPDATE_ENTRIES);
+    long queuedCheckCount = countChecks(scenario, proposals);
+    SimulatedRequest payment =
+        scenario.wallets.sendPayment(scenario.getWallet(1), scenario.wallets.getAddress(1, 1), 1);
+    scenario.simulation.runBlocks(0.5);
+
+    assertThat(queuedCheckCount)
+        .isBetween((long) Limits.MAX_UPDATE_ENTRIES, 13L * Limits.MAX_UPDATE_ENTRIES);
+    assertThat(payment.getState()).isEqualTo(SimulatedRequest.State.COMPLETED);
+    assertThat(scenario.simulation.findReplica(1, 1).leader()).isEqualTo(1);
+    scenario.finishScenario();
+  }
+
+  /** Each body has over 16 MiB, and stays in memory while it is held or at the verifier. */
+  @Test
+  void largeProposalsAreHeldAndCheckedWithinAByteLimit() {
+    Scenario scenario = new Scenario(Topology.createTopology(5).withEncoding(false), 1);
+    scenario.simulation.getModel().markByzantine(0, ledger -> ledger == 0);
+    scenario.world.getNode(1).setCpuCosts(CpuCosts.TYPICAL);
+    // Node 0 runs honest code, which would stop leading if a heartbeat showed it these signatures.
+    scenario.dropMessages((sender, recipient, _) -> sender == 1 && recipient == 0);
+    int entryCount = 120_000;
+    List<PeerMessage> proposals = createProposals(scenario, 4, entryCount);
+    assertThat(countChecks(scenario, proposals)).isBetween((long) entryCount, 2L * entryCount - 1);
+
+    // A repeated proposal is checked again only if it was dropped.
+    scenario.simulation.runBlocks(0.7);
+    assertThat(countChecks(scenario, List.of(proposals.getFirst())))
+        .isGreaterThanOrEqualTo(entryCount);
+  }
+
+  /** Returns proposals of node 0 with one body of forged requests, and distinct unknown parents. */
+  private static List<PeerMessage> createProposals(
+      Scenario scenario, int proposalCount, int entryCount) {
     UpdateBody body =
         new UpdateBody(
-            IntStream.range(0, Limits.MAX_UPDATE_ENTRIES)
+            IntStream.range(0, entryCount)
                 .<Entry>mapToObj(
                     index ->
                         new Entry.Submission(
@@ -60,9 +94,10 @@ class FloodScenariosTest {
             List.of(),
             Hash.ZERO);
     Hash bodyHash = Hashing.hashRecord(body);
-    Header head = Objects.requireNonNull(Objects.requireNonNull(victim.copyLedger(0)).getHead());
-    long initialCheckCount = victim.getSignatureCheckCount();
-    for (int index = 0; index < 300; index++) {
+    SimulatedNode leader = scenario.world.getNode(0);
+    Header head = Objects.requireNonNull(Objects.requireNonNull(leader.copyLedger(0)).getHead());
+    List<PeerMessage> proposals = new ArrayList<>();
+    for (int index = 0; index < proposalCount; index++) {
       Header header =
           new Header(
               0,
@@ -78,25 +113,26 @@ class FloodScenariosTest {
               0,
               scenario.world.getEpochMillis());
       Signature signature =
-          scenario
-              .world
-              .getNode(0)
+          leader
               .getSigner()
               .signRecord(new Attestation(Attestation.Kind.PROPOSE, header.computeId()));
-      scenario.injectMessage(
-          0, 1, new PeerMessage.Propose(0, new Update(header, signature, body), null));
+      proposals.add(new PeerMessage.Propose(0, new Update(header, signature, body), null));
     }
-    scenario.simulation.runBlocks(0.01);
-    long queuedCheckCount = victim.getSignatureCheckCount() - initialCheckCount;
-    SimulatedRequest payment =
-        scenario.wallets.sendPayment(scenario.getWallet(1), scenario.wallets.getAddress(1, 1), 1);
-    scenario.simulation.runBlocks(0.5);
+    return proposals;
+  }
 
-    assertThat(queuedCheckCount)
-        .isBetween((long) Limits.MAX_UPDATE_ENTRIES, 13L * Limits.MAX_UPDATE_ENTRIES);
-    assertThat(payment.getState()).isEqualTo(SimulatedRequest.State.COMPLETED);
-    assertThat(scenario.simulation.findReplica(1, 1).leader()).isEqualTo(1);
-    scenario.finishScenario();
+  /** Returns the signature checks that node 1 runs or queues when node 0 sends it messages. */
+  private static long countChecks(Scenario scenario, List<PeerMessage> messages) {
+    SimulatedNode recipient = scenario.world.getNode(1);
+    List<Long> checkCounts = new ArrayList<>();
+    recipient.postInput(
+        node -> {
+          long initialCount = recipient.getSignatureCheckCount();
+          messages.forEach(message -> node.onPeerMessage(0, message));
+          checkCounts.add(recipient.getSignatureCheckCount() - initialCount);
+        });
+    scenario.simulation.runUntil("the messages' event", 0.1, () -> !checkCounts.isEmpty());
+    return checkCounts.getFirst();
   }
 
   /** The flood has 30,000 submissions a second, of the 50,000 that one address may send. */

@@ -40,16 +40,17 @@ public final class UpdateIngest {
   /** After executing for this long, a replica lets the queued events of the node go first. */
   private static final long SLICE_MICROS = 20_000;
 
-  /** Candidates beyond this many count towards a byte limit. */
-  private static final int UNMETERED_CANDIDATES = 6;
-
-  private static final long MAX_METERED_BYTES = 32 << 20;
+  /** For the encoded bodies of the candidates. A decoded body takes several times as much heap. */
+  private static final long MAX_HELD_BYTES = 32 << 20;
 
   /**
    * As many updates as an honest leader has in flight. The checks of a dropped candidate still run,
    * and no peer is charged for them, so nothing else bounds a leader's share of the verifier.
    */
   private static final int MAX_VERIFYING_UPDATES = 12;
+
+  /** No further checks start while the updates at the verifier have this many encoded bytes. */
+  private static final long MAX_VERIFYING_BYTES = 16 << 20;
 
   private enum Stage {
     UNCHECKED,
@@ -71,7 +72,6 @@ public final class UpdateIngest {
     final Bytes tags;
     final Bytes encodedBody;
     Stage stage;
-    long meteredBytes;
     List<SignedRequest> deferredRequests = List.of();
 
     Candidate(
@@ -108,6 +108,8 @@ public final class UpdateIngest {
 
   /** The updates whose checks are at the verifier, whether or not they are still candidates. */
   private int verifyingCount;
+
+  private long verifyingBytes;
 
   /** The execution time since this replica last yielded the thread. */
   private long usedMicros;
@@ -231,12 +233,9 @@ public final class UpdateIngest {
 
   private void holdCandidate(Candidate candidate) {
     if (byParent.size() >= 2 * LedgerHead.WINDOW
-        || byParent.values().stream().mapToLong(held -> held.meteredBytes).sum()
-            > MAX_METERED_BYTES) {
+        || byParent.values().stream().mapToLong(held -> held.encodedBody.getLength()).sum()
+            > MAX_HELD_BYTES) {
       byParent.clear();
-    }
-    if (byParent.size() >= UNMETERED_CANDIDATES) {
-      candidate.meteredBytes = candidate.encodedBody.getLength();
     }
     byParent.put(candidate.update.header().parent(), candidate);
     Candidate child = byParent.get(candidate.getId().hash());
@@ -294,6 +293,7 @@ public final class UpdateIngest {
     }
     candidate.stage = Stage.VERIFYING;
     verifyingCount++;
+    verifyingBytes += candidate.encodedBody.getLength();
     context
         .host()
         .verifySignatures(
@@ -301,6 +301,7 @@ public final class UpdateIngest {
             passed -> {
               boolean wasFull = isVerifierFull();
               verifyingCount--;
+              verifyingBytes -= candidate.encodedBody.getLength();
               int firstFailed = passed.nextClearBit(0);
               if (candidate.stage == Stage.VERIFYING) {
                 Stage failure =
@@ -315,7 +316,7 @@ public final class UpdateIngest {
   }
 
   private boolean isVerifierFull() {
-    return verifyingCount >= MAX_VERIFYING_UPDATES;
+    return verifyingCount >= MAX_VERIFYING_UPDATES || verifyingBytes >= MAX_VERIFYING_BYTES;
   }
 
   /**
