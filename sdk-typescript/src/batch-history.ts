@@ -40,7 +40,7 @@ export function countEqualFields(left: RowFields, right: RowFields): number {
 }
 
 /** From format 3 on, a salt starts with 32 zero bits. */
-function predatesFormatThree({ salt }: WalletEntry): boolean {
+export function predatesFormatThree({ salt }: WalletEntry): boolean {
   return !salt?.startsWith("00000000");
 }
 

@@ -184,7 +184,11 @@ export class OutcomeReader {
   }
 
   /** Returns the payer's credit with the id, or undefined if a majority of the members has none. */
-  async findCredit(id: string, payer: string, signal: AbortSignal): Promise<Posting | undefined> {
+  async findCredit(
+    id: string,
+    payer: string | undefined,
+    signal: AbortSignal,
+  ): Promise<Posting | undefined> {
     try {
       const specification = this.#specifyIncomingCall(id, "credit", payer);
       const { proof } = await this.client.dispatcher.sendUntilVerified(

@@ -1,4 +1,5 @@
 import { formatAddress, parseAddress } from "./address.js";
+import { predatesFormatThree } from "./batch-history.js";
 import { ReaderCredentials } from "./credentials.js";
 import { EntryTimes } from "./entry-times.js";
 import { ConflictError, FormatError, hasProblemCode } from "./errors.js";
@@ -161,7 +162,14 @@ export class WalletReader {
    */
   async getStatus(requestId: string, options: CallOptions = {}): Promise<RequestResult> {
     const id = parseId(requestId);
-    if (!isPaymentRequestId(id)) return this.#getOwnStatus(id, options);
+    if (!isPaymentRequestId(id)) {
+      return this.#lookUp(id, options, async (signal) => {
+        const outcome = await this.outcomes.findOutcome(id, "current", signal);
+        if (outcome) return this.outcomes.completeOutcome(id, outcome, signal);
+        const credit = await this.findEarlierFormatCredit(id, signal);
+        return credit && this.#completeCredit(credit, signal);
+      });
+    }
     return this.#lookUp(id, options, async (signal) => {
       // One in 65,536 derived ids has this form too.
       const own = await this.outcomes.findOutcome(id, "current", signal);
@@ -177,6 +185,22 @@ export class WalletReader {
         ? this.#completeRequest(id, payment, signal)
         : this.#findLastAttempt(id, signal);
     });
+  }
+
+  /**
+   * Before format 3, a payment request was paid by the earliest credit with its id. Returns that
+   * credit, unless it is newer: anybody can choose the id of a new one.
+   */
+  protected async findEarlierFormatCredit(id: string, signal: AbortSignal) {
+    const credit = await this.outcomes.findCredit(id, undefined, signal);
+    if (!credit?.timeMillis) return credit;
+    // An outcome is redacted, so only the history shows the format.
+    const timeMs = Number(credit.timeMillis);
+    const period = { from: new Date(timeMs), to: new Date(timeMs + 1) };
+    const options = { ...period, signal, timeoutMs: Number.POSITIVE_INFINITY };
+    for await (const entry of this.readStatement(options))
+      if (entry.type === "credit" && entry.id === id && predatesFormatThree(entry)) return credit;
+    return undefined;
   }
 
   #getOwnStatus(id: string, options: CallOptions): Promise<RequestResult> {

@@ -32,7 +32,11 @@ import {
   type Payment,
   refuseUnknownProperties,
 } from "./payment-fields.js";
-import { normalizePaymentRequest, type PaymentRequest } from "./payment-request.js";
+import {
+  isPaymentRequestId,
+  normalizePaymentRequest,
+  type PaymentRequest,
+} from "./payment-request.js";
 import { RequestSender, type Submission } from "./request-sender.js";
 import { isSigned } from "./request-signer.js";
 import { findWorkId, WORK_BIT_COUNTS } from "./request-work.js";
@@ -247,6 +251,7 @@ export class Wallet extends WalletReader {
       if (typeof payment !== "string")
         return !payerAddress || payment.counterparty === payerAddress ? payment : undefined;
       const id = parseId(payment);
+      if (!payerAddress && !isPaymentRequestId(id)) return this.findEarlierFormatCredit(id, signal);
       const requestCredit = await this.outcomes.findRequestCredit(id, payerAddress, signal);
       const credit = payerAddress && (await this.outcomes.findCredit(id, payerAddress, signal));
       if (credit && requestCredit) {

@@ -351,3 +351,23 @@ test("a refund without an amount completes although the history takes longer tha
   const result = await shop.refundPayment({ payment: id, payer: customer.address }, { timeoutMs });
   assert.equal(result.status, "completed");
 });
+
+test("an id without a payer names a credit only if that predates format 3", async () => {
+  const [{ wallet: customer }, { wallet: shop }] = await Promise.all([
+    createFundedWallet(0, 901n),
+    createFundedWallet(1),
+  ]);
+  const { id } = await customer.sendPayment({ to: shop.address, amount: 900n });
+  assert.deepEqual(await shop.getStatus(id), { id, status: "unknown" });
+  await assert.rejects(shop.refundPayment({ payment: id }), { code: "not_found" });
+  // This cluster has no older entry, so the test gives its entries a salt of format 2.
+  const readStatement = shop.readStatement.bind(shop);
+  shop.readStatement = async function* (options) {
+    for await (const entry of readStatement(options)) yield { ...entry, salt: RESERVED_ID };
+  };
+  assert.equal((await shop.getStatus(id)).status, "completed");
+  assert.equal(formatResult(await shop.refundPayment({ payment: id })), "completed");
+  const repeat = await shop.refundPayment({ payment: id, payer: customer.address });
+  assert.equal(formatResult(repeat), "completed repeat");
+  assert.equal(await customer.getBalance(), 900n);
+});
