@@ -1,14 +1,17 @@
 package org.tarnwell.server;
 
-import java.io.IOException;
+import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import javax.net.ssl.SSLContext;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.WireFormat;
+import org.tarnwell.client.transport.JdkTransport;
 import org.tarnwell.client.transport.NetworkTrust;
+import org.tarnwell.client.transport.Transport;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.SignedFact;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
@@ -43,15 +46,9 @@ final class StartupRedeemer implements AutoCloseable {
   private void pollChain() {
     try {
       Thread.sleep(network.blockIntervalMs());
-      SSLContext tls = NetworkTrust.createContext(network.certificateAuthority());
-      try (HttpClient client =
-          HttpClient.newBuilder()
-              .version(HttpClient.Version.HTTP_1_1)
-              .proxy(HttpClient.Builder.NO_PROXY)
-              .sslContext(tls)
-              .build()) {
+      try (Transport transport = new JdkTransport(createClient())) {
         while (true) {
-          redeemStakes(client);
+          redeemStakes(transport);
           Thread.sleep(network.blockIntervalMs());
         }
       }
@@ -60,10 +57,19 @@ final class StartupRedeemer implements AutoCloseable {
     }
   }
 
+  /** Like the node's own connections to the chain, it uses no proxy. */
+  private HttpClient createClient() {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .proxy(HttpClient.Builder.NO_PROXY)
+        .sslContext(NetworkTrust.createContext(network.certificateAuthority()))
+        .build();
+  }
+
   /** The answer needs no verification: a redemption of any stake only benefits its signer. */
-  private void redeemStakes(HttpClient client) throws InterruptedException {
+  private void redeemStakes(Transport transport) throws InterruptedException {
     try {
-      byte[] body = sendRequest(client, createRequest("/v1/accounts/" + signer.getPublicKey()));
+      byte[] body = sendRequest(transport, "/v1/accounts/" + signer.getPublicKey(), null);
       if (Encoding.decodeValue(SignedFact.class, body).fact()
           instanceof ChainFact.Account account) {
         for (StakeRecord stake : account.stakes()) {
@@ -71,37 +77,55 @@ final class StartupRedeemer implements AutoCloseable {
             Presence presence = new Presence(stake.ledger(), stake.epoch());
             Transaction redeem = new Transaction.Redeem(presence, signer.signRecord(presence));
             sendRequest(
-                client,
-                createRequest("/v1/transactions")
-                    .header("Content-Type", MEDIA_TYPE)
-                    .POST(
-                        HttpRequest.BodyPublishers.ofByteArray(
-                            Encoding.encodeValue(Transaction.class, redeem))));
+                transport, "/v1/transactions", Encoding.encodeValue(Transaction.class, redeem));
           }
         }
       }
-    } catch (IOException | MalformedException exception) {
+    } catch (ExecutionException | RuntimeException exception) {
       Log.logInfo("redemption_check_failed", exception.toString());
     }
   }
 
-  private HttpRequest.Builder createRequest(String path) {
-    return HttpRequest.newBuilder(URI.create(network.chainUrl().replaceFirst("/+$", "") + path))
-        .timeout(TIMEOUT)
-        .header("Accept", MEDIA_TYPE);
+  /** Sends a GET if body is null, and otherwise a POST. */
+  private byte[] sendRequest(Transport transport, String path, byte @Nullable [] body)
+      throws ExecutionException, InterruptedException {
+    URI uri = URI.create(network.chainUrl().replaceFirst("/+$", "") + path);
+    ResponseReader reader = new ResponseReader();
+    transport.sendExchange(new Transport.Exchange(uri, MEDIA_TYPE, body, TIMEOUT), reader);
+    return reader.result.get();
   }
 
-  private static byte[] sendRequest(HttpClient client, HttpRequest.Builder request)
-      throws IOException, InterruptedException {
-    HttpResponse<byte[]> response =
-        client.send(
-            request.build(),
-            HttpResponse.BodyHandlers.limiting(
-                HttpResponse.BodyHandlers.ofByteArray(), HttpClientConnection.MAX_PAGE_BYTES));
-    if (response.statusCode() >= 400) {
-      throw new IOException("url=" + response.uri() + " answered status=" + response.statusCode());
+  private static final class ResponseReader implements Transport.ResponseHandler {
+    private final CompletableFuture<byte[]> result = new CompletableFuture<>();
+    private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+
+    @Override
+    public void onStatus(int status) {
+      if (status >= 400) {
+        throw new IllegalStateException("the chain answered status=" + status);
+      }
     }
-    return response.body();
+
+    @Override
+    public void onData(ByteBuffer data) {
+      if (data.remaining() > HttpClientConnection.MAX_PAGE_BYTES - body.size()) {
+        throw new MalformedException(
+            "the response exceeds maxBytes=" + HttpClientConnection.MAX_PAGE_BYTES);
+      }
+      byte[] bytes = new byte[data.remaining()];
+      data.get(bytes);
+      body.writeBytes(bytes);
+    }
+
+    @Override
+    public void onComplete() {
+      result.complete(body.toByteArray());
+    }
+
+    @Override
+    public void onFailure(Throwable cause) {
+      result.completeExceptionally(cause);
+    }
   }
 
   void stopPolling() {

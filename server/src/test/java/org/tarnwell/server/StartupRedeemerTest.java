@@ -3,15 +3,20 @@ package org.tarnwell.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.server.testing.Polling.waitUntil;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.SignedFact;
 import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.chain.SignedAccusation;
 import org.tarnwell.protocol.chain.StakeRecord;
 import org.tarnwell.protocol.chain.Transaction;
@@ -20,6 +25,7 @@ import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.replication.host.NodeFactory;
+import org.tarnwell.server.runtime.ConfigFiles;
 import org.tarnwell.server.testing.LoopThread;
 
 class StartupRedeemerTest {
@@ -27,15 +33,7 @@ class StartupRedeemerTest {
   @Test
   void nodeRedeemsASeizedStakeBeforeItsStartEnds(@TempDir Path directory) throws Exception {
     try (ServerFixture fixture = new ServerFixture(directory, 200)) {
-      Path genesisFile = directory.resolve("genesis.json");
-      Files.writeString(
-          genesisFile,
-          Files.readString(genesisFile)
-              .replace(
-                  createSigner(0).getPublicKey().toString(),
-                  fixture.accountSigner.getPublicKey().toString()));
-      fixture.startChain();
-      waitUntil("the stake is seized", () -> accuseOperator(fixture) == StakeRecord.Status.SEIZED);
+      seizeStake(fixture, directory);
 
       NodeFactory factory =
           (settings, store, host) -> {
@@ -56,6 +54,73 @@ class StartupRedeemerTest {
             .containsExactly(StakeRecord.Status.REDEEMED);
       }
     }
+  }
+
+  /** Only a new JVM reads a hosts file. The chain listens on 127.0.0.1. */
+  @ParameterizedTest
+  @ValueSource(strings = {"tarnwell_chain", "two-addresses"})
+  void redeemerReachesTheChainByAHostName(String host, @TempDir Path directory) throws Exception {
+    try (ServerFixture fixture = new ServerFixture(directory, 1000)) {
+      Path hostsFile =
+          Files.writeString(
+              directory.resolve("hosts"),
+              "127.0.0.2 two-addresses\n127.0.0.1 two-addresses tarnwell_chain\n");
+      Path networkFile =
+          Files.writeString(
+              directory.resolve("named.json"),
+              Files.readString(directory.resolve("network.json")).replace("127.0.0.1", host));
+      Process redeemer =
+          new ProcessBuilder(
+                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                  "-Djdk.net.hosts.file=" + hostsFile,
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  RedeemerMain.class.getName(),
+                  networkFile.toString(),
+                  directory.resolve("node.key").toString())
+              .redirectErrorStream(true)
+              .redirectOutput(directory.resolve("redeemer.log").toFile())
+              .start();
+      try {
+        seizeStake(fixture, directory);
+        waitUntil(
+            "the stake is redeemed",
+            () -> getAccount(fixture).stakes().getFirst().status() == StakeRecord.Status.REDEEMED);
+      } finally {
+        redeemer.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  /** Runs a redeemer for a network file and a key file until its standard input ends. */
+  static final class RedeemerMain {
+    private RedeemerMain() {}
+
+    public static void main(String[] arguments) throws IOException {
+      NetworkDescriptor network =
+          ConfigFiles.readJson(NetworkDescriptor.class, Path.of(arguments[0]));
+      Signer signer = ConfigFiles.readSigner(Path.of(arguments[1]), network.networkId());
+      try (StartupRedeemer _ = new StartupRedeemer(network, signer)) {
+        System.in.readAllBytes();
+      }
+    }
+  }
+
+  /** Starts the chain with the node's key as that of operator 0, and accuses that operator. */
+  private static void seizeStake(ServerFixture fixture, Path directory) throws Exception {
+    Path genesisFile = directory.resolve("genesis.json");
+    Files.writeString(
+        genesisFile,
+        Files.readString(genesisFile)
+            .replace(
+                createSigner(0).getPublicKey().toString(),
+                fixture.accountSigner.getPublicKey().toString()));
+    fixture.startChain();
+    waitUntil(
+        "the stake is seized",
+        () ->
+            EnumSet.of(StakeRecord.Status.SEIZED, StakeRecord.Status.REDEEMED)
+                .contains(accuseOperator(fixture)));
   }
 
   /** Returns the status of the operator's stake before the accusation. */
