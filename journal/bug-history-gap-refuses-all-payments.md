@@ -1,6 +1,6 @@
 # A gap in every copy of the history locks a ledger's money
 
-**Status:** fixed, after a wait of up to a day.
+**Status:** fixed for plain payments and withdrawals, after a wait of up to a day. [Derived ids](bug-history-gap-refuses-derived-ids.md) stay refused.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ A gap that an earlier release had left would have had that effect after the upgr
 
 ## Fix
 
-- A version 7 id states when it was created, and every client of the project makes such ids. A node that backfills admits one that was created more than a day
+- A version 7 id states when it was created, and every client of the project makes such ids for plain payments and withdrawals. A node that backfills admits one that was created more than a day
   after its gap ended. It refuses one that is over a day in the future.
 - A ledger is `degraded` while no running participant holds its whole history.
 
@@ -30,5 +30,5 @@ A gap that an earlier release had left would have had that effect after the upgr
 
 ## Cost
 
-After a permanent loss of recent history, requests wait for up to a day. Ids without a time, such as those of key recoveries, stay refused.
+After a permanent loss of recent history, requests wait for up to a day. Ids without a time stay refused.
 An id that was first used on a client whose clock was over a day ahead can apply again while every honest participant lacks it.

@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -122,14 +123,7 @@ class ForgottenIdTest {
     Scenario scenario = new Scenario(3, 1);
     SignedRequest first = signWithdrawal(scenario, Duration.ZERO);
     scenario.awaitOutcome(scenario.wallets.submitRequest(first), 5);
-    scenario.simulation.runBlocks(BLOCKS_PAST_REPLAY_WINDOW);
-    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.History);
-    for (int node : scenario.getEpoch().listParticipants()) {
-      scenario.faults.wipeDisks(List.of(node), 0.1);
-      awaitNextEpoch(scenario);
-    }
-    assertThat(scenario.getEpoch().listParticipants())
-        .allMatch(node -> scenario.getReplica(node).backfillHeight() > 0);
+    loseHistory(scenario);
     assertThat(scenario.getReplica(0).health()).isEqualTo(Health.DEGRADED);
     assertThat(isRefused(scenario, signWithdrawal(scenario, Duration.ZERO))).isTrue();
 
@@ -144,14 +138,46 @@ class ForgottenIdTest {
     assertThat(scenario.awaitOutcome(withdrawal, 5)).isEqualTo(SimulatedRequest.State.COMPLETED);
   }
 
+  /** Payment requests, named batches, view keys and key recoveries have version 8 ids. */
+  @Test
+  void permanentGapAdmitsAnUnusedDerivedId() {
+    Scenario scenario = new Scenario(3, 1);
+    scenario.awaitOutcome(scenario.payLocally(), 5);
+    loseHistory(scenario);
+    scenario.world.skipTime(Duration.ofHours(25));
+    scenario.simulation.runBlocks(10);
+    assertThat(isRefused(scenario, signWithdrawal(scenario, Duration.ZERO))).isFalse();
+
+    boolean isDerivedIdRefused =
+        isRefused(scenario, signWithdrawal(scenario, new UUID(0x8000, Long.MIN_VALUE | 0x100)));
+
+    expectFailure(
+        "history-gap-refuses-derived-ids", () -> assertThat(isDerivedIdRefused).isFalse());
+  }
+
+  private static void loseHistory(Scenario scenario) {
+    scenario.simulation.runBlocks(BLOCKS_PAST_REPLAY_WINDOW);
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.History);
+    for (int node : scenario.getEpoch().listParticipants()) {
+      scenario.faults.wipeDisks(List.of(node), 0.1);
+      awaitNextEpoch(scenario);
+    }
+    assertThat(scenario.getEpoch().listParticipants())
+        .allMatch(node -> scenario.getReplica(node).backfillHeight() > 0);
+  }
+
   /** The id is a version 7 UUID whose time is clockOffset from now. */
   private static SignedRequest signWithdrawal(Scenario scenario, Duration clockOffset) {
     long timeMillis = scenario.world.getEpochMillis() + clockOffset.toMillis();
+    return signWithdrawal(scenario, new UUID(timeMillis << 16 | 0x7000, Long.MIN_VALUE));
+  }
+
+  private static SignedRequest signWithdrawal(Scenario scenario, UUID id) {
     return SignedRequest.signRequest(
         scenario.world.createWalletSigner(0, 0),
         new Request(
             scenario.getWallet(0),
-            new UUID(timeMillis << 16 | 0x7000, Long.MIN_VALUE),
+            id,
             scenario.world.getChain().getHeight() + 30,
             new Action.Withdraw(scenario.simulation.getAccounts().getPayoutAccount(), 100)));
   }
