@@ -10,8 +10,8 @@
 
 **Fix.** For a peer or an auditor, a damaged update counts as absent, so the caller asks another node. A store that was moved aside serves its intact updates to backfills.
 
-**Failed attempts.** The first change added the tolerant views, but nothing called them. A repair of single rows was planned and dropped: the damaged group may also hold the headers and certificates that would verify the repair.
+**Failed attempts.** The first change added the tolerant views, but nothing called them. The second left out wallets' calls, which is [another bug](bug-history-read-drops-every-store.md).
 
 **Test.** `DamagedHistoryIT` waited in vain for the history before the fix. `ArchiveTest` and `DamagedRowsTest` cover the stores that were moved aside. The second tester's script passes.
 
-**Cost.** A damaged update stays until the node reads it for itself or its operator moves the store aside. Until then its backups fail, and an audit needs another node with a whole history. A node's own read still moves its store aside, and such a store serves neither a snapshot nor the newest updates, which are still in its `*.wal` files. So one participant must keep its state.
+**Cost.** A damaged update stays until a wallet's call meets it, the node reads it for itself or its operator moves the store aside. Until then its backups fail, and an audit needs another node with a whole history. A node's own read still moves its store aside, and such a store serves neither a snapshot nor the newest updates, which are still in its `*.wal` files. So one participant must keep its state.

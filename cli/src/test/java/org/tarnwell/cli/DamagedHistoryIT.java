@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.FileTrees;
 import org.tarnwell.cli.cluster.ManagedProcess;
@@ -18,8 +24,10 @@ import org.tarnwell.cli.common.AdminClient;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.EntryType;
 
-/** Three nodes have one inverted bit each, in different updates, and the fourth loses its disk. */
+/** Nodes have one inverted bit each, in different updates. */
 class DamagedHistoryIT {
   private static final int PAYMENT_COUNT = 400;
 
@@ -49,15 +57,81 @@ class DamagedHistoryIT {
 
       TestCluster.waitUntil(() -> cluster.runCluster("status"), _ -> hasWholeHistory(wiped));
       cluster.requireCleanAudit();
-      for (ManagedProcess node : nodes) {
-        try (Stream<Path> entries = Files.list(node.getFiles().getDataDirectory())) {
-          assertThat(entries).noneMatch(entry -> entry.toString().contains("store-corrupt-"));
-        }
-      }
+      requireNoStoreMovedAside(nodes);
       Path damaged = nodes.getFirst().getFiles().directory();
       CommandRun.runMain(
               "operator", "backup", "--dir", damaged, "--output", directory.resolve("0.zip"))
           .requireFailure("fails its checksum");
+    }
+  }
+
+  enum Query {
+    HISTORY,
+    STATUS,
+    REPEAT
+  }
+
+  /** One page of the history covers the damage of every node, so it needs a repair. */
+  @ParameterizedTest
+  @EnumSource
+  void clientReadsUpdatesThatAreDamagedOnEveryNode(Query query) throws Exception {
+    try (TestCluster cluster =
+            TestCluster.startCluster(
+                directory, ClusterSpec.createSpec(4, 3).withBlockIntervalMs(2000));
+        NetworkClient client = cluster.openClient()) {
+      Wallet payer = cluster.openWallet(client, 0, 10_000);
+      Wallet payee = cluster.openWallet(client, 0, 0);
+      List<UUID> ids = new ArrayList<>();
+      // A node holds the results of the newest 256 updates in memory.
+      for (int count = 0; count < 2 * PAYMENT_COUNT; count++) {
+        RequestResult result = payer.sendPayment(payee.getAddress(), 1, "").join();
+        assertThat(result.status()).isEqualTo(RequestResult.Status.COMPLETED);
+        ids.add(result.id());
+      }
+      List<ManagedProcess> nodes = cluster.processes.getNodes();
+      for (int index = 0; index < nodes.size(); index++) {
+        invertBit(nodes.get(index).getFiles().getDataDirectory(), 0.2 + 0.1 * index);
+      }
+
+      if (query != Query.HISTORY) {
+        List<CompletableFuture<RequestResult>> results =
+            ids.stream()
+                .map(
+                    id ->
+                        query == Query.STATUS
+                            ? payer.getStatus(id)
+                            : payer.sendPayment(id, payee.getAddress(), 1, ""))
+                .toList();
+        assertThat(results)
+            .map(result -> result.join().status())
+            .containsOnly(RequestResult.Status.COMPLETED);
+      }
+      assertThat(payee.getHistory(0, 1000).join().entries())
+          .filteredOn(entry -> entry.type() == EntryType.CREDIT)
+          .map(Result.WalletEntry::id)
+          .isEqualTo(ids);
+
+      requireNoStoreMovedAside(nodes);
+      assertThat(nodes).anyMatch(DamagedHistoryIT::hasLoggedDamage);
+      assertThat(payer.sendPayment(payee.getAddress(), 1, "").join().status())
+          .isEqualTo(RequestResult.Status.COMPLETED);
+      cluster.requireCleanAudit();
+    }
+  }
+
+  private static boolean hasLoggedDamage(ManagedProcess node) {
+    try {
+      return Files.readString(node.getFiles().getLogFile()).contains("store_corrupt");
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static void requireNoStoreMovedAside(List<ManagedProcess> nodes) throws IOException {
+    for (ManagedProcess node : nodes) {
+      try (Stream<Path> entries = Files.list(node.getFiles().getDataDirectory())) {
+        assertThat(entries).noneMatch(entry -> entry.toString().contains("store-corrupt-"));
+      }
     }
   }
 

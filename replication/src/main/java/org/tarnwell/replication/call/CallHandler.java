@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.Ledger;
@@ -46,6 +48,8 @@ public final class CallHandler {
 
   private record Submission(SignedRequest request, boolean escalate, Consumer<Answer> reply) {}
 
+  private record Lookup(@Nullable Location location, @Nullable Answer outcome) {}
+
   private final NodeContext context;
   private final LedgerHead log;
   private final Leadership leadership;
@@ -83,7 +87,7 @@ public final class CallHandler {
   public void handleCall(LedgerCall ledgerCall, Consumer<Answer> reply) {
     Call call = ledgerCall.call();
     boolean escalate = ledgerCall.escalate();
-    Answer committed = findCommittedAnswer(call);
+    Answer committed = readAnswer(() -> findCommittedAnswer(call));
     if (committed == null
         && !escalate
         && leadership.getLeader() == Leadership.NO_LEADER
@@ -145,6 +149,23 @@ public final class CallHandler {
           .reply()
           .accept(createUnavailable("ledger=" + log.getLedgerId() + " has no leader"));
     }
+  }
+
+  /** A damaged update makes the answer UNAVAILABLE, never the absence of a result. */
+  private @Nullable Answer readAnswer(Supplier<@Nullable Answer> reader) {
+    return log.getDamagedUpdates()
+        .<@Nullable Answer>readOrDefault(reader, PendingCalls.DAMAGED_UPDATE);
+  }
+
+  /** Returns nothing if a damaged update hides whether or how the id was used. */
+  private Optional<Lookup> lookUpRequest(RequestKey key) {
+    return log.getDamagedUpdates()
+        .readOrDefault(
+            () -> {
+              Location location = log.getStorage().getIndex().findRequest(key);
+              return Optional.of(new Lookup(location, findOutcome(location)));
+            },
+            Optional.empty());
   }
 
   /** Returns an answer that any replica may give, whatever its role. */
@@ -222,7 +243,7 @@ public final class CallHandler {
     Request request = submission.request().request();
     if (isDestinationUnavailable(submission.request())
         && checkRequest(submission.request()) == Admission.DESTINATION_UNAVAILABLE
-        && log.getStorage().getIndex().findRequest(RequestKey.createKey(request)) == null) {
+        && !log.mayHaveOutcome(RequestKey.createKey(request))) {
       submission
           .reply()
           .accept(PendingCalls.createProblem(request, Admission.DESTINATION_UNAVAILABLE));
@@ -279,7 +300,11 @@ public final class CallHandler {
   private @Nullable Answer submitRequest(Submission submission) {
     SignedRequest signed = submission.request();
     RequestKey key = RequestKey.createKey(signed.request());
-    Location location = log.getStorage().getIndex().findRequest(key);
+    Lookup lookup = lookUpRequest(key).orElse(null);
+    if (lookup == null) {
+      return PendingCalls.DAMAGED_UPDATE;
+    }
+    Location location = lookup.location();
     Ledger ledger = log.findLedger();
     if (ledger == null) {
       return createUnavailable("this node is syncing ledger=" + log.getLedgerId());
@@ -291,7 +316,7 @@ public final class CallHandler {
       }
       return outcome;
     }
-    Answer answer = findOutcome(location);
+    Answer answer = lookup.outcome();
     if (answer == null) {
       answer = findRefusal(submission.escalate(), new Call.GetHead());
     }
@@ -300,7 +325,11 @@ public final class CallHandler {
     }
 
     // The missing history may hold the id. Members that have it still forward escalations.
-    if (location == null && HistoryGap.mayHoldId(log, key.id(), context.clock().getEpochMillis())) {
+    if (location == null
+        && log.getDamagedUpdates()
+            .readOrDefault(
+                () -> HistoryGap.mayHoldId(log, key.id(), context.clock().getEpochMillis()),
+                true)) {
       return createUnavailable("this node is fetching the history of ledger=" + log.getLedgerId());
     }
     if (location == null && !leadership.isLeading()) {
@@ -355,7 +384,13 @@ public final class CallHandler {
     Call read = new Call.Read(signed.request().wallet().key(), nonce, Call.Read.LATEST, 0);
     handleCall(
         new LedgerCall(log.getLedgerId(), submission.escalate(), read),
-        page -> submission.reply().accept(answerUnauthorized(signed, page)));
+        page ->
+            submission
+                .reply()
+                .accept(
+                    log.getDamagedUpdates()
+                        .readOrDefault(
+                            () -> answerUnauthorized(signed, page), PendingCalls.DAMAGED_UPDATE)));
   }
 
   private Answer answerUnauthorized(SignedRequest signed, Answer page) {

@@ -33,6 +33,10 @@ import org.tarnwell.replication.storage.Location;
 
 /** Answers calls, with proofs, when the update that they wait for is committed. */
 public final class PendingCalls {
+  static final Answer DAMAGED_UPDATE =
+      Answer.Problem.createProblem(
+          ProblemCode.UNAVAILABLE, "this node is fetching an update whose stored copy is damaged");
+
   private static final int WATCH_PAGE_ENTRIES = 100;
 
   /** Outlasts an admitted call's wait under overload, and is below the SDKs' exchange timeout. */
@@ -286,6 +290,10 @@ public final class PendingCalls {
   }
 
   private Answer createPage(long height, CapturedRead capture) {
+    return log.getDamagedUpdates().readOrDefault(() -> readPage(height, capture), DAMAGED_UPDATE);
+  }
+
+  private Answer readPage(long height, CapturedRead capture) {
     Call.Read read = capture.read();
     long sequence = capture.state().sequence();
     long after = capture.getAfter();

@@ -111,7 +111,7 @@ public final class RequestQueue {
       if (escalated.containsItem(signed)
           || (ledger != null
               && ledger.checkRequest(signed, context.chain()) == Admission.APPLIED
-              && log.getStorage().getIndex().findRequest(key) == null
+              && !log.mayHaveOutcome(key)
               && context.settings().verifier().verifySignature(signed.createCheck()))) {
         escalated.addItem(member, signed);
       }

@@ -1,6 +1,8 @@
 package org.tarnwell.replication.host;
 
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
 
@@ -22,10 +24,20 @@ public interface Store {
 
   /**
    * Returns a read-only view in which a damaged row of an update is absent, for answers whose
-   * recipient verifies them and can ask another node. Any other read of that row stops the node.
+   * recipient verifies them and can ask another node.
    */
   default Store getTolerantView() {
     return this;
+  }
+
+  /**
+   * Returns the result of reader, which must have no side effect. If it reads a damaged row of an
+   * update, it is aborted, and the result is that of onDamage for the row's key. Outside this
+   * method and the tolerant view, a read of that row stops the node.
+   */
+  default <T extends @Nullable Object> T readUnlessDamaged(
+      Supplier<T> reader, Function<byte[], T> onDamage) {
+    return reader.get();
   }
 
   /** Returns tolerant views, for this event, of the damaged stores that this one has replaced. */

@@ -27,6 +27,8 @@ import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.message.SnapshotManifest;
+import org.tarnwell.replication.storage.DamagedUpdates;
+import org.tarnwell.replication.storage.HistoryIndex;
 import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.Location;
 import org.tarnwell.replication.storage.SnapshotStore;
@@ -45,6 +47,7 @@ public final class LedgerHead implements LogView {
   private final UncheckedSignatures unchecked;
   private final CertificatesAhead certificatesAhead = new CertificatesAhead();
   private final LedgerLog log;
+  private final DamagedUpdates damagedUpdates;
   private final SnapshotStore snapshots;
 
   /** The uncertified executions and the newest certified one. */
@@ -61,6 +64,7 @@ public final class LedgerHead implements LogView {
     this.unchecked = new UncheckedSignatures(context.host());
     this.epochs = new LedgerEpochs(context, ledgerId);
     this.log = new LedgerLog(context.store(), ledgerId, createIndexSeed(context));
+    this.damagedUpdates = new DamagedUpdates(context.store(), log, ledgerId);
     this.snapshots = new SnapshotStore(context.store(), ledgerId);
   }
 
@@ -296,6 +300,15 @@ public final class LedgerHead implements LogView {
       Update stored = getStoredUpdate(height);
       unchecked.addChecks(stored, UncheckedSignatures.listRequests(stored));
     }
+  }
+
+  public DamagedUpdates getDamagedUpdates() {
+    return damagedUpdates;
+  }
+
+  /** Returns whether a stored update holds request's outcome, or a damaged one may hold it. */
+  public boolean mayHaveOutcome(HistoryIndex.RequestKey request) {
+    return damagedUpdates.readOrDefault(() -> log.getIndex().findRequest(request) != null, true);
   }
 
   public UncheckedSignatures getUncheckedSignatures() {

@@ -334,8 +334,7 @@ public final class LedgerLog {
     return null;
   }
 
-  private void putUpdate(
-      ExecutedUpdate executed, MerkleTree resultsTree, @Nullable Bytes encodedBody) {
+  void putUpdate(ExecutedUpdate executed, MerkleTree resultsTree, @Nullable Bytes encodedBody) {
     Update update = executed.update();
     long height = update.header().height();
     rows.putRow(

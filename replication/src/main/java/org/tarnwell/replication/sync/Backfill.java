@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
@@ -40,6 +41,7 @@ public final class Backfill {
   private final NodeContext context;
   private final LedgerHead log;
   private final LogWriter writer;
+  private final UpdateRepair repair;
   private int attemptCount;
   private int peer = -1;
   private long requestedAtMicros;
@@ -50,9 +52,11 @@ public final class Backfill {
     this.context = context;
     this.log = log;
     this.writer = writer;
+    repair = new UpdateRepair(context, log);
   }
 
   public void onTick() {
+    repair.onTick();
     if (context.getTimeMicros() - requestedAtMicros >= 2 * context.getTickMicros()
         || peer < 0
         || ++turnTickCount >= TURN_TICKS) {
@@ -84,7 +88,11 @@ public final class Backfill {
   }
 
   public void onHistory(int sender, PeerMessage.History history) {
-    if (sender != peer || history.updates().size() > Archive.MAX_HISTORY_UPDATES) {
+    if (history.updates().size() > Archive.MAX_HISTORY_UPDATES) {
+      return;
+    }
+    repair.onHistory(history);
+    if (sender != peer) {
       return;
     }
     long startMicros = context.getTimeMicros();
@@ -93,9 +101,7 @@ public final class Backfill {
     for (ExecutedUpdate executed : history.updates()) {
       MerkleTree tree = ResultStore.createTree(executed.results());
       if (storage.getState().backfillHeight() == 0
-          // A redacted entry has its full form's hash, but cannot be indexed or served.
-          || executed.results().stream().anyMatch(Result.RedactedEntry.class::isInstance)
-          || !isExpected(executed.update(), tree, storage.getState())) {
+          || !isExpected(context, executed, tree, storage.getState().backfillHash())) {
         break;
       }
       storage.backfillUpdate(executed, tree);
@@ -133,13 +139,18 @@ public final class Backfill {
     }
   }
 
-  private boolean isExpected(Update update, MerkleTree resultsTree, LedgerLog.State state) {
+  /** Returns whether executed is a whole copy of the update whose header has headerHash. */
+  static boolean isExpected(
+      NodeContext context, ExecutedUpdate executed, MerkleTree resultsTree, Hash headerHash) {
+    Update update = executed.update();
     UpdateId id = update.header().computeId();
-    if (!id.hash().equals(state.backfillHash())
+    if (!id.hash().equals(headerHash)
+        // A redacted entry has its full form's hash, but cannot be indexed or served.
+        || executed.results().stream().anyMatch(Result.RedactedEntry.class::isInstance)
         || !resultsTree.getRoot().equals(update.header().resultsRoot())) {
       return false;
     }
-    EpochRecord epoch = context.chain().findEpoch(log.getLedgerId(), id.epoch());
+    EpochRecord epoch = context.chain().findEpoch(update.header().ledger(), id.epoch());
     return update.hasMatchingBody()
         && (id.epoch() == 0
             || (epoch != null

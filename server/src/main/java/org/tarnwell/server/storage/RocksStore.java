@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.replication.host.Store;
@@ -48,6 +50,16 @@ public final class RocksStore implements Store, AutoCloseable {
       long startNanos,
       CompletableFuture<Void> written) {}
 
+  /** Aborts the reader of {@link #readUnlessDamaged}. */
+  private static final class DamagedRowException extends RuntimeException {
+    private final byte[] key;
+
+    DamagedRowException(byte[] key, RuntimeException cause) {
+      super(cause);
+      this.key = key;
+    }
+  }
+
   private final CoreLoop loop;
   private final StorageEngine engine;
   private final QuarantinedStores quarantined;
@@ -63,6 +75,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private boolean unsyncedInEngine;
   private String lastToleratedDamage = "";
+  private int abortableReaderCount;
 
   /** Opens or creates the store; throws {@link CorruptStoreException} if synced data is damaged. */
   public RocksStore(Path directory, ResourceLimits limits, CoreLoop loop) throws IOException {
@@ -197,7 +210,9 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** Unless the failure is tolerated, stops the loop even if the state machine catches it. */
   private void handleReadFailure(RuntimeException exception, byte[] key, boolean isTolerant) {
-    if (!isTolerant || !(exception instanceof CorruptStoreException) || !Table.isArchiveKey(key)) {
+    if ((!isTolerant && abortableReaderCount == 0)
+        || !(exception instanceof CorruptStoreException)
+        || !Table.isArchiveKey(key)) {
       loop.reportFailure(exception);
       throw exception;
     }
@@ -207,6 +222,24 @@ public final class RocksStore implements Store, AutoCloseable {
       Log.logWarning(
           "store_corrupt", damage + "; the node keeps its store, and its peers serve that update");
     }
+    if (!isTolerant) {
+      throw new DamagedRowException(key, exception);
+    }
+  }
+
+  @Override
+  public <T extends @Nullable Object> T readUnlessDamaged(
+      Supplier<T> reader, Function<byte[], T> onDamage) {
+    byte[] damagedKey;
+    abortableReaderCount++;
+    try {
+      return reader.get();
+    } catch (DamagedRowException damage) {
+      damagedKey = damage.key;
+    } finally {
+      abortableReaderCount--;
+    }
+    return onDamage.apply(damagedKey);
   }
 
   @Override

@@ -1,0 +1,96 @@
+package org.tarnwell.replication.storage;
+
+import java.nio.ByteBuffer;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.MerkleTree;
+import org.tarnwell.protocol.update.ExecutedUpdate;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.replication.host.Store;
+
+/** Records the heights at which a read met a damaged row, and overwrites such rows. */
+public final class DamagedUpdates {
+  private static final int MAX_RECORDED_HEIGHTS = 1024;
+
+  private final Store store;
+  private final LedgerLog log;
+  private final int ledger;
+  private final NavigableSet<Long> heights = new TreeSet<>();
+
+  public DamagedUpdates(Store store, LedgerLog log, int ledger) {
+    this.store = store;
+    this.log = log;
+    this.ledger = ledger;
+  }
+
+  /**
+   * Returns the result of reader, which must have no side effect. If that meets a damaged update,
+   * records its height and returns fallback.
+   */
+  public <T extends @Nullable Object> T readOrDefault(Supplier<T> reader, T fallback) {
+    return store.readUnlessDamaged(
+        reader,
+        key -> {
+          if (heights.size() < MAX_RECORDED_HEIGHTS) {
+            heights.add(ByteBuffer.wrap(key).getLong(Table.PREFIX_BYTES));
+          }
+          return fallback;
+        });
+  }
+
+  /** Removes and returns a recorded height that is still damaged, or returns 0. */
+  public long pollHeight() {
+    while (!heights.isEmpty()) {
+      long height = heights.removeLast();
+      if (isDamaged(height)) {
+        return height;
+      }
+    }
+    return 0;
+  }
+
+  public boolean isDamaged(long height) {
+    return store.readUnlessDamaged(
+        () -> {
+          log.findUpdate(height);
+          log.getResults().listResults(height);
+          log.findCertificate(height);
+          return false;
+        },
+        _ -> true);
+  }
+
+  /** Returns the header hash at height, or null unless that header or its child is intact. */
+  public @Nullable Hash findHash(long height) {
+    Header own = findHeader(height);
+    if (own != null) {
+      return Hashing.hashRecord(own);
+    }
+    Header child = findHeader(height + 1);
+    return child == null ? null : child.parent();
+  }
+
+  /** Returns null if the header is absent or damaged. */
+  public @Nullable Header findHeader(long height) {
+    LedgerLog.SignedHeader signed =
+        new Rows(store.getTolerantView())
+            .findRow(LedgerLog.SignedHeader.class, Table.HEADER.createKey(ledger, height));
+    return signed == null ? null : signed.header();
+  }
+
+  /**
+   * Stores a verified copy of a damaged update, whose index entries stay valid. A damaged
+   * certificate is deleted if a later one proves the update.
+   */
+  public void replaceUpdate(ExecutedUpdate executed, MerkleTree resultsTree) {
+    long height = executed.update().header().height();
+    log.putUpdate(executed, resultsTree, null);
+    if (height < log.getState().certifiedHeight() && isDamaged(height)) {
+      store.deleteKey(Table.CERTIFICATE.createKey(ledger, height));
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package org.tarnwell.replication.sync;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.MerkleTree;
+import org.tarnwell.protocol.update.ExecutedUpdate;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.Archive;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.DamagedUpdates;
+import org.tarnwell.replication.storage.ResultStore;
+
+/**
+ * Replaces the damaged updates that calls have met by peers' copies. The damage may cover headers,
+ * so a repair descends the hash chain from an intact header above it.
+ */
+final class UpdateRepair {
+  /** A repair ends after this many requests to each holder without progress. A call restarts it. */
+  private static final int MAX_ROUNDS = 2;
+
+  private final NodeContext context;
+  private final LedgerHead log;
+  private final DamagedUpdates damaged;
+
+  /** The height that a call has met, or 0 while no repair runs. */
+  private long targetHeight;
+
+  private long nextHeight;
+  private int epoch;
+  private int peer = -1;
+  private int failedAttemptCount;
+
+  UpdateRepair(NodeContext context, LedgerHead log) {
+    this.context = context;
+    this.log = log;
+    damaged = log.getDamagedUpdates();
+  }
+
+  void onTick() {
+    if (targetHeight == 0 && !startRepair()) {
+      return;
+    }
+    List<Integer> holders = log.getEpochs().listHolders(epoch);
+    if (failedAttemptCount >= MAX_ROUNDS * holders.size()) {
+      targetHeight = 0;
+      return;
+    }
+    // No peer needs to hold the updates that are intact here.
+    long minHeight = Math.max(targetHeight, nextHeight - Archive.MAX_HISTORY_UPDATES);
+    while (nextHeight > minHeight && !damaged.isDamaged(nextHeight)) {
+      nextHeight--;
+    }
+    peer = holders.get((holders.indexOf(peer) + 1) % holders.size());
+    failedAttemptCount++;
+    context.sendMessage(peer, new PeerMessage.FetchHistory(log.getLedgerId(), nextHeight));
+  }
+
+  private boolean startRepair() {
+    long height = damaged.pollHeight();
+    if (height == 0) {
+      return false;
+    }
+    for (long offset = 0; ; offset = Math.max(1, 2 * offset)) {
+      nextHeight = Math.min(height + offset, log.getHeight());
+      Header anchor = damaged.findHeader(nextHeight);
+      if (anchor != null && (nextHeight == log.getHeight() || !damaged.isDamaged(nextHeight))) {
+        targetHeight = height;
+        epoch = anchor.epoch();
+        failedAttemptCount = 0;
+        return true;
+      }
+      if (nextHeight == log.getHeight()) {
+        return false;
+      }
+    }
+  }
+
+  void onHistory(PeerMessage.History history) {
+    if (targetHeight == 0) {
+      return;
+    }
+    Set<Header> replaced = new HashSet<>();
+    for (ExecutedUpdate executed : history.updates()) {
+      // The log may have been truncated since the request, so the hash is read again.
+      Hash hash = damaged.findHash(nextHeight);
+      MerkleTree tree = ResultStore.createTree(executed.results());
+      if (hash == null || !Backfill.isExpected(context, executed, tree, hash)) {
+        break;
+      }
+      if (damaged.isDamaged(nextHeight)) {
+        damaged.replaceUpdate(executed, tree);
+        replaced.add(executed.update().header());
+      }
+      nextHeight--;
+      failedAttemptCount = 0;
+    }
+    for (Certificate certificate : history.certificates()) {
+      if (certificate.header().height() <= log.getCertifiedHeight()
+          && replaced.remove(certificate.header())
+          && context.verifyProof(certificate)) {
+        log.getStorage().addCertificate(certificate);
+      }
+    }
+    if (nextHeight < targetHeight) {
+      targetHeight = 0;
+    }
+  }
+}
