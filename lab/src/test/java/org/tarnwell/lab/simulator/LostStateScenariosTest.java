@@ -174,7 +174,8 @@ class LostStateScenariosTest {
   void ledgerResumesBesideTwoUnprovenLogs() {
     Scenario scenario = new Scenario(5, 1);
     loseCommitBesideFork(scenario, 3);
-    scenario.simulation.runBlocks(10);
+    // Longer than a disputed report window.
+    scenario.simulation.runBlocks(40);
 
     expectFailure("two-unproven-logs", () -> assertThat(scenario.listOutcomes()).isNotEmpty());
   }
