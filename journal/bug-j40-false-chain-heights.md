@@ -1,16 +1,13 @@
-# False chain heights delay a node that cannot reach the chain
+# False chain heights delayed a node that could not reach the chain
 
-**Status:** open
+**Status:** fixed
 
-## How it shows
+**How it showed.** A [review of the replication](replication-review.md) found it. With 100 registered keys that claimed a higher chain height and sent no block, such a node lagged 8 blocks in the simulator. That could cost it the lead. It was not tried on real processes.
 
-A [review of the replication](replication-review.md) found it. Such a node asks one peer per tick for blocks, among all that claim a higher height. With 100 registered keys that claim one and send nothing, it lagged 8 blocks in the simulator.
-That can cost it the lead, but not its stake.
+**Cause.** The node asked one peer per tick for blocks, so each false claim delayed it by a tick.
 
-## Why it is not fixed
+**Fix.** A request that is repeated for the same height goes to twice as many peers, so the delay is logarithmic in the number of claims. Preferring known peers was rejected, because a node that has just been drawn knows none.
 
-Not attempted yet. Preferring known peers does not help a node that has just been drawn.
+**Cost.** A node whose peers answer slowly receives the same 8 blocks from several. A peer that keeps claiming a false height gets a request per tick.
 
-## Test
-
-`FloodScenariosTest.falseChainHeightsDoNotDelayRelayedBlocks` is marked as expected to fail.
+**Test.** `FloodScenariosTest.falseChainHeightsDoNotDelayRelayedBlocks` failed before the fix.

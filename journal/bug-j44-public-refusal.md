@@ -1,15 +1,13 @@
-# Any payment credential opens a refusal
+# Any payment credential opened a refusal
 
-**Status:** open
+**Status:** fixed
 
-## How it shows
+**How it showed.** The promise checker found it with [seed 505](promise-check.md), and was then changed to excuse it. A stranger could count through a channel's messages and read which were refunded, and why.
 
-The promise checker found it with [seed 505](promise-check.md), and was then changed to excuse it. A stranger can count through a channel's messages and read which were refunded, and why. A refusal names no wallet or amount.
+**Cause.** The node computes a result's credential from the result, and a refusal does not hold the transfer.
 
-## Why it is not fixed
+**Fix.** The node takes the transfer from the delivery in the refusing update, which it stores anyway, so old refusals are covered and no format changed. Another credential gets the same 401 as for a credit. The checker's exemption is deleted.
 
-Not attempted yet. A refusal does not hold the transfer, so the node must find it in the update's body.
+**Cost.** Reading a refusal loads its update's body, unless the ledger's previous one was in the same update. A program that sent an arbitrary token must send the transfer's, as both SDKs do.
 
-## Test
-
-`ReadAuthorizationTest.refusalNeedsItsOwnPaymentCredential` is marked as expected to fail.
+**Tests.** `ReadAuthorizationTest.refusalNeedsItsOwnPaymentCredential` failed before the fix. `RefusedPaymentTest` compares the credential with the payer's.

@@ -61,6 +61,5 @@ export async function attemptAccess(
   const answer = await client.sendOnce(node, { ledger, call, escalate, credential });
   if (!answer) return;
   const refusal = answer.kind === "problem" ? answer.code : undefined;
-  const resultKind = answer.kind === "outcome" ? answer.proof.result.kind : undefined;
-  record.accessAttempts.push({ node, call: call.kind, credential: name, refusal, resultKind });
+  record.accessAttempts.push({ node, call: call.kind, credential: name, refusal });
 }

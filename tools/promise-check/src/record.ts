@@ -69,8 +69,6 @@ export interface AccessAttempt {
   credential: string;
   /** The problem's code, or undefined if the node served the call. */
   refusal: string | undefined;
-  /** The kind of the result, if the node served an outcome. */
-  resultKind: string | undefined;
 }
 
 /** The chain heights between which a fault kept an operator away for `silence_blocks` or more. */

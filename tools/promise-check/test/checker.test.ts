@@ -280,7 +280,6 @@ const MUTATIONS: [check: string, defect: string, mutate: (record: RunRecord) => 
       Object.assign(getLast(record.accessAttempts), {
         refusal: undefined,
         credential: "another payment",
-        resultKind: "redacted_entry",
       }),
   ],
   [

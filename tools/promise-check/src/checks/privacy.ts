@@ -5,10 +5,8 @@ const PRIVATE_FIELDS = ["balance", "sequence", "previous", "salt"];
 
 /** Operators that cheat are not excused, because no injected behavior discloses data. */
 export function* checkReadsNeedCredentials(record: RunRecord): Iterable<string> {
-  for (const { node, call, credential, refusal, resultKind } of record.accessAttempts) {
-    // A refused transfer leaves no token at its destination, and its result names no wallet.
-    const isPublic = resultKind === "refusal" && credential === "another payment";
-    if (refusal === undefined && !isPublic)
+  for (const { node, call, credential, refusal } of record.accessAttempts) {
+    if (refusal === undefined)
       yield `operator ${node} served ${call} with the credential "${credential}"`;
   }
 }

@@ -90,6 +90,11 @@ public final class Node implements NodeEvents {
 
   private boolean wasBehindAtLastTick;
 
+  /** The first block of the last request for blocks, and the number of peers that it went to. */
+  private long fetchedHeight;
+
+  private int fetchPeerCount;
+
   public Node(NodeSettings settings, Store store, NodeHost host) {
     this.settings = settings;
     this.timeouts = Timeouts.createTimeouts(settings);
@@ -296,16 +301,26 @@ public final class Node implements NodeEvents {
     }
   }
 
+  /** Any peer can claim a height, so each repeat of a request goes to twice as many. */
+  private void fetchBlocks(long tickIndex) {
+    List<Integer> peers = List.copyOf(peersAhead.keySet());
+    long fromHeight = chain.getHeight() + 1;
+    fetchPeerCount = fromHeight == fetchedHeight ? Math.min(2 * fetchPeerCount, peers.size()) : 1;
+    fetchedHeight = fromHeight;
+    for (int offset = 0; offset < fetchPeerCount; offset++) {
+      int peer = peers.get(Math.floorMod(tickIndex + offset, peers.size()));
+      peersAhead.remove(peer);
+      host.sendMessage(peer, new PeerMessage.FetchBlocks(-1, fromHeight));
+    }
+  }
+
   private void onTick() {
     long now = host.getTimeMicros();
 
     host.scheduleTask(getTickDelayMicros(now), this::onTick);
     peersAhead.values().removeIf(height -> height <= chain.getHeight());
     if (wasBehindAtLastTick && !peersAhead.isEmpty()) {
-      List<Integer> peers = List.copyOf(peersAhead.keySet());
-      int peer = peers.get(Math.floorMod(now / getTickMicros(), peers.size()));
-      peersAhead.remove(peer);
-      host.sendMessage(peer, new PeerMessage.FetchBlocks(-1, chain.getHeight() + 1));
+      fetchBlocks(now / getTickMicros());
     }
     wasBehindAtLastTick = !peersAhead.isEmpty();
     if (requests != null && context != null && formerReplicas != null) {
@@ -388,9 +403,7 @@ public final class Node implements NodeEvents {
 
   @Override
   public NodeQueries getQueries() {
-    return new NodeInspector(
-        chain,
-        ledger -> replicas.containsKey(ledger) ? replicas.get(ledger).findReadableLedger() : null);
+    return new NodeInspector(chain, replicas::get);
   }
 
   @Override

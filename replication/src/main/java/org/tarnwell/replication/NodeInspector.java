@@ -4,18 +4,23 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.replication.chain.ChainView;
 import org.tarnwell.replication.host.NodeQueries;
 import org.tarnwell.replication.host.NodeQueries.ReadAccess;
+import org.tarnwell.replication.replica.Replica;
 
 /** Answers a host's queries from a node's chain view and the heads of its ledgers. */
-record NodeInspector(ChainView chain, IntFunction<@Nullable Ledger> ledgers)
+record NodeInspector(ChainView chain, IntFunction<@Nullable Replica> replicas)
     implements NodeQueries {
   @Override
   public ReadAccess getReadAccess(int ledger, PublicKey wallet, PublicKey key) {
-    Ledger state = ledgers.apply(ledger);
+    Replica replica = replicas.apply(ledger);
+    Ledger state = replica == null ? null : replica.findReadableLedger();
     if (state == null) {
       return ReadAccess.UNKNOWN;
     }
@@ -35,5 +40,11 @@ record NodeInspector(ChainView chain, IntFunction<@Nullable Ledger> ledgers)
   @Override
   public long getForkHeight() {
     return chain.getForkHeight();
+  }
+
+  @Override
+  public Credential.@Nullable Payment findRefusedPayment(Header header, Result.Refusal refusal) {
+    Replica replica = replicas.apply(header.ledger());
+    return replica == null ? null : replica.findRefusedPayment(header, refusal);
   }
 }

@@ -349,8 +349,13 @@ class ReadAuthorizationTest {
   void refusalNeedsItsOwnPaymentCredential() throws Exception {
     Answer refusal = createOutcome(new Result.Refusal(3, 1, Reason.NO_HEADROOM));
     fixture.node.callHandler = (_, reply) -> reply.accept(refusal);
-    Answer answer = sendCall(new Call.GetCredit(3, 1), new Credential.Payment(Hash.ZERO));
+    Call getCredit = new Call.GetCredit(3, 1);
+    Credential.Payment own = new Credential.Payment(Hashing.hashBytes(new byte[1]));
+    assertThat(findCode(sendCall(getCredit, own))).isEqualTo(ProblemCode.UNAVAILABLE);
 
-    expectFailure("j44-public-refusal", () -> assertThat(answer).isNotEqualTo(refusal));
+    fixture.node.refusedPayment = own;
+    assertThat(sendCall(getCredit, own)).isEqualTo(refusal);
+    assertThat(sendCall(getCredit, new Credential.Payment(Hash.ZERO)))
+        .isEqualTo(sendCall(getCredit, null));
   }
 }

@@ -7,11 +7,14 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.host.NodeEvents;
@@ -46,6 +49,7 @@ final class StubNode implements NodeEvents, NodeQueries {
   volatile BiFunction<PublicKey, PublicKey, ReadAccess> readPolicy =
       (wallet, key) -> wallet.equals(key) ? ReadAccess.GRANTED : ReadAccess.DENIED;
   volatile PublicKey auditor;
+  volatile Credential.Payment refusedPayment;
   volatile NodeStatus.Phase phase = NodeStatus.Phase.SERVING;
   volatile BiConsumer<LedgerCall, Consumer<Answer>> callHandler = (_, reply) -> reply.accept(HEAD);
 
@@ -147,5 +151,10 @@ final class StubNode implements NodeEvents, NodeQueries {
                 0)),
         formerReplicas,
         isReadingChain);
+  }
+
+  @Override
+  public Credential.Payment findRefusedPayment(Header header, Result.Refusal refusal) {
+    return refusedPayment;
   }
 }

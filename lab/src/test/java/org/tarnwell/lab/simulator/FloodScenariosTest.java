@@ -162,9 +162,7 @@ class FloodScenariosTest {
   @Test
   void falseChainHeightsDoNotDelayRelayedBlocks() {
     assertThat(measureLagBlocks(0)).isLessThanOrEqualTo(1);
-    long lagBlocks = measureLagBlocks(100);
-
-    expectFailure("j40-false-chain-heights", () -> assertThat(lagBlocks).isLessThanOrEqualTo(3));
+    assertThat(measureLagBlocks(100)).isLessThanOrEqualTo(2);
   }
 
   /** Returns the largest lag of node 1, which cannot reach the chain. */

@@ -14,10 +14,7 @@ import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.replication.message.PeerMessage;
 
-/**
- * An honest operator cannot reach the chain, and no peer relays a block to it. It asks one peer per
- * tick, so any registered keys that claim a higher chain height can cause that.
- */
+/** An honest operator cannot reach the chain, and no peer relays a block to it. */
 class LaggingOperatorTest implements Interceptor {
   private static final int SOURCE = 1;
 

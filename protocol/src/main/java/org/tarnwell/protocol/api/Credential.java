@@ -10,6 +10,7 @@ import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.Tag;
+import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
@@ -69,6 +70,19 @@ public sealed interface Credential {
    */
   @Tag(2)
   record Payment(Hash token) implements Credential {
+    /** Returns the credential of a transfer from ledger source to ledger destination. */
+    public static Payment createCredential(
+        int source, int destination, ChannelMessage.Credit credit) {
+      return new Payment(
+          Hashing.hashRecord(
+              new PaymentToken(
+                  credit.id(),
+                  new Address(source, credit.sender()),
+                  new Address(destination, credit.recipient()),
+                  credit.amount(),
+                  credit.memo())));
+    }
+
     /** Returns the credential of a DEBIT or CREDIT entry saved on ledger, and otherwise null. */
     public static @Nullable Payment findCredential(int ledger, Result result) {
       if (!(result instanceof Result.Posting entry)

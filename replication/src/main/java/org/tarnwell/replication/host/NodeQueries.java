@@ -1,8 +1,12 @@
 package org.tarnwell.replication.host;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Result;
 
 /** What a host may ask a node between events. No query changes the node. */
 public interface NodeQueries {
@@ -25,4 +29,7 @@ public interface NodeQueries {
 
   /** Returns the height at which the chain signed a block of another branch, or 0. */
   long getForkHeight();
+
+  /** Returns the credential of the transfer that the update of header refused, if it is stored. */
+  Credential.@Nullable Payment findRefusedPayment(Header header, Result.Refusal refusal);
 }

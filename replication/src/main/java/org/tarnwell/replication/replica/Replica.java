@@ -8,10 +8,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.chain.LiquidityManager;
@@ -19,6 +22,7 @@ import org.tarnwell.replication.chain.PayoutSubmitter;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.log.RefusedPayments;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.ViewCertificate;
 
@@ -40,6 +44,7 @@ public final class Replica {
   private final MessageRouter router;
   private final PayoutSubmitter payouts;
   private final LiquidityManager liquidity;
+  private final RefusedPayments refusedPayments = new RefusedPayments();
   private int tickCount;
   private int stalledTickCount;
 
@@ -268,5 +273,9 @@ public final class Replica {
   public NodeStatus.ReplicaStatus getStatus() {
     return StatusReader.createStatus(
         context, log, getLiveSession(), sessions.getLeader(), liquidity.getMissingLiquidity());
+  }
+
+  public Credential.@Nullable Payment findRefusedPayment(Header header, Result.Refusal refusal) {
+    return refusedPayments.findCredential(log.getStorage(), header, refusal);
   }
 }

@@ -85,16 +85,20 @@ final class ReadAuthorizer {
       reply.accept(DENIED);
       return;
     }
-    node.onCall(
-        call,
-        answer -> {
-          // A refusal names only the channel message and the reason.
-          boolean isPublic =
-              answer instanceof Answer.Problem
-                  || (answer instanceof Answer.Outcome outcome
-                      && outcome.proof().result() instanceof Result.Refusal);
-          reply.accept(isPublic || isOwnPayment(call, answer) ? answer : DENIED);
-        });
+    node.onCall(call, answer -> reply.accept(filterCredit(call, answer)));
+  }
+
+  private Answer filterCredit(LedgerCall call, Answer answer) {
+    if (answer instanceof Answer.Outcome outcome
+        && outcome.proof().result() instanceof Result.Refusal refusal) {
+      Credential refused =
+          node.getQueries().findRefusedPayment(outcome.proof().header().getHeader(), refusal);
+      if (refused == null) {
+        return NO_STATE;
+      }
+      return refused.equals(call.credential()) ? answer : DENIED;
+    }
+    return answer instanceof Answer.Problem || isOwnPayment(call, answer) ? answer : DENIED;
   }
 
   private static boolean isOwnPayment(LedgerCall call, Answer answer) {

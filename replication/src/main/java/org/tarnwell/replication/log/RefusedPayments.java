@@ -1,0 +1,40 @@
+package org.tarnwell.replication.log;
+
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.Credential;
+import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.storage.LedgerLog;
+
+/** Finds the transfer behind a refusal, which only the body of the refusing update holds. */
+public final class RefusedPayments {
+  /** The refusals of one update are usually read together. */
+  private @Nullable Update lastUpdate;
+
+  /** Returns the refused transfer's credential, or null if log lacks the update of header. */
+  public Credential.@Nullable Payment findCredential(
+      LedgerLog log, Header header, Result.Refusal refusal) {
+    if (lastUpdate == null || !lastUpdate.header().equals(header)) {
+      lastUpdate = log.findUpdate(header.height());
+    }
+    if (lastUpdate == null || !lastUpdate.header().equals(header)) {
+      return null;
+    }
+    for (Entry entry : lastUpdate.body().entries()) {
+      if (entry instanceof Entry.Delivery delivery && delivery.getSource() == refusal.source()) {
+        // The messages of a valid delivery are consecutive.
+        long index = refusal.channelSequence() - delivery.messages().getFirst().sequence();
+        if (index >= 0
+            && index < delivery.messages().size()
+            && delivery.messages().get((int) index).payload()
+                instanceof ChannelMessage.Credit credit) {
+          return Credential.Payment.createCredential(refusal.source(), header.ledger(), credit);
+        }
+      }
+    }
+    return null;
+  }
+}
