@@ -15,15 +15,15 @@ the lead back, and stamped times that the members refused as stale.
 ## Fix
 
 - A node without the chain's time signs a later time once a majority of the members has signed that time or a later one. One of them is honest.
-- It does not lead while its clock is over 30 s behind its log.
+- While its clock is over 30 s behind its log, it does not ask for the lead, and others are preferred.
 
 | option | verdict |
 | --- | --- |
-| Store the offset to the chain's time | Useless: the host's clock changed during the restart. |
+| Store the offset to the chain's time | Useless here, as the host's clock changed during the restart. It fixes [another case](bug-chain-clock-ahead-no-leader.md). |
 | Take the time of the log's head | It is too old after an idle minute. |
 | Set the clock from the majority's signatures | A dishonest leader could advance a quorum's clocks by 30 s per step, without limit. |
 
-A majority with slow clocks and no chain still waits: nothing then tells a wrong clock from a dishonest time.
+[A majority with slow clocks](bug-majority-with-slow-clocks.md) still waits for the chain.
 
 ## Tests
 

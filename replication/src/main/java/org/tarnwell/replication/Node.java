@@ -108,7 +108,7 @@ public final class Node implements NodeEvents {
             host.getLoadPercent() < MAX_SUCCESSOR_LOAD_PERCENT
                 && replicas.values().stream().noneMatch(Replica::isResigning));
     this.leaders = new LeaderDirectory(chain, timeouts);
-    this.clock = new NetworkClock(host, settings.network().blockIntervalMs());
+    this.clock = new NetworkClock(host, store, settings.network().blockIntervalMs());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +48,37 @@ class SlowClockTest {
     assertThat(events).doesNotContain("leader_change");
     assertThat(scenario.awaitOutcome(scenario.sendPayment(1, 0, 100), 1))
         .isEqualTo(SimulatedRequest.State.COMPLETED);
+  }
+
+  @Test
+  void rollingRestartKeepsTheTimeOfAChainThatWasAhead() {
+    Scenario scenario = new Scenario(3, 1);
+    scenario.world.getNodes().forEach(node -> node.advanceWallClock(Duration.ofMinutes(-4)));
+    scenario.simulation.runBlocks(2);
+
+    assertThat(payAfterRollingRestart(scenario, Duration.ZERO))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+  }
+
+  @Test
+  void majorityWhoseClocksStepBackStallsNoPayment() {
+    SimulatedRequest.State state = payAfterRollingRestart(new Scenario(3, 1), Duration.ofHours(-4));
+
+    expectFailure(
+        "majority-with-slow-clocks",
+        () -> assertThat(state).isEqualTo(SimulatedRequest.State.COMPLETED));
+  }
+
+  private static SimulatedRequest.State payAfterRollingRestart(
+      Scenario scenario, Duration clockOffset) {
+    scenario.faults.crashChain(Scenario.UNTIL_HEALED);
+    scenario
+        .getEpoch()
+        .listParticipants()
+        .forEach(node -> restartNode(scenario, node, clockOffset));
+    SimulatedRequest payment = scenario.payLocally();
+    scenario.simulation.runBlocks(3);
+    return payment.getState();
   }
 
   @ParameterizedTest

@@ -1,20 +1,35 @@
 package org.tarnwell.replication.context;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.storage.Rows;
+import org.tarnwell.replication.storage.Table;
 
 /**
  * The time of day that stamps and bounds updates. It follows the timestamps of new blocks, so that
- * machines with a wrong clock still agree, and the machine's clock until there are any.
+ * machines with a wrong clock still agree, and until there are any the machine's clock, plus the
+ * chain's last known lead.
  */
 public final class NetworkClock {
   /** The median of this many blocks ignores one that arrived late or has a wrong timestamp. */
   private static final int SAMPLE_COUNT = 3;
 
+  /** The chain starts with a clock that is at most this far from most nodes' clocks. */
+  private static final long MAX_STORED_LEAD_MILLIS = Duration.ofMinutes(5).toMillis();
+
+  /** How far the chain's time was ahead of the machine's clock at the last block. */
+  public record Lead(long millis) {}
+
+  private static final byte[] LEAD_KEY = Table.NODE_STATE.createKey(1);
+
   private final NodeHost host;
+  private final Rows rows;
+  private final long storedLeadMillis;
   private final long maxStepMillis;
   private final Deque<Long> offsetSamples = new ArrayDeque<>();
   private long offsetMillis;
@@ -23,8 +38,11 @@ public final class NetworkClock {
   private long lastWallMillis;
   private boolean hasReadTip;
 
-  public NetworkClock(NodeHost host, long blockIntervalMillis) {
+  public NetworkClock(NodeHost host, Store store, long blockIntervalMillis) {
     this.host = host;
+    rows = new Rows(store);
+    Lead stored = rows.findRow(Lead.class, LEAD_KEY);
+    storedLeadMillis = stored == null ? 0 : stored.millis();
     this.maxStepMillis = blockIntervalMillis;
   }
 
@@ -42,6 +60,12 @@ public final class NetworkClock {
         offsetSamples.removeFirst();
       }
       offsetMillis = offsetSamples.stream().sorted().toList().get((offsetSamples.size() - 1) / 2);
+      // A larger difference is the machine's error, which a restart may correct.
+      long leadMillis = getEpochMillis() - host.getEpochMillis();
+      rows.putRow(
+          Lead.class,
+          LEAD_KEY,
+          new Lead(leadMillis > MAX_STORED_LEAD_MILLIS ? 0 : Math.max(0, leadMillis)));
     }
     hasReadTip = true;
   }
@@ -65,6 +89,8 @@ public final class NetworkClock {
   }
 
   public long getEpochMillis() {
-    return isSynchronized() ? offsetMillis + readSteadyMillis() : host.getEpochMillis();
+    return isSynchronized()
+        ? offsetMillis + readSteadyMillis()
+        : host.getEpochMillis() + storedLeadMillis;
   }
 }

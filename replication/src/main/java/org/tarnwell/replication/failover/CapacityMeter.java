@@ -78,9 +78,10 @@ public final class CapacityMeter {
     return resultsPerSecond;
   }
 
-  public Capacity createCapacity(long nowMicros, int coreCount, int loadPercent) {
+  public Capacity createCapacity(
+      long nowMicros, boolean isClockCurrent, int coreCount, int loadPercent) {
     return new Capacity(
-        nowMicros - pausedAtMicros >= timeouts.getStartupMicros(),
+        isClockCurrent && nowMicros - pausedAtMicros >= timeouts.getStartupMicros(),
         coreCount,
         Math.max(0, loadPercent - (int) (100 * executionShare)),
         resultsPerSecond < MIN_RESULTS_PER_SECOND

@@ -57,7 +57,6 @@ public final class Failover {
         && !isBehind.getAsBoolean()
         && peers.isConnected()
         && rules.isPastDroppedUpdates()
-        && !policy.isClockBehind()
         && !policy.isIneligible(context.self());
   }
 

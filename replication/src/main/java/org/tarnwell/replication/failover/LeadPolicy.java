@@ -127,10 +127,8 @@ public final class LeadPolicy {
         || log.getEpochs().isDeposed(participant, Long.MAX_VALUE);
   }
 
-  /**
-   * Returns whether the machine's clock is so slow that members would refuse its times as stale.
-   */
-  boolean isClockBehind() {
+  /** Returns whether members with better clocks would refuse this node's times as stale. */
+  private boolean isClockBehind() {
     Header head = context.clock().isSynchronized() ? null : log.findHeader(log.getHeight());
     return head != null
         && head.timeMillis() > context.clock().getEpochMillis() + Limits.MAX_CLOCK_SKEW_MILLIS;
@@ -142,7 +140,10 @@ public final class LeadPolicy {
 
   public Capacity measureCapacity() {
     return meter.createCapacity(
-        context.getTimeMicros(), context.host().getCoreCount(), context.host().getLoadPercent());
+        context.getTimeMicros(),
+        !isClockBehind(),
+        context.host().getCoreCount(),
+        context.host().getLoadPercent());
   }
 
   private boolean isCandidate(int participant) {
@@ -254,7 +255,7 @@ public final class LeadPolicy {
   /** Returns whether this node is the operator and should ask for the lead. */
   boolean shouldRequestLead() {
     int self = context.self();
-    if (self != getOperator() || self == leader || isIneligible(self)) {
+    if (self != getOperator() || self == leader || isIneligible(self) || isClockBehind()) {
       return false;
     }
     PeerMessage.Status status = peers.findRecentStatus(leader);

@@ -3,7 +3,8 @@ package org.tarnwell.replication.message;
 /**
  * A node's unverified measurements of how well it could lead one ledger.
  *
- * @param isWarm whether a start-up period has passed since its process started or paused
+ * @param isWarm whether a start-up period has passed since its process started or paused, and its
+ *     clock is not behind its log
  * @param otherLoadPercent the share of its thread's time that goes to anything but the execution of
  *     this ledger's updates
  * @param nanosPerResult its recent execution time on this ledger; 0 if the ledger is nearly idle
