@@ -169,7 +169,7 @@ final class CheckoutCommands {
       // The memo names the credit's id. That of a request's payment differs in its last byte.
       Pattern ownMemo =
           Pattern.compile(
-              "refund %.34s..%s #"
+              "refund %.34s..%s( #|$)"
                   .formatted(paymentId, refundId == null ? "" : " " + Pattern.quote(refundId)),
               Pattern.CASE_INSENSITIVE);
       receipt.checkPath(debit -> ownMemo.matcher(debit.memo()).lookingAt());
