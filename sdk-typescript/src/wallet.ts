@@ -331,22 +331,34 @@ export class Wallet extends WalletReader {
     // A replaced signing key cannot read the wallet.
     const nextReader = isRecovery ? this : "seed" in key && new WalletReader(this.client, key);
     let reader: WalletReader = this;
-    const earlierKeys = await readKeys(this, options).catch((error) => {
-      if (!nextReader || isRecovery || !hasProblemCode(error, "unauthorized")) throw error;
-      reader = nextReader;
-      return readKeys(reader, options);
-    });
-    const isRepeat = earlierKeys.signingKey === publicKey;
-    checkRecoveryKey(earlierKeys, ownRecoveryKey, isRepeat);
-    if (isRepeat) {
+    const readCurrentKeys = () =>
+      readKeys(reader, options).catch((error) => {
+        if (!nextReader || reader === nextReader || !hasProblemCode(error, "unauthorized"))
+          throw error;
+        reader = nextReader;
+        return readKeys(reader, options);
+      });
+    const confirmRepeat = async (keys: WalletKeys): Promise<RequestResult> => {
+      checkRecoveryKey(keys, ownRecoveryKey, true);
       await requireUnusedSigningKey(reader, publicKey, options);
-      return { id: NIL, status: "completed", isRepeat };
-    }
-    const wasRotated = earlierKeys.signingKey !== parseAddress(this.address).key;
-    if (wasRotated && (await hasBeenSigningKey(reader, publicKey, options))) {
-      throw new ConflictError(
-        `key=${publicKey} has been replaced, and may have been stolen, so nothing was revoked: rotate to a new key`,
-      );
+      return { id: NIL, status: "completed", isRepeat: true };
+    };
+    const earlierKeys = await readCurrentKeys();
+    if (earlierKeys.signingKey === publicKey) return confirmRepeat(earlierKeys);
+    checkRecoveryKey(earlierKeys, ownRecoveryKey, false);
+    try {
+      const wasRotated = earlierKeys.signingKey !== parseAddress(this.address).key;
+      if (wasRotated && (await hasBeenSigningKey(reader, publicKey, options))) {
+        throw new ConflictError(
+          `key=${publicKey} has been replaced, and may have been stolen, so nothing was revoked: rotate to a new key`,
+        );
+      }
+    } catch (error) {
+      if (!(error instanceof ConflictError || hasProblemCode(error, "unauthorized"))) throw error;
+      // An earlier call's request may have installed the key during the history scan.
+      const keys = await readCurrentKeys();
+      if (keys.signingKey !== publicKey) throw error;
+      return confirmRepeat(keys);
     }
     // Only a recovery key can replace itself, so one that was there before is still the caller's.
     const hadRecoveryKey = earlierKeys.recoveryKey !== undefined;

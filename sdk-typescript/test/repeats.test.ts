@@ -310,6 +310,32 @@ test("a repeated recovery does not reinstall a key that has been replaced", asyn
   assert.equal((await recovery.getHistory()).keys.signingKey, getKeyInfo(currentKey).publicKey);
 });
 
+for (const role of ["recovery", "signing"]) {
+  test(`a rotation repeated with the ${role} key completes if the first applies during its history scan`, async () => {
+    const { wallet } = await createFundedWallet(4);
+    const expectedRecoveryKey = await addRecoveryKey(wallet);
+    const secondKey = createKeyForWallet(wallet.address, "signing");
+    const thirdKey = createKeyForWallet(wallet.address, "signing");
+    await wallet.rotateKey(secondKey, { expectedRecoveryKey });
+    const callerKey = role === "recovery" ? expectedRecoveryKey : secondKey;
+    let firstCall: Promise<RequestResult> | undefined;
+    let readCount = 0;
+    const slowClient = cluster.createClient({
+      async fetch(url, init) {
+        if (`${init?.body}`.includes('"kind":"read"') && ++readCount === 2)
+          firstCall = new Wallet(client, callerKey).rotateKey(thirdKey, { expectedRecoveryKey });
+        await firstCall;
+        return fetch(url, init);
+      },
+    });
+    const repeat = await new Wallet(slowClient, callerKey).rotateKey(thirdKey, {
+      expectedRecoveryKey,
+    });
+    assert.equal((await firstCall)?.status, "completed");
+    assert.equal(formatResult(repeat), "completed repeat");
+  });
+}
+
 test("an addViewKey that is still retrying does not undo a later revocation", async () => {
   const { wallet, key } = await createFundedWallet(3);
   const viewKey = createKeyForWallet(wallet.address, "view");

@@ -169,6 +169,35 @@ test("key retention: of two tabs that recover, the later one's key stays stored"
   await slowTab.unrouteAll({ behavior: "ignoreErrors" });
   await waitUntil(async () => (await readSigningKey()) !== replacedKey);
   const currentKey = await readSigningKey();
-  await waitUntil(async () => (await listStoredPublicKeys(fastTab)).includes(currentKey));
+  // The current key is both the page's key and an unsaved one, and the replaced key is gone.
+  const expectedKeys = `${[currentKey, currentKey]}`;
+  await waitUntil(async () => `${await listStoredPublicKeys(fastTab)}` === expectedKeys);
+  await slowTab.locator("#unsaved-keys").getByText("Save wallet key").waitFor();
   await slowTab.context().close();
+});
+
+test("key retention: neither a recovery nor Remove key deletes the key of an unfinished recovery", async () => {
+  const [wallet, page] = await Promise.all([createSdkWallet(), openWalletPage()]);
+  const recoveryKey = createKeyForWallet(wallet.address, "recovery");
+  await wallet.setRecoveryKey(recoveryKey);
+  const startRecovery = async () => {
+    await chooseKeyFile(page, writeFile("recovery.json", formatKeyFile(recoveryKey)));
+    await fillNewPassphrase(page.locator("#import"));
+    await clickButton(page, "Recover wallet");
+  };
+  await blockCalls(page, "get_absence");
+  await startRecovery();
+  await page.locator("#stored-keys").waitFor();
+  const unfinishedKeys = await listStoredPublicKeys(page);
+  await reloadUnblocked(page);
+  await startRecovery();
+  await waitForBalance(page, "0");
+  page.on("dialog", (dialog) => dialog.accept());
+  await clickButton(page, "Remove key");
+  await page.locator("#create").waitFor();
+  assert.deepEqual(await listStoredPublicKeys(page), unfinishedKeys);
+  await clickButton(page.locator("#stored-keys"), "Remove these keys");
+  await page.locator("#stored-keys").waitFor({ state: "detached" });
+  assert.deepEqual(await listStoredPublicKeys(page), []);
+  await page.context().close();
 });

@@ -82,7 +82,10 @@ function StoredWallet({
   const nextKeyFile = storage.loadKeyFile("next-key");
 
   function removeKey() {
-    const unsavedKeys = listUnsavedKeys(storage, address);
+    // Another signing key is that of an unfinished recovery, and may be the wallet's current one.
+    const unsavedKeys = listUnsavedKeys(storage, address).filter(
+      ({ role, publicKey }) => role !== "signing" || publicKey === info?.publicKey,
+    );
     const sentences = [
       describeUnfinishedWork(storage, address),
       nextKeyFile && PENDING_ROTATION_NOTICE,

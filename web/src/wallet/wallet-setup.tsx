@@ -6,6 +6,7 @@ import {
   Wallet,
 } from "@tarnwell/sdk";
 import { useState } from "preact/hooks";
+import { ActionButton } from "../action-button.js";
 import { Form } from "../form.js";
 import { formatExact } from "../formatting.js";
 import { InputError, isNotFound } from "../messages.js";
@@ -45,6 +46,26 @@ async function decryptExistingKey(client: NetworkClient, keyFile: string, passph
   return key;
 }
 
+/**
+ * Recoveries in several tabs can apply and return in any order. If the wallet's key is stored
+ * already, the ledger decides between it and recoveredFile, whose recovery has completed.
+ */
+async function removeReplacedKey(storage: WalletStorage, recovery: Wallet, recoveredFile: string) {
+  const recoveredKey = inspectKeyFile(recoveredFile).publicKey;
+  for (let keyFile = storage.loadKeyFile(); keyFile; keyFile = storage.loadKeyFile()) {
+    const { address, role, publicKey } = inspectKeyFile(keyFile);
+    if (address !== recovery.address || role !== "signing" || publicKey === recoveredKey) return;
+    const { keys } = await recovery.getHistory({ limit: 0 });
+    if (keys.signingKey !== recoveredKey) {
+      storage.removeRecord("unsaved-key", recoveredKey);
+      throw new InputError("A later recovery has replaced the key of this one.");
+    }
+    if (storage.loadKeyFile() !== keyFile) continue;
+    storage.replaceKeyFile(keyFile, undefined);
+    storage.removeRecord("unsaved-key", publicKey);
+  }
+}
+
 function ImportedKeyForm(props: Omit<Props, "ledgers"> & { keyFile: string }) {
   const { keyFile, client, storage, onKey } = props;
   const { address, publicKey, role, isEncrypted } = inspectKeyFile(keyFile);
@@ -63,16 +84,14 @@ function ImportedKeyForm(props: Omit<Props, "ledgers"> & { keyFile: string }) {
             const recoveryKey = await decryptExistingKey(client, keyFile, passphrase);
             const newKey = await createEncryptedKey(address, "signing", newPassphrase);
             storage.requireKeyFile(undefined);
-            const earlierKeys = listUnsavedKeys(storage, address);
             recordOwnRecoveryKey(storage, publicKey);
             storeUnsavedKey(storage, newKey.keyFile);
             await storage.flushWrites();
-            requireCompleted(await new Wallet(client, recoveryKey).rotateKey(newKey.key));
-            // A recovery in another tab may have completed before this one, and removed its key.
+            const recovery = new Wallet(client, recoveryKey);
+            requireCompleted(await recovery.rotateKey(newKey.key));
+            // The user may have removed the unsaved keys in another tab.
             storeUnsavedKey(storage, newKey.keyFile);
-            for (const earlierKey of earlierKeys)
-              if (earlierKey.role === "signing")
-                storage.removeRecord("unsaved-key", earlierKey.publicKey);
+            await removeReplacedKey(storage, recovery, newKey.keyFile);
             onKey(newKey);
           }}
         />
@@ -120,6 +139,17 @@ export function WalletSetup({ client, storage, ledgers, onKey }: Props) {
     `Ledger ${id}: fee ${formatExact(fee)}, ${health}`,
   ]);
   const unsavedKeys = listUnsavedKeys(storage);
+
+  function removeUnsavedKeys() {
+    if (
+      !confirm(
+        "If one of these keys is the wallet's, you will need its file or the recovery key. Remove them?",
+      )
+    )
+      return;
+    for (const { publicKey } of unsavedKeys) storage.removeRecord("unsaved-key", publicKey);
+  }
+
   return (
     <div class="wallet">
       {unsavedKeys.length > 0 && (
@@ -128,6 +158,9 @@ export function WalletSetup({ client, storage, ledgers, onKey }: Props) {
           Its new key may already be the wallet's. If the recovery was interrupted, repeat it, or
           save that key and import it.
           <SaveKeyButtons keys={unsavedKeys} />
+          <p class="controls">
+            <ActionButton onClick={removeUnsavedKeys}>Remove these keys</ActionButton>
+          </p>
         </section>
       )}
       <section id="create">

@@ -370,7 +370,7 @@ class BusinessIT {
     for (Path stolen : List.of(payer, thief)) {
       cluster
           .runWallet("recover", recovery, "--output", stolen)
-          .requireFailure("never overwritten");
+          .requireFailure(stolen.equals(payer) ? "never overwritten" : "has been replaced");
     }
     cluster
         .runWallet("pay", thief, "--to", payeeAddress, "--amount", 1)

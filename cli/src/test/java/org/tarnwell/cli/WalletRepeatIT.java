@@ -93,6 +93,30 @@ class WalletRepeatIT {
     }
   }
 
+  /** Delays each read of history entries until release completes. */
+  private static final class HistoryDelayingTransport implements Transport {
+    private final Transport network = new JdkTransport();
+    private final CompletableFuture<Boolean> historyRead = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> release = new CompletableFuture<>();
+
+    @Override
+    public void sendExchange(Exchange exchange, ResponseHandler handler) {
+      if (exchange.uri().getPath().equals("/v1/batch")
+          && Encoding.decodeValue(Batch.class, exchange.body()).calls().stream()
+              .anyMatch(call -> call.call() instanceof Call.Read read && read.limit() > 0)) {
+        historyRead.complete(true);
+        var _ = release.thenRun(() -> network.sendExchange(exchange, handler));
+      } else {
+        network.sendExchange(exchange, handler);
+      }
+    }
+
+    @Override
+    public void close() {
+      network.close();
+    }
+  }
+
   @BeforeAll
   static void startCluster() throws Exception {
     cluster =
@@ -340,6 +364,64 @@ class WalletRepeatIT {
         .requireSuccess();
     cluster.runWallet("deposit", second, "--amount", 100, "--id", id).requireSuccess();
     assertThat(cluster.getBalance(second)).isEqualTo("9900");
+  }
+
+  @Test
+  void depositFromAStolenAccountDoesNotWaitForALaterKey() throws Exception {
+    cluster.runWallet("withdraw", payer, "--amount", 100).requireSuccess();
+    Path thief = recoverWallet("thief.key");
+    cluster.runWallet("withdraw", thief, "--amount", 500).requireSuccess();
+    Path recovered = recoverWallet("recovered.key");
+    // A replaced key's deposit still waits for the account of an earlier key.
+    CommandRun early =
+        cluster.runWallet(
+            "deposit",
+            recovered,
+            "--amount",
+            100,
+            "--id",
+            UUID.randomUUID(),
+            "--account-key",
+            thief,
+            "--timeout",
+            "8s");
+    assertThat(early.exitCode()).as("%s", early).isEqualTo(4);
+    cluster
+        .runWallet(
+            "deposit",
+            recovered,
+            "--amount",
+            100,
+            "--id",
+            UUID.randomUUID(),
+            "--account-key",
+            payer,
+            "--timeout",
+            "60s")
+        .requireSuccess();
+    assertThat(cluster.getBalance(recovered)).isEqualTo("" + (OPENING_BALANCE - 500));
+  }
+
+  @Test
+  void repeatedRotationCompletesIfTheKeyIsInstalledDuringItsHistoryScan() throws Exception {
+    Path second = recoverWallet("second.key");
+    KeyFile newKey = generateKey(KeyFile.Role.SIGNING);
+    PublicKey recoveryKey = KeyFiles.readPublicPart(recovery).publicKey();
+    HistoryDelayingTransport transport = new HistoryDelayingTransport();
+    try (NetworkClient otherClient = cluster.openClient();
+        NetworkClient client =
+            NetworkClient.openNetwork(
+                cluster.processes.getNetworkFile(),
+                ClientOptions.DEFAULTS.withTransport(transport).withTimeout(TestCluster.TIMEOUT))) {
+      Wallet otherWallet = otherClient.loadWallet(second);
+      CompletableFuture<RequestResult> firstCall =
+          transport.historyRead.thenCompose(_ -> otherWallet.rotateKey(newKey, recoveryKey));
+      var _ = firstCall.whenComplete((_, _) -> transport.release.complete(true));
+      RequestResult repeat = client.loadWallet(second).rotateKey(newKey, recoveryKey).join();
+      assertThat(firstCall.join().status()).isEqualTo(Status.COMPLETED);
+      assertThat(repeat.status()).isEqualTo(Status.COMPLETED);
+      assertThat(repeat.isRepeat()).isTrue();
+    }
   }
 
   @Test

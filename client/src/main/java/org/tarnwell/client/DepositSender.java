@@ -43,8 +43,16 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
         long scanStartNs = System.nanoTime();
         Map<PublicKey, Long> otherKeys = FormerKeys.readReplacementHeights(client, wallet);
         deadlineNs += System.nanoTime() - scanStartNs;
-        // The signing key can sign at any time, so no wait excludes its orders.
         otherKeys.put(signingKey, Long.MIN_VALUE);
+        // Only the orders of earlier keys are awaited. The signing key can sign at any time, and a
+        // later key may be a thief's, who could empty this account during the wait.
+        boolean isLaterKey = false;
+        for (var other : otherKeys.entrySet()) {
+          isLaterKey |= other.getKey().equals(key);
+          if (isLaterKey) {
+            other.setValue(Long.MIN_VALUE);
+          }
+        }
         if (otherKeys.remove(key) != null) {
           earlier = findFormerOrder(id, otherKeys, deposit, deadlineNs);
         }

@@ -1,7 +1,7 @@
 package org.tarnwell.client;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,7 +13,10 @@ import org.tarnwell.protocol.wallet.EntryType;
 final class FormerKeys {
   private FormerKeys() {}
 
-  /** Reads the whole history. Maps each key to the chain height of its last replacement. */
+  /**
+   * Reads the whole history. Maps each key to the chain height of its last replacement, and
+   * iterates in the order of those replacements.
+   */
   static Map<PublicKey, Long> readReplacementHeights(NetworkClient client, WalletReader wallet)
       throws InterruptedException {
     List<Result.WalletEntry> rotations = new ArrayList<>();
@@ -26,9 +29,10 @@ final class FormerKeys {
             rotations.add(entry);
           }
         });
-    Map<PublicKey, Long> heights = new HashMap<>();
+    Map<PublicKey, Long> heights = new LinkedHashMap<>();
     PublicKey signingKey = wallet.address().key();
     for (Result.WalletEntry rotation : rotations) {
+      heights.remove(signingKey);
       heights.put(signingKey, rotation.chainHeight());
       signingKey = Objects.requireNonNull(rotation.counterparty()).key();
     }

@@ -47,14 +47,14 @@ record KeyChanger(
         return confirmEarlierRotation(newReader, publicKey, expectedRecoveryKey);
       }
       requireRecoveryKey(keys, publicKey, expectedRecoveryKey);
-      if (!keys.signingKey().equals(reader.address().key())
-          && FormerKeys.readReplacementHeights(client, reader).containsKey(publicKey)) {
-        throw new ClientException(
-            ProblemCode.CONFLICT,
-            "no key was revoked: key %s has been replaced, and may have been stolen. Rotate to a new key"
-                .formatted(publicKey));
-      }
       try {
+        if (!keys.signingKey().equals(reader.address().key())
+            && FormerKeys.readReplacementHeights(client, reader).containsKey(publicKey)) {
+          throw new ClientException(
+              ProblemCode.CONFLICT,
+              "no key was revoked: key %s has been replaced, and may have been stolen. Rotate to a new key"
+                  .formatted(publicKey));
+        }
         result = sendChange(new Action.SetSigningKey(publicKey));
       } catch (ClientException exception) {
         if (exception.getCode() != ProblemCode.UNAUTHORIZED) {

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.Errors;
@@ -23,8 +22,6 @@ import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.MalformedException;
-import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.protocol.wallet.EntryType;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -131,15 +128,14 @@ final class RotateCommand extends KeyCommands.NewKeyCommand {
         unexpected);
   }
 
-  /** Returns the key that an earlier run wrote. A key that was replaced may have been stolen. */
+  /** Returns the key that an earlier run wrote. Wallet.rotateKey refuses a replaced one. */
   private KeyFile readEarlierKey(Wallet wallet) throws IOException {
     KeyFiles.PublicPart part = findPublicPart(output);
     if (part == null
         || part.role() != KeyFile.Role.SIGNING
         || part.walletKey() == null
         || !wallet.getAddress().equals(part.getAddress())
-        || part.publicKey().equals(wallet.getSigner().getPublicKey())
-        || wasReplaced(wallet, part.publicKey())) {
+        || part.publicKey().equals(wallet.getSigner().getPublicKey())) {
       throw new FileAlreadyExistsException(output.toString());
     }
     return Passphrases.readNewKeyFile(output);
@@ -151,34 +147,5 @@ final class RotateCommand extends KeyCommands.NewKeyCommand {
     } catch (MalformedException _) {
       return null;
     }
-  }
-
-  private static boolean wasReplaced(Wallet wallet, PublicKey signingKey) {
-    try {
-      if (wallet.getBalance().join().state().getKeys().signingKey().equals(signingKey)) {
-        return false;
-      }
-    } catch (CompletionException failure) {
-      // A key without access cannot install any key; the rotation then only reads with the new one.
-      if (failure.getCause() instanceof ClientException cause
-          && cause.getCode() == ProblemCode.UNAUTHORIZED) {
-        return false;
-      }
-      throw failure;
-    }
-    Address counterparty = new Address(wallet.getAddress().ledger(), signingKey);
-    AtomicBoolean wasSet = new AtomicBoolean();
-    wallet
-        .readHistory(
-            null,
-            null,
-            entry -> {
-              if (entry.type() == EntryType.SIGNING_KEY_SET
-                  && counterparty.equals(entry.counterparty())) {
-                wasSet.set(true);
-              }
-            })
-        .join();
-    return wasSet.get();
   }
 }
