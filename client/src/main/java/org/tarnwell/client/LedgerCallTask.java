@@ -46,6 +46,7 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
   private int failureCount;
   private int immediateRetryCount;
   private boolean isEscalated;
+  private boolean awaitsConfirmation;
   private boolean isDelayed;
   private boolean isRetrying;
   private String lastFailure = "no answer";
@@ -214,7 +215,9 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
     if (nowNs - nextEscalationNs >= 0 && !isEscalated && outstanding.contains(leader)) {
       nextEscalationNs = Math.max(nextEscalationNs, startNs + directory.getEscalationDelayNs());
     }
-    if (nowNs - nextEscalationNs >= 0 && !directory.tryAcquireEscalation(nowNs)) {
+    if (nowNs - nextEscalationNs >= 0
+        && needsEscalationPermit()
+        && !directory.tryAcquireEscalation(nowNs)) {
       // Waits grow with the call's age, so that a long backlog costs few timers.
       nextEscalationNs =
           nowNs + Timing.addJitter(Math.max(timing.getEscalationDelayNs(), nowNs - startNs));
@@ -241,6 +244,15 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
             ? nextNs
             : Math.min(nextNs, nextDirectAttemptNs));
     return targets;
+  }
+
+  /**
+   * A member answers GetIncoming from its index, without an escalation slot. Confirming the
+   * leader's NOT_FOUND is the normal path of that call, and must not use up the permits of
+   * payments.
+   */
+  private synchronized boolean needsEscalationPermit() {
+    return !(call instanceof Call.GetIncoming && awaitsConfirmation);
   }
 
   /** Returns whether an attempt may go to the leader now. Otherwise the window will call back. */
@@ -413,6 +425,7 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
 
   /** Returns whether a majority of the current members has now answered with code. */
   private synchronized boolean addConfirmation(Target target, ProblemCode code) {
+    awaitsConfirmation = true;
     if (target.isEscalation) {
       finalCodesByMember.put(target.node, code);
     }

@@ -6,6 +6,7 @@ import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -160,6 +161,15 @@ class CheckoutTest extends NetworkFixture {
     RequestResult received = wallet.getIncomingStatus(ID, stranger.getAddress()).join();
     assertThat(received.incoming()).isTrue();
     assertThat(received.getReceipt()).isEqualTo(sent.getReceipt());
+  }
+
+  @Test
+  void statusOfUnusedIdsIsNotLimitedByTheEscalationRate() {
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
+    List<UUID> ids = IntStream.range(0, 200).mapToObj(index -> new UUID(7, index)).toList();
+    List<CompletableFuture<RequestResult>> results = ids.stream().map(wallet::getStatus).toList();
+    assertThat(results.stream().map(CompletableFuture::join))
+        .containsExactlyElementsOf(ids.stream().map(RequestTracker::createAbsent).toList());
   }
 
   private void withholdSubmissions() {
