@@ -12,4 +12,4 @@
 
 **Test.** `ServerProcessTest.connectsToTheSecondAddressOfAHostName` failed before the fix. `JdkTransportTest` covers the client, and that a certificate for the address is refused. The tester's script passes.
 
-**Cost.** A name with several addresses costs one more connection per choice, and 1 s for each silent address. While a Java client uses a later address, it sends that as `Host`, which a virtual host may refuse.
+**Cost.** A name with several addresses costs one more connection per choice, and 1 s for each silent address. A later address can lose the name in `Host`: [bug-second-address-loses-host-header.md](bug-second-address-loses-host-header.md).

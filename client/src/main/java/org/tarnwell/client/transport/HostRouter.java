@@ -8,6 +8,7 @@ import java.net.URI;
 import java.net.URL;
 import java.net.UnknownHostException;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +38,24 @@ final class HostRouter implements AutoCloseable {
 
   /** How to reach one origin. authority replaces that of its URIs, unless it is null. */
   record Route(HttpClient client, @Nullable String authority) {
-    URI rewriteUri(URI uri) {
+    /**
+     * Returns a request for uri whose Host header is the authority of uri, if the JVM allows it.
+     */
+    HttpRequest.Builder createRequest(URI uri) {
+      HttpRequest.Builder request = HttpRequest.newBuilder(rewriteUri(uri));
+      if (authority == null) {
+        return request;
+      }
+      String uriAuthority = uri.getRawAuthority();
+      try {
+        return request.header("Host", uriAuthority.substring(uriAuthority.indexOf('@') + 1));
+      } catch (IllegalArgumentException _) {
+        // jdk.httpclient.allowRestrictedHeaders lacks "host", so the JDK sends the address.
+        return request;
+      }
+    }
+
+    private URI rewriteUri(URI uri) {
       String query = uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery();
       return authority == null
           ? uri

@@ -66,8 +66,7 @@ public final class JdkTransport implements Transport {
     CompletableFuture<?> response;
     try {
       HttpRequest.Builder request =
-          HttpRequest.newBuilder(route.rewriteUri(exchange.uri()))
-              .header("Accept", exchange.mediaType());
+          route.createRequest(exchange.uri()).header("Accept", exchange.mediaType());
       byte[] body = exchange.body();
       if (body != null) {
         request

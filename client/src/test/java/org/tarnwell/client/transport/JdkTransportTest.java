@@ -2,7 +2,9 @@ package org.tarnwell.client.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
+import com.sun.net.httpserver.Filter;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.KeyManagerFactory;
@@ -47,6 +50,49 @@ class JdkTransportTest {
     assertThat(fetchStatusOverTls("dns:node.test")).isEqualTo(204);
     assertThatThrownBy(() -> fetchStatusOverTls("ip:127.0.0.1"))
         .hasCauseInstanceOf(SSLHandshakeException.class);
+  }
+
+  @Test
+  void secondAddressGetsTheHostNameIfTheJvmAllowsTheHeader() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Djdk.httpclient.allowRestrictedHeaders=host",
+                "-cp",
+                System.getProperty("java.class.path"),
+                HostHeaderPrinter.class.getName())
+            .redirectErrorStream(true)
+            .start();
+    assertThat(process.inputReader().lines()).anyMatch(line -> line.matches("node\\.test:\\d+"));
+    assertThat(process.waitFor()).isZero();
+  }
+
+  @Test
+  void secondAddressGetsTheHostNameInADefaultJvm() throws IOException {
+    String hostHeader = captureHostHeader();
+    expectFailure(
+        "second-address-loses-host-header", () -> assertThat(hostHeader).startsWith("node.test:"));
+  }
+
+  /** Runs in its own JVM, because the JDK reads allowRestrictedHeaders once. */
+  static final class HostHeaderPrinter {
+    public static void main(String[] args) throws IOException {
+      System.out.println(captureHostHeader());
+    }
+  }
+
+  /** Returns the Host header that the second address of node.test receives. */
+  private static String captureHostHeader() throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress(LISTENING, 0), 8);
+    CompletableFuture<String> hostHeader = new CompletableFuture<>();
+    Filter recorder =
+        Filter.beforeHandler(
+            "records Host",
+            exchange -> hostHeader.complete(exchange.getRequestHeaders().getFirst("Host")));
+    assertThat(
+            fetchStatus(server, List.of(recorder), "http", "node.test", null, REFUSING, LISTENING))
+        .isEqualTo(204);
+    return hostHeader.join();
   }
 
   /** The client trusts the server's certificate, which is issued to subjectName. */
@@ -90,13 +136,26 @@ class JdkTransportTest {
       String host,
       String authorityPem,
       InetAddress... addresses) {
-    server.createContext(
-        "/v1/blocks",
-        exchange -> {
-          exchange.sendResponseHeaders(
-              exchange.getRequestURI().getQuery().equals("from=1") ? 204 : 400, -1);
-          exchange.close();
-        });
+    return fetchStatus(server, List.of(), scheme, host, authorityPem, addresses);
+  }
+
+  private static int fetchStatus(
+      HttpServer server,
+      List<Filter> filters,
+      String scheme,
+      String host,
+      String authorityPem,
+      InetAddress... addresses) {
+    server
+        .createContext(
+            "/v1/blocks",
+            exchange -> {
+              exchange.sendResponseHeaders(
+                  exchange.getRequestURI().getQuery().equals("from=1") ? 204 : 400, -1);
+              exchange.close();
+            })
+        .getFilters()
+        .addAll(filters);
     server.start();
     CompletableFuture<Integer> status = new CompletableFuture<>();
     try (Transport transport =
