@@ -25,6 +25,7 @@ import {
 import { createWallet, readKeyFile } from "../src/node.js";
 import { getAttemptId, getLookupId } from "../src/payment-request.js";
 import { Cluster } from "./cluster.js";
+import { expectFailure } from "./expected-failure.js";
 import { sendRawTransfer } from "./raw-requests.js";
 
 const cluster = new Cluster();
@@ -128,6 +129,18 @@ test("a request's id gives the request's status, and never that of another payme
   assert.equal((await treasury.getStatus(unpaid.id)).status, "unknown");
   await payer.payRequest(unpaid);
   await assert.rejects(payer.getStatus(unpaid.id), ConflictError);
+});
+
+test("a plain payment does not complete the id of an unpaid request", async () => {
+  const { wallet: payer, key } = await cluster.createWallet(client, 0, 100n);
+  const { id } = createPaymentRequest({ to: treasury.address, amount: 6n });
+  const payment = await sendRawTransfer(client, key, { id, to: treasury.address, amount: 1n });
+  assert.equal(payment.status, "completed");
+  const { status } = await payer.getStatus(id).catch((error) => {
+    assert.ok(error instanceof ConflictError);
+    return { status: "conflict" };
+  });
+  await expectFailure("plain-payment-under-request-id", () => assert.notEqual(status, "completed"));
 });
 
 test("one node's answer does not decide whether a wallet is open", async () => {
