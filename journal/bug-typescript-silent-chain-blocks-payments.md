@@ -12,4 +12,4 @@
 
 **Tests.** `sdk-typescript/test/chain-outage.test.ts`, "one failed query of the chain".
 
-**Cost.** None. A client that is thousands of blocks behind still needs several queries.
+**Cost.** None. The limit of 32 pages was [a bug too](bug-typescript-silent-chain-after-idle-hours.md), and is gone.

@@ -30,14 +30,13 @@ interface RouteCache {
   certificate?: QuorumProof_Certificate | undefined;
   /** How many more blocks the route is refreshed for, to notice a freeze after that certificate. */
   freezeWatchBlocks?: number;
-  isReadingNodeBlocks?: boolean;
+  /** The URLs of the participants whose blocks are being read. */
+  relayUrls?: Set<string>;
 }
 
 /** An epoch that ended this long ago is no longer trusted, so an older route is first refreshed. */
 const MAX_ROUTE_AGE_BLOCKS = 30;
 const FREEZE_WATCH_BLOCKS = 6;
-/** Per failed query of the chain. A silent chain fails one only after the transport's timeout. */
-const MAX_RELAYED_PAGES = 32;
 
 /** Reads and caches facts that the chain signed (docs/client.md, "Chain facts"). */
 export class ChainClient {
@@ -210,25 +209,31 @@ export class ChainClient {
     return cache.route;
   }
 
-  /** While the chain is down, one participant per failed query supplies the blocks that the route lacks. */
+  /**
+   * While the chain is down, one participant per failed query supplies all blocks that the route
+   * lacks. Reads overlap, so that a slow participant blocks no other; one that falls behind ends.
+   */
   async #advanceRouteFromNode(cache: RouteCache): Promise<void> {
-    if (!cache.route || cache.isReadingNodeBlocks) return;
+    if (!cache.route) return;
     const nodes = listParticipants(cache.route).filter(({ apiUrl }) =>
       isAllowedNodeUrl(apiUrl, this.network.chainUrl),
     );
-    if (nodes.length === 0) return;
-    cache.isReadingNodeBlocks = true;
     const url = nodes[this.#nextNodeIndex++ % nodes.length]?.apiUrl;
-    for (let pageIndex = 0; pageIndex < MAX_RELAYED_PAGES; pageIndex++) {
+    cache.relayUrls ??= new Set();
+    if (url === undefined || cache.relayUrls.has(url)) return;
+    cache.relayUrls.add(url);
+    for (let hasAdvanced = true; hasAdvanced; ) {
       const blocks = await this.fetchBlocks(cache.route.chainHeight + 1n, url).catch(() => []);
-      if (blocks.length === 0) break;
+      hasAdvanced = false;
       for (const block of blocks) {
-        if (block.height === cache.route.chainHeight + 1n)
+        if (block.height === cache.route.chainHeight + 1n) {
           cache.route = applyBlock(cache.route, block);
+          hasAdvanced = true;
+        }
         this.clock.recordBlock(block.height);
       }
     }
-    cache.isReadingNodeBlocks = false;
+    cache.relayUrls.delete(url);
   }
 
   #scheduleFreezeWatch(ledger: number, cache: RouteCache): void {

@@ -29,11 +29,13 @@ import {
 
 const BLOCK_INTERVAL_MS = 10_000;
 const BLOCKS_PER_PAGE = 8;
+const RETAINED_BLOCK_COUNT = 8640;
 const route = currentRoute as ChainFact_Route;
 const stranger = { ...route.operators[0], id: 77, apiUrl: "https://stranger.example" };
 
 function createBlockPage(fromHeight: bigint, tipHeight: bigint): string {
-  const count = Math.min(BLOCKS_PER_PAGE, Number(tipHeight - fromHeight + 1n));
+  const missingCount = Number(tipHeight - fromHeight + 1n);
+  const count = missingCount > RETAINED_BLOCK_COUNT ? 0 : Math.min(BLOCKS_PER_PAGE, missingCount);
   const blocks = Array.from({ length: count }, (_, index) => {
     const block: Block = {
       height: fromHeight + BigInt(index),
@@ -77,18 +79,20 @@ function answerCall({ call, credential }: LedgerCall, chainHeight: bigint): Answ
 async function createIdleClient(
   context: TestContext,
   blockCount: number,
-  { isSuspended = false, replayingHost = "" } = {},
+  { isSuspended = false, replayingHost = "", stalledHost = "" } = {},
 ) {
   let tipHeight = route.chainHeight;
   const contactedHosts = new Set<string>();
   const chainKey = derivePublicKey(getSeed(CHAIN_ID));
   const chainUrl = "https://chain.example";
+  const testEnd = new Promise((resolve) => context.after(() => resolve(undefined)));
   const client = new NetworkClient(
     { version: 1, networkId, chainKey, chainUrl, blockIntervalMs: BLOCK_INTERVAL_MS },
     {
       async fetch(url, init) {
         const { hostname, pathname, searchParams } = new URL(`${url}`);
         contactedHosts.add(hostname);
+        if (hostname === stalledHost) await testEnd;
         if (pathname === "/v1/blocks")
           return new Response(createBlockPage(BigInt(searchParams.get("from") ?? ""), tipHeight));
         if (pathname === "/v1/batch") {
@@ -175,6 +179,24 @@ test("only the route's participants are asked for blocks", async (context) => {
 test("one failed query of the chain relays more than one page of blocks", async (context) => {
   const { client, tipHeight, relayBlocks } = await createIdleClient(context, 60);
   await relayBlocks();
+  await waitUntil(
+    async () => client.chain.getCachedRoute(ledger, Infinity)?.chainHeight === tipHeight,
+  );
+});
+
+test("one failed query of the chain relays every block up to the tip", async (context) => {
+  const { client, tipHeight, relayBlocks } = await createIdleClient(context, 300);
+  await relayBlocks();
+  await waitUntil(
+    async () => client.chain.getCachedRoute(ledger, Infinity)?.chainHeight === tipHeight,
+  );
+});
+
+test("a stalled participant does not block the relay from the next one", async (context) => {
+  const stalledHost = `node-${CURRENT_MEMBERS[0]}.example`;
+  const { client, tipHeight, contactedHosts } = await createIdleClient(context, 8, { stalledHost });
+  for (const _ of CURRENT_MEMBERS) await assert.rejects(client.chain.fetchRoute(ledger, 0));
+  await waitUntil(async () => contactedHosts.has(stalledHost));
   await waitUntil(
     async () => client.chain.getCachedRoute(ledger, Infinity)?.chainHeight === tipHeight,
   );
