@@ -8,7 +8,7 @@
 
 **Cause.** The pattern of a split number allowed only an ASCII space and a currency symbol.
 
-**Fix.** It allows any horizontal space, and a symbol or up to three letters. A longer word stays a memo, as in `500,2 tickets`.
+**Fix.** It allowed any horizontal space, and a symbol or up to three letters. [A later fix](bug-csv-split-amount-with-currency-name.md) allows any text.
 
 **Tests.** Three cases in `test-vectors/batch-files.json`; they failed in the web wallet before the fix.
 

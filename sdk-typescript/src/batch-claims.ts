@@ -7,7 +7,7 @@ import type { RowFields } from "./batch-history.js";
 import { BatchInUseError, ConflictError } from "./errors.js";
 import { BATCH_NAMESPACE, deriveId } from "./ids.js";
 import type { OutcomeReader } from "./outcome-reader.js";
-import type { RequestSender } from "./request-sender.js";
+import { MAX_EXPIRY_BLOCKS, type RequestSender } from "./request-sender.js";
 import type { Answer_Outcome } from "./schema.generated.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
 import { getProvenHeader } from "./verification.js";
@@ -54,15 +54,11 @@ export function createBatchLog(batchUuid: string, rows: RowFields[]): ClaimLog {
 
 /**
  * Returns the log of all batches with the recipients and amounts of `rows`, in which runs with another
- * batchUuid conflict. `debitSequence`, from BatchHistory, starts a new log for each payroll.
+ * batchUuid conflict.
  */
-export function createRowLog(
-  batchUuid: string,
-  rows: RowFields[],
-  debitSequence: bigint,
-): ClaimLog {
+export function createRowLog(batchUuid: string, rows: RowFields[]): ClaimLog {
   const digest = hashRows(rows.map((row) => ({ ...row, memo: "" })));
-  const uuid = deriveId(BATCH_NAMESPACE, `rows:${digest}:${debitSequence}`);
+  const uuid = deriveId(BATCH_NAMESPACE, `rows:${digest}`);
   return { uuid, rowCount: 0, hashFirstRows: () => hashText(batchUuid), comparesIds: true };
 }
 
@@ -86,9 +82,27 @@ export class BatchClaims {
     private readonly options: CallOptions,
   ) {}
 
+  /**
+   * Skips the records that had expired before chainHeight, by an exponential search. A row log grows
+   * with each payment of its rows, and its records are in the order of their commits.
+   */
+  async skipExpiredRecords(chainHeight: bigint): Promise<void> {
+    const skipRecords = async (recordCount: number) => {
+      const outcome = await this.#findRecord(this.#nextIndex + recordCount - 1);
+      const isExpired =
+        outcome !== undefined &&
+        getProvenHeader(outcome.proof.header).chainHeight + MAX_EXPIRY_BLOCKS < chainHeight;
+      if (isExpired) this.#nextIndex += recordCount;
+      return isExpired;
+    };
+    let step = 1;
+    while (await skipRecords(step)) step *= 2;
+    for (step /= 2; step >= 1; step /= 2) await skipRecords(step);
+  }
+
   /** Reads the log. Returns the chain height from which no signature of other rows can apply. */
   async readClaims(): Promise<bigint> {
-    for (let outcome = await this.#findNext(); outcome; outcome = await this.#findNext())
+    for (let outcome = await this.#findRecord(); outcome; outcome = await this.#findRecord())
       this.#recordOutcome(outcome);
     return [...this.#conflictingExpiries.values()].reduce(
       (height, expiry) => (expiry < height ? height : expiry + 1n),
@@ -143,19 +157,22 @@ export class BatchClaims {
     const action = { kind: "transfer" as const, ...transfer };
     try {
       const result = await runWithOptions(this.options, (signal) =>
-        sender.submitOnce({ id: this.#deriveNextId(), action, isNewId: false }, signal),
+        sender.submitOnce(
+          { id: this.#deriveRecordId(this.#nextIndex), action, isNewId: false },
+          signal,
+        ),
       );
       if (result.status === "unknown") throw result.cause;
     } catch (error) {
       if (!(error instanceof ConflictError)) throw error;
     }
-    const outcome = await this.#findNext();
+    const outcome = await this.#findRecord();
     return outcome !== undefined && this.#recordOutcome(outcome);
   }
 
-  #findNext(): Promise<Answer_Outcome | undefined> {
+  #findRecord(index = this.#nextIndex): Promise<Answer_Outcome | undefined> {
     return runWithOptions(this.options, (signal) =>
-      this.context.outcomes.findOutcome(this.#deriveNextId(), "current", signal),
+      this.context.outcomes.findOutcome(this.#deriveRecordId(index), "current", signal),
     );
   }
 
@@ -180,8 +197,8 @@ export class BatchClaims {
     return false;
   }
 
-  #deriveNextId(): string {
-    return deriveId(this.log.uuid, `claim:${this.#nextIndex}`);
+  #deriveRecordId(index: number): string {
+    return deriveId(this.log.uuid, `claim:${index}`);
   }
 
   #computeDigest(rowCount: number): string {

@@ -91,16 +91,6 @@ export class BatchHistory {
     }
   }
 
-  /** Returns that of the newest debit with a row's recipient and amount, or 0. Call excludeOwnDebits first. */
-  getNewestEqualSequence(rows: RowFields[]): bigint {
-    let newest = 0n;
-    for (const row of rows) {
-      for (const { sequence } of this.#debitsByKey.get(listKeys(row)[0]) ?? [])
-        if (sequence > newest) newest = sequence;
-    }
-    return newest;
-  }
-
   /** Ignores the entries through approvedSequence. Call excludeOwnDebits first. */
   findSimilarPayment(row: RowFields, approvedSequence = 0n): SimilarPayment | undefined {
     const debits = listKeys(row)

@@ -75,6 +75,9 @@ export interface BatchReview {
 
 type Transfer = ReturnType<typeof createTransfer>;
 
+/** Prevents a signature. The slot gets no result, and the next round ends its tree's rows. */
+class OutsideDebitError extends Error {}
+
 async function runInGroups<T>(items: T[], runGroup: (group: T[]) => Promise<unknown>) {
   let nextIndex = 0;
   const runGroups = async () => {
@@ -221,9 +224,9 @@ export class BatchPayer {
   }
 
   async #readRowClaims(chainHeight: bigint): Promise<void> {
-    const debitSequence = this.#history.getNewestEqualSequence(this.#transfers);
-    const log = createRowLog(this.#batchUuid, this.#transfers, debitSequence);
+    const log = createRowLog(this.#batchUuid, this.#transfers);
     this.#rowClaims = new BatchClaims(this.context, log, this.options);
+    await this.#rowClaims.skipExpiredRecords(chainHeight);
     const remainingBlocks = (await this.#rowClaims.readClaims()) - chainHeight;
     if (remainingBlocks > 0n) throw new BatchInUseError(remainingBlocks, true);
   }
@@ -264,10 +267,9 @@ export class BatchPayer {
       const attempts = this.#trees.flatMap((tree) => tree.planAttempts());
       await runInGroups(attempts, (group) => {
         const sendGroup = (signal: AbortSignal) => {
-          const historyRead = this.#historyRead.then(() => this.#readLaterDebits(signal));
-          this.#historyRead = historyRead.catch(() => {});
+          const readHistory = this.#createHistoryReader(signal);
           return Promise.all(
-            group.map((attempt) => this.#sendAttempt(attempt, historyRead, signal)),
+            group.map((attempt) => this.#sendAttempt(attempt, readHistory, signal)),
           );
         };
         return options.signal?.aborted
@@ -281,6 +283,21 @@ export class BatchPayer {
     if (results.every(({ status }) => status !== "unknown"))
       await Promise.all([this.#claims.releaseClaim(), this.#rowClaims?.releaseClaim()]);
     return results;
+  }
+
+  /** Each call awaits a read that starts after it. Concurrent rows share the read, and so a signature. */
+  #createHistoryReader(signal: AbortSignal): () => Promise<void> {
+    let queuedRead: Promise<void> | undefined;
+    return () => {
+      if (!queuedRead) {
+        queuedRead = this.#historyRead.then(() => {
+          queuedRead = undefined;
+          return this.#readLaterDebits(signal);
+        });
+        this.#historyRead = queuedRead.catch(() => {});
+      }
+      return queuedRead;
+    };
   }
 
   /** Shows the trees what the wallet has paid since the last read. */
@@ -414,25 +431,34 @@ export class BatchPayer {
   /** submitOnce proves the id's absence before it signs. A conflict is another run's outcome. */
   async #sendAttempt(
     { slot, rowIndex }: Attempt,
-    historyRead: Promise<void>,
+    readHistory: () => Promise<void>,
     signal: AbortSignal,
   ): Promise<void> {
     const { id } = slot;
     const action = this.#transfers[rowIndex] as Transfer;
     const limitExpiry = (expiry: bigint) => this.#limitExpiry(expiry);
-    const submission = { id, action, isNewId: false, renewsOnExpiry: true, limitExpiry };
-    const found = await historyRead
-      .then(() =>
-        slot.tree.hasOutsideDebit ? undefined : this.context.sender.submitOnce(submission, signal),
-      )
+    const onUnused = async () => {
+      await readHistory();
+      if (slot.tree.hasOutsideDebit) throw new OutsideDebitError();
+    };
+    const submission = { id, action, isNewId: false, renewsOnExpiry: true, limitExpiry, onUnused };
+    const found = await this.context.sender
+      .submitOnce(submission, signal)
       .then(
-        (result) => result && { content: action, result },
+        (result) =>
+          result.status === "unknown" && result.cause instanceof OutsideDebitError
+            ? undefined
+            : { content: action, result },
         (error) =>
           error instanceof ConflictError && !(error instanceof BatchInUseError)
             ? this.#findResult(slot, signal)
             : Promise.reject(error),
       )
-      .catch((cause) => ({ content: action, result: { id, status: "unknown" as const, cause } }));
+      .catch((cause) =>
+        cause instanceof OutsideDebitError
+          ? undefined
+          : { content: action, result: { id, status: "unknown" as const, cause } },
+      );
     if (found) slot.tree.recordResult(slot, found.content, found.result);
   }
 }

@@ -12,7 +12,7 @@ import { checkContent } from "./verification.js";
 
 const EXPIRY_BLOCKS = 30n;
 /** The members remember an id for at least this long after it is saved. */
-const MAX_EXPIRY_BLOCKS = 60n;
+export const MAX_EXPIRY_BLOCKS = 60n;
 
 export interface Submission {
   id: string;
@@ -21,7 +21,7 @@ export interface Submission {
   isNewId: boolean;
   /** Called only if the id is unused, before the request leaves. If it throws, nothing is sent. */
   onSigned?(signed: SignedRequest): unknown;
-  /** Called once the id is proven unused. If it throws, nothing is signed. */
+  /** Called before each signature of `action`, once the id is proven unused. If it throws, nothing is signed. */
   onUnused?(): Promise<void>;
   /** Whether the caller decides only after signing to send the request. onSigned implies it. */
   mayStayUnsent?: boolean;
@@ -113,7 +113,12 @@ export class RequestSender {
   async sendSigned(
     signed: SignedRequest,
     signal: AbortSignal,
-    { endsOnRationed = false, renewsOnExpiry = false, limitExpiry }: Partial<Submission> = {},
+    {
+      endsOnRationed = false,
+      renewsOnExpiry = false,
+      limitExpiry,
+      onUnused,
+    }: Partial<Submission> = {},
   ): Promise<RequestResult> {
     const { id, action } = signed.request;
     try {
@@ -124,7 +129,13 @@ export class RequestSender {
       const nextAction: Action = renewsOnExpiry ? action : { kind: "cancel" };
       while (!outcome) {
         const next = await this.signIfUnused(
-          { id, action: nextAction, isNewId: false, limitExpiry },
+          {
+            id,
+            action: nextAction,
+            isNewId: false,
+            limitExpiry,
+            ...(renewsOnExpiry && { onUnused }),
+          },
           signal,
         );
         outcome = "proof" in next ? next : await this.#submitUntilExpired(next, signal, false);

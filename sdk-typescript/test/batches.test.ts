@@ -27,6 +27,7 @@ import {
   type WalletEntry,
 } from "../src/index.js";
 import { createKey, getKeyAddress } from "../src/keys.js";
+import { RequestSender } from "../src/request-sender.js";
 import { type Attempt, type Content, SlotTree } from "../src/slot-tree.js";
 
 const vectors = JSON.parse(
@@ -38,8 +39,8 @@ type Status = "completed" | "refunded";
 
 const DAY_MILLIS = 86_400_000n;
 
-function createHeaderProof(timeMillis = 0n) {
-  return { ancestors: [], certificate: { header: { timeMillis } } };
+function createHeaderProof(timeMillis = 0n, chainHeight = 0n) {
+  return { ancestors: [], certificate: { header: { timeMillis, chainHeight } } };
 }
 
 class MemoryLedger {
@@ -92,7 +93,10 @@ class MemoryLedger {
         requireUpdate: () => {},
         findOutcome: async (id) => {
           const request = this.claims.get(id);
-          const header = createHeaderProof(this.outcomeTimes.get(id));
+          const header = createHeaderProof(
+            this.outcomeTimes.get(id),
+            request && request.expiry - 30n,
+          );
           const proof = { result: { kind: "rejection", request }, header };
           return request && ({ proof } as unknown as Answer_Outcome);
         },
@@ -110,7 +114,7 @@ class MemoryLedger {
         },
       },
       sender: {
-        submitOnce: async ({ id, action, limitExpiry }) => {
+        submitOnce: async ({ id, action, limitExpiry, onUnused }) => {
           const { amount, memo } = action as Content;
           const expiry = this.chainHeight + 30n;
           if (!this.outcomeTimes.has(id)) this.outcomeTimes.set(id, this.timeMillis);
@@ -118,7 +122,9 @@ class MemoryLedger {
             if (!this.claims.has(id)) this.claims.set(id, { action, expiry });
             return { id, status: "rejected", reason: "insufficient_funds" };
           }
-          const status = await this.decideStatus(await limitExpiry(expiry));
+          const rowExpiry = await limitExpiry(expiry);
+          await onUnused?.();
+          const status = await this.decideStatus(rowExpiry);
           const earlier = this.slots.get(id);
           if (earlier && (earlier.amount !== amount || earlier.memo !== memo))
             throw new ConflictError();
@@ -447,6 +453,72 @@ test("rows in flight are refused under another batch id until they have expired"
   await createPayerWithId(ledger, "other").sendRows();
   assert.equal(ledger.slots.size, 1);
 });
+
+test("partly paid rows are refused under another batch id, after any number of earlier batches", async () => {
+  const ledger = new MemoryLedger();
+  const rows = [SALARY, BONUS].map((row) => ({ ...row, to: recipient }));
+  const sendRows = (id: string, context = ledger.createContext()) =>
+    new BatchPayer(context, { id, rows, allowsSimilarRows: true }, {}).sendRows();
+  for (let day = 0; day < 40; day++) {
+    const statuses: Status[] = ["completed"];
+    ledger.decideStatus = async () => statuses.pop() ?? assert.fail("no answer");
+    const [paid, unsent] = await sendRows(`day ${day}`);
+    assert.deepEqual([paid?.status, unsent?.status], ["completed", "unknown"]);
+    ledger.payOutsideBatch(recipient, SALARY.amount, SALARY.memo, paid?.id);
+    ledger.chainHeight += 30n;
+    const context = ledger.createContext();
+    const { findOutcome } = context.outcomes;
+    let lookupCount = 0;
+    context.outcomes.findOutcome = (...lookup) => {
+      lookupCount++;
+      return findOutcome(...lookup);
+    };
+    await assert.rejects(sendRows("other", context), new BatchInUseError(1n, true));
+    assert.ok(lookupCount < 20, `lookupCount=${lookupCount}`);
+    ledger.chainHeight++;
+  }
+});
+
+for (const [paymentLookup, expectedSubmissionCount] of [
+  [1, 0],
+  [2, 1],
+] as const) {
+  test(`a row that is paid by hand before signature ${paymentLookup} is not signed`, async () => {
+    const ledger = new MemoryLedger();
+    const context = ledger.createContext();
+    let [lookupCount, submissionCount] = [0, 0];
+    const getHeight = () => ledger.chainHeight;
+    const client = {
+      network: { networkId: "00".repeat(32) },
+      chain: { clock: { estimateHeight: getHeight, getHeight } },
+      dispatcher: {
+        // The first signature expires while the ledger is unreachable.
+        waitForRoute: async () => {
+          assert.equal(++submissionCount, 1);
+          ledger.chainHeight += 31n;
+        },
+      },
+    };
+    const outcomes = {
+      findOutcome: async (_: string, minHeight: bigint) => {
+        const precedesSignature = minHeight < ledger.chainHeight;
+        if (precedesSignature && ++lookupCount === paymentLookup)
+          ledger.payOutsideBatch(recipient, SALARY.amount, "by hand");
+      },
+    };
+    const rowSender = new RequestSender(client as never, outcomes as never, createKey(0));
+    const claimSender = context.sender;
+    context.sender = {
+      submitOnce: (submission, signal) =>
+        (submission.limitExpiry ? rowSender : claimSender).submitOnce(submission, signal),
+    };
+    const batch = { id: batchId, rows: [{ ...SALARY, to: recipient }] };
+    const [result] = await new BatchPayer(context, batch, {}).sendRows();
+    assert.equal(submissionCount, expectedSubmissionCount);
+    assert.equal(result?.status, "unknown");
+    assert.match(`${(result as { cause?: unknown }).cause}`, /by hand/);
+  });
+}
 
 test("of runs that start together under different batch ids only one pays", async () => {
   const ledger = new MemoryLedger();

@@ -8,9 +8,8 @@ const DELIMITERS = [",", ";", "\t", "|"];
 const MAX_ROWS_BEFORE_HEADER = 20;
 const MAX_QUOTED_CHARACTERS = 80;
 const DESTINATION = /[a-z0-9]{40}/i;
-/** A number with a thousands separator or a decimal comma, and perhaps a currency. */
-const NUMBER_WITH_COMMA =
-  /^(\d{1,3},\d{3}(\.\d+)?|\d+,\d{1,2})([\t\u180e\p{Zs}]?(\p{L}{0,3}\p{Sc}|\p{L}{1,3}\.?))?$/u;
+/** A number with a thousands separator or a decimal comma. Any text after it may be a currency. */
+const NUMBER_WITH_COMMA = /^(\d{1,3},\d{3}|\d+,\d{1,2})(\D.*)?$/s;
 /** Java's Character.isWhitespace without line breaks. The command line ignores it around a cell. */
 const SURROUNDING_SPACE = String.raw`[\t\v\f\x1c-\x20\u1680\u2000-\u2006\u2008-\u200a\u2028\u2029\u205f\u3000]`;
 /** Java's \h. The command line then removes it from both ends of a cell's content. */

@@ -12,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -84,29 +85,51 @@ final class BatchClaims {
   /**
    * Returns the log of all batches with the recipients and amounts of rows, in which runs with
    * another batchUuid conflict.
-   *
-   * @param debitSequence see {@link BatchHistory#getNewestEqualSequence}. It starts a new log for
-   *     each payroll.
    */
-  BatchClaims createRowLog(UUID batchUuid, List<Payment> rows, long debitSequence) {
+  BatchClaims createRowLog(UUID batchUuid, List<Payment> rows) {
     return new BatchClaims(
         client,
         wallet,
         sender,
-        RequestIds.deriveId(
-            BatchIds.BATCH_NAMESPACE, "rows:" + hashRows(rows, false) + ":" + debitSequence),
+        RequestIds.deriveId(BatchIds.BATCH_NAMESPACE, "rows:" + hashRows(rows, false)),
         0,
         _ -> hashText(batchUuid.toString()),
         "a batch with another id has started to pay the same rows, so this one sends no more");
   }
 
+  /**
+   * Skips the records that had expired before chainHeight, by an exponential search. A row log
+   * grows with each payment of its rows, and its records are in the order of their commits.
+   */
+  void skipExpiredRecords(long chainHeight) throws InterruptedException {
+    int step = 1;
+    for (; isExpired(nextIndex + step - 1, chainHeight); step *= 2) {
+      nextIndex += step;
+    }
+    for (step /= 2; step > 0; step /= 2) {
+      if (isExpired(nextIndex + step - 1, chainHeight)) {
+        nextIndex += step;
+      }
+    }
+  }
+
+  private boolean isExpired(int index, long chainHeight) throws InterruptedException {
+    return findRecord(index)
+        .map(outcome -> outcome.proof().header().getHeader().chainHeight())
+        .filter(commitHeight -> commitHeight + Limits.MAX_EXPIRY_BLOCKS < chainHeight)
+        .isPresent();
+  }
+
+  private Optional<Answer.Outcome> findRecord(int index) throws InterruptedException {
+    return client
+        .getRequestTracker()
+        .findCurrentOutcome(wallet, deriveRecordId(index), client.computeDeadlineNs());
+  }
+
   /** Reads the log. Returns the chain height from which no signature of other rows can apply. */
   long readClaims() throws InterruptedException {
     while (true) {
-      Optional<Answer.Outcome> outcome =
-          client
-              .getRequestTracker()
-              .findCurrentOutcome(wallet, deriveNextId(), client.computeDeadlineNs());
+      Optional<Answer.Outcome> outcome = findRecord(nextIndex);
       if (outcome.isEmpty()) {
         return conflictingExpiries.values().stream().mapToLong(Long::longValue).max().orElse(-1)
             + 1;
@@ -163,7 +186,7 @@ final class BatchClaims {
     try {
       RequestResult result =
           Scheduler.awaitResult(
-              sender.sendIfAbsent(deriveNextId(), action, client.computeDeadlineNs()));
+              sender.sendIfAbsent(deriveRecordId(nextIndex), action, client.computeDeadlineNs()));
       ResultProof outcome = result.outcome();
       if (outcome == null) {
         throw new ClientException(ProblemCode.TIMEOUT, result.detail());
@@ -200,8 +223,8 @@ final class BatchClaims {
     return false;
   }
 
-  private UUID deriveNextId() {
-    return RequestIds.deriveId(logUuid, "claim:" + nextIndex);
+  private UUID deriveRecordId(int index) {
+    return RequestIds.deriveId(logUuid, "claim:" + index);
   }
 
   private String computeDigest(int rowCount) {

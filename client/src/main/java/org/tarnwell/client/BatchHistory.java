@@ -91,19 +91,6 @@ final class BatchHistory {
                 .toList());
   }
 
-  /**
-   * Returns the sequence of the newest debit with a row's recipient and amount, or 0. Call {@link
-   * #excludeOwnDebits} first.
-   */
-  long getNewestEqualSequence() {
-    return debitsByKey.entrySet().stream()
-        .filter(entry -> entry.getKey().memo() == null)
-        .flatMap(entry -> entry.getValue().stream())
-        .mapToLong(WalletEntry::sequence)
-        .max()
-        .orElse(0);
-  }
-
   /** Call {@link #excludeOwnDebits} first. */
   @Nullable SimilarPayment findSimilarPayment(Payment row) {
     List<WalletEntry> debits =

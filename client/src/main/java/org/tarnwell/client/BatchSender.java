@@ -172,8 +172,9 @@ final class BatchSender {
   }
 
   private void readRowClaims(long chainHeight) throws InterruptedException {
-    BatchClaims log = claims.createRowLog(batchUuid, payments, history.getNewestEqualSequence());
+    BatchClaims log = claims.createRowLog(batchUuid, payments);
     rowClaims = log;
+    log.skipExpiredRecords(chainHeight);
     long remainingBlocks = log.readClaims() - chainHeight;
     if (remainingBlocks > 0) {
       throw new ClientException(

@@ -6,6 +6,7 @@ import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.math.BigInteger;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -119,6 +120,39 @@ class BatchOverlapTest extends NetworkFixture {
   void rowsInFlightAreRefusedUnderAnotherBatchId() {
     sendSalaryAround(() -> assertFailsWith(sendRows("Marhc", SALARY), ProblemCode.CONFLICT));
     assertThat(countDebits(5)).isEqualTo(1);
+  }
+
+  @Test
+  void partlyPaidRowsAreRefusedUnderAnotherBatchId() {
+    List<Payment> rows = List.of(SALARY, BONUS);
+    List<CompletableFuture<?>> otherRuns = new ArrayList<>();
+    wallet
+        .sendBatch(
+            "March",
+            rows,
+            (rowIndex, _) -> {
+              if (rowIndex == 0) {
+                otherRuns.add(wallet.sendBatch("Marhc", rows, _ -> {}, (_, _) -> {}));
+                otherRuns.getFirst().exceptionally(_ -> null).join();
+              }
+            })
+        .join();
+    assertThatThrownBy(otherRuns.getFirst()::join).hasMessageContaining("another id");
+    assertThat(List.of(countDebits(5), countDebits(7))).containsOnly(1L);
+  }
+
+  @Test
+  void rowsInFlightAreRefusedAfterExpiredRecordsOfTheRowLog() {
+    for (int day = 0; day < 5; day++) {
+      wallet.sendBatch("day " + day, List.of(SALARY), _ -> {}, (_, _) -> {}).join();
+    }
+    source.timeMillis += Duration.ofDays(6).toMillis();
+    source.chainHeight += 61;
+    stopChainClock();
+    sendSalaryAround(
+        () ->
+            assertThatThrownBy(sendRows("Marhc", SALARY)::join).hasMessageContaining("another id"));
+    assertThat(countDebits(5)).isEqualTo(6);
   }
 
   @Test

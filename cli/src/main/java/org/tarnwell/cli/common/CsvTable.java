@@ -36,10 +36,11 @@ public final class CsvTable {
   private static final Pattern PADDING = Pattern.compile("^\\h++|(?<!\\h)\\h++$");
   private static final Pattern DESTINATION = Pattern.compile("\\p{Alnum}{40,}");
 
-  /** A number with a thousands separator or a decimal comma, and perhaps a currency. */
+  /**
+   * A number with a thousands separator or a decimal comma. Any text after it may be a currency.
+   */
   private static final Pattern NUMBER_WITH_COMMA =
-      Pattern.compile(
-          "([0-9]{1,3},[0-9]{3}(\\.[0-9]+)?|[0-9]+,[0-9]{1,2})(\\h?(\\p{L}{0,3}\\p{Sc}|\\p{L}{1,3}\\.?))?");
+      Pattern.compile("([0-9]{1,3},[0-9]{3}|[0-9]+,[0-9]{1,2})([^0-9].*)?", Pattern.DOTALL);
 
   /** A column, which the header may call by any one of names. */
   public record Column(List<String> names) {
