@@ -24,4 +24,6 @@ The fix of [the slow clock](bug-restart-with-wrong-clock.md) also barred all of 
 
 ## Cost
 
-One small row per block. A host whose clock was corrected during the restart is up to 5 minutes ahead until the next block.
+One small row per block. A host whose clock was corrected during the restart is up to 5 minutes ahead until the next block, which at first [stalled its ledgers](bug-corrected-clock-stalls-ledgers.md).
+
+The first version put that row under a key that format 1 uses for something else, so such a node could not start. `MigrationIT` caught it, and the row has its own table.

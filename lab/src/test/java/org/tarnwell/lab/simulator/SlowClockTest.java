@@ -60,6 +60,23 @@ class SlowClockTest {
         .isEqualTo(SimulatedRequest.State.COMPLETED);
   }
 
+  /** A clock that was slow before the restart makes the stored lead too large. */
+  @ParameterizedTest
+  @CsvSource({"-2, 2", "0, 240"})
+  void memberWhoseTimeIsAheadStallsNoPayment(int earlierOffsetMinutes, int stepMinutes) {
+    Scenario scenario = new Scenario(3, 1);
+    scenario.world.getNode(1).advanceWallClock(Duration.ofMinutes(earlierOffsetMinutes));
+    scenario.simulation.runBlocks(2);
+    scenario.faults.crashChain(Scenario.UNTIL_HEALED);
+    restartNode(scenario, 1, Duration.ofMinutes(stepMinutes));
+
+    for (int index = 0; index < 10; index++) {
+      assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.5))
+          .isEqualTo(SimulatedRequest.State.COMPLETED);
+      scenario.simulation.runBlocks(1);
+    }
+  }
+
   @Test
   void majorityWhoseClocksStepBackStallsNoPayment() {
     SimulatedRequest.State state = payAfterRollingRestart(new Scenario(3, 1), Duration.ofHours(-4));

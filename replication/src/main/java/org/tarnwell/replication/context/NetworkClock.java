@@ -25,7 +25,7 @@ public final class NetworkClock {
   /** How far the chain's time was ahead of the machine's clock at the last block. */
   public record Lead(long millis) {}
 
-  private static final byte[] LEAD_KEY = Table.NODE_STATE.createKey(1);
+  private static final byte[] LEAD_KEY = Table.CHAIN_LEAD.createKey(0);
 
   private final NodeHost host;
   private final Rows rows;

@@ -1,5 +1,6 @@
 package org.tarnwell.replication.log;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.update.ChannelMessage;
@@ -7,6 +8,7 @@ import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.storage.DamagedUpdates;
 import org.tarnwell.replication.storage.LedgerLog;
 
 /** Finds the transfer behind a refusal, which only the body of the refusing update holds. */
@@ -14,11 +16,19 @@ public final class RefusedPayments {
   /** The refusals of one update are usually read together. */
   private @Nullable Update lastUpdate;
 
-  /** Returns the refused transfer's credential, or null if log lacks the update of header. */
+  /**
+   * Returns the refused transfer's credential, or null unless log holds the update of header
+   * intact.
+   */
   public Credential.@Nullable Payment findCredential(
-      LedgerLog log, Header header, Result.Refusal refusal) {
+      LedgerLog log, DamagedUpdates damaged, Header header, Result.Refusal refusal) {
     if (lastUpdate == null || !lastUpdate.header().equals(header)) {
-      lastUpdate = log.findUpdate(header.height());
+      lastUpdate =
+          damaged
+              .readOrDefault(
+                  () -> Optional.ofNullable(log.findUpdate(header.height())),
+                  Optional.<Update>empty())
+              .orElse(null);
     }
     if (lastUpdate == null || !lastUpdate.header().equals(header)) {
       return null;

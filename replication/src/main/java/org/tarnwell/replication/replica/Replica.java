@@ -276,6 +276,7 @@ public final class Replica {
   }
 
   public Credential.@Nullable Payment findRefusedPayment(Header header, Result.Refusal refusal) {
-    return refusedPayments.findCredential(log.getStorage(), header, refusal);
+    return refusedPayments.findCredential(
+        log.getStorage(), log.getDamagedUpdates(), header, refusal);
   }
 }

@@ -98,7 +98,10 @@ final class ReplicaTimers {
   void onCommitted(Header header) {
     committedHeader = header;
     progress.onCommitted(header.epoch());
-    timeBounds.onCommitted(context.chain().getHeight(), context.clock().getEpochMillis());
+    // The machine's clock may be ahead, and would then make every honest update stale.
+    timeBounds.onCommitted(
+        context.chain().getHeight(),
+        context.clock().isSynchronized() ? context.clock().getEpochMillis() : 0);
   }
 
   private static boolean isOperatorLeading(SigningRules rules) {

@@ -33,7 +33,8 @@ public enum Table {
   INDEX_PAGE,
   INDEX_MIGRATION,
   VOID_UPDATE,
-  CHANNEL_HEADS;
+  CHANNEL_HEADS,
+  CHAIN_LEAD;
 
   /** The length of the ordinal and the id, with which every key starts. */
   public static final int PREFIX_BYTES = 1 + Integer.BYTES;
