@@ -11,8 +11,8 @@ entries then ended with `timeout` after 40 s. The script showed the same on `3fa
 
 ## Fix
 
-The pages wait in a fair queue with one share per wallet (`FairQueue`). The pages that one certificate releases are still sorted by cost,
-so a wallet's balance does not wait for its own pages of that update.
+The pages wait in a fair queue with one share per wallet (`FairQueue`). A wallet's reads of its balance have a share of their own. The first version lacked that,
+so a balance waited behind the same wallet's earlier pages, and `flood.test.ts` timed out in one of two runs of CI.
 
 Aging by arrival was rejected: 65,536 calls can be pending, so an honest page would still wait for all of them. A client with many wallets gets as many shares,
 but each large page needs as many entries, and those that cost nothing are rationed.
@@ -20,4 +20,4 @@ but each large page needs as many entries, and those that cost nothing are ratio
 ## Test and cost
 
 `ReadFloodTest.smallPagesOfOneWalletDoNotStarveALargerPageOfAnother` failed before the fix. Under the tester's flood the page now takes 0.1 s.
-A wallet's small read can now wait behind its own larger reads of earlier updates.
+`balanceDoesNotWaitForEarlierPagesOfItsWallet` failed with the first version. A wallet's small page can now wait behind its own larger ones of earlier updates.

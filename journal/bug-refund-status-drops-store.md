@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**How it showed.** An independent tester of the fixes inverted a bit in an update's body on each node, and asked for the status of refunded payments. One node moved its store aside in each run.
+**How it showed.** An independent tester of the fixes inverted a bit in an update's body on each node, and asked for the status of refunded payments. In its last two runs all four nodes moved their stores aside, and payments stopped.
 
 **Cause.** The check of [a refusal's credential](bug-j44-public-refusal.md) reads the update's body, outside the guard that [a wallet's reads](bug-history-read-drops-every-store.md) had just been given.
 

@@ -37,5 +37,8 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 - A second tab of the web wallet may retry a failed row that the first still shows as unpaid.
 - `pay --dry-run --id` accepts an id that was used with other content.
 - A running revocation of a view key may override a later, completed addition.
-- A deposit that is in flight from one account may apply again from another account of the wallet.
+- By the code, a deposit that is in flight from one account applies again if its repeat names an earlier key's account. Both credit the owner's wallet.
+- Reads with a wrong key take members' escalation slots.
+- In recorded runs, 15 deposits from operators' accounts stayed `unknown`, perhaps because of [J21](bug-j21-payments-lock-operator-funds.md).
+- During a rolling upgrade, a relayed redemption makes peers of 0.3.0 reset the connection, and a backfilling leader of 0.3.0 may propose an id that new members refuse.
 - The rejections that a batch stores may fail when a ledger's quota is exhausted.

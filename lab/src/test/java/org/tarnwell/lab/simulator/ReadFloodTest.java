@@ -8,6 +8,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.tarnwell.lab.simulator.runtime.CpuCosts;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -37,6 +38,32 @@ class ReadFloodTest {
     scenario.simulation.runUntil("every read is answered", 1, () -> pages.size() > floodCount);
 
     assertThat(pages.subList(0, 3)).map(page -> page.entries().size()).contains(2);
+  }
+
+  @Test
+  void balanceDoesNotWaitForEarlierPagesOfItsWallet() {
+    Scenario scenario = new Scenario(3, 1);
+    scenario.awaitOutcome(scenario.payLocally(), 2);
+    SimulatedNode operator = scenario.world.getNode(0);
+    operator.setCpuCosts(CpuCosts.TYPICAL.multiplyCosts(100));
+    int floodCount = 4000;
+    List<Answer.WalletPage> pages = new ArrayList<>();
+    Consumer<Answer> reply = answer -> pages.add((Answer.WalletPage) answer);
+    Call large = new Call.Read(scenario.getWallet(0).key(), new UUID(1, 1), 0, 1000);
+    Call balance = new Call.Read(scenario.getWallet(0).key(), new UUID(2, 2), 0, 0);
+    operator.postInput(
+        node -> {
+          for (int index = 0; index < floodCount; index++) {
+            node.onCall(new LedgerCall(0, false, large), reply);
+          }
+        });
+    while (pages.isEmpty()) {
+      scenario.simulation.runBlocks(0.0001);
+    }
+    operator.postInput(node -> node.onCall(new LedgerCall(0, false, balance), reply));
+    scenario.simulation.runUntil("every read is answered", 1, () -> pages.size() > floodCount);
+
+    assertThat(pages.subList(0, floodCount / 2)).anyMatch(page -> page.entries().isEmpty());
   }
 
   @Test

@@ -90,8 +90,10 @@ public final class PendingCalls {
   private final List<Waiters<?, ?>> tables =
       List.of(requests, credits, nonces, watches, captured, denials);
 
-  /** Shared between wallets, so that a flood of one wallet's pages delays no other's. */
-  private final FairQueue<PublicKey, DuePage> duePages = new FairQueue<>();
+  /** A flood of one wallet's pages delays neither another wallet's, nor its own balance. */
+  private record Share(PublicKey wallet, boolean isBalance) {}
+
+  private final FairQueue<Share, DuePage> duePages = new FairQueue<>();
 
   private boolean sliceScheduled;
 
@@ -212,8 +214,10 @@ public final class PendingCalls {
       }
     }
     released.sort(Comparator.comparingLong(DuePage::getCost));
-    released.forEach(
-        page -> duePages.addValue(page.waiter().value().read().wallet(), page, page.getCost()));
+    for (DuePage page : released) {
+      Call.Read read = page.waiter().value().read();
+      duePages.addValue(new Share(read.wallet(), read.limit() == 0), page, page.getCost());
+    }
     answerDuePages();
   }
 
