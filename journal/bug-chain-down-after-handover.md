@@ -12,4 +12,4 @@
 
 **Test.** `ClientOutageTest.newProcessVerifiesAClosedEpochWhileTheChainIsDown`. It failed before the fix.
 
-**Cost.** One query and one file per closed epoch. A client that has not reached the chain since the handover, or has no route directory, may still lack the epoch.
+**Cost.** One query and one file per closed epoch. A client that has not reached the chain since the handover may still lack the epoch. [A later fix](bug-batch-needs-chain-for-old-row-log.md) covers older epochs, and clients without a route directory.

@@ -8,7 +8,7 @@
 
 **Cause.** A route lists only open epochs, and a closed one was fetched on first use.
 
-**Fix.** Each route query also fetches the newest closed epoch that the client lacks.
+**Fix.** Each route query also fetches the newest closed epoch that the client lacks. [A later fix](bug-batch-needs-chain-for-old-row-log.md) fetches all.
 
 **Test.** `sdk-typescript/test/statements.test.ts`, "the epoch that a handover closed"; it failed before the fix.
 

@@ -13,4 +13,4 @@
 **Tests.** `BatchOverlapTest.partlyPaidRowsAreRefusedUnderAnotherBatchId`, and "partly paid rows are refused under another batch id" in `sdk-typescript/test/batches.test.ts`.
 The latter and `BatchOverlapTest.rowsInFlightAreRefusedAfterExpiredRecordsOfTheRowLog` cover the search.
 
-**Cost.** About 2 log2(N) more lookups for a log of N expired records, and one for each record of the last 60 blocks. An interrupted run excludes other ids for up to 30 blocks, also if a repeat has finished its batch.
+**Cost.** About 2 log2(N) more lookups for a log of N expired records, and one for each record of the last 60 blocks. An interrupted run excludes other ids for up to 30 blocks, until a repeat [has paid every row](bug-finished-batch-refuses-next-id.md).

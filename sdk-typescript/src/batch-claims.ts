@@ -69,6 +69,8 @@ export class BatchClaims {
   readonly #digestsByRowCount = new Map<number, string>();
   /** By nonce, the unreleased claims whose rows are not the first rows of this run. */
   readonly #conflictingExpiries = new Map<string, bigint>();
+  /** By nonce, the other unreleased claims of other runs. */
+  readonly #compatibleExpiries = new Map<string, bigint>();
   #nextIndex = 0;
   #ownExpiry?: bigint;
   /** Concurrent rows await one promise, so they go on together and still share a signature. */
@@ -143,6 +145,19 @@ export class BatchClaims {
     }
   }
 
+  /** Returns the other runs whose claims are in force at chainHeight, and do not conflict. */
+  listCompatibleNonces(chainHeight: bigint): string[] {
+    return [...this.#compatibleExpiries]
+      .filter(([, expiry]) => expiry >= chainHeight)
+      .map(([nonce]) => nonce);
+  }
+
+  /** Call it only if the runs with these nonces can pay nothing more. */
+  async releaseOtherClaims(nonces: string[]): Promise<void> {
+    for (const nonce of nonces)
+      while (this.#compatibleExpiries.has(nonce)) await this.#appendRecord("release", nonce);
+  }
+
   /** Gives an empty log a record, so that its time is that of a run that pays nothing. */
   async recordRefusal(): Promise<void> {
     // The caller needs the reason for the refusal, and not this error.
@@ -150,9 +165,9 @@ export class BatchClaims {
   }
 
   /** Makes one attempt. Returns true if a conflicting claim has taken the index. */
-  async #appendRecord(kind: "claim" | "release"): Promise<boolean> {
+  async #appendRecord(kind: "claim" | "release", nonce = this.#nonce): Promise<boolean> {
     const { wallet, sender } = this.context;
-    const memo = `${kind} ${this.#nonce} ${this.log.rowCount} ${this.#computeDigest(this.log.rowCount)}`;
+    const memo = `${kind} ${nonce} ${this.log.rowCount} ${this.#computeDigest(this.log.rowCount)}`;
     const transfer = { recipient: wallet.address, amount: RECORD_AMOUNT, maxFee: 0n, memo };
     const action = { kind: "transfer" as const, ...transfer };
     try {
@@ -189,10 +204,13 @@ export class BatchClaims {
       this.#ownExpiry = kind === "claim" ? expiry : undefined;
     } else if (kind === "release") {
       this.#conflictingExpiries.delete(nonce);
+      this.#compatibleExpiries.delete(nonce);
     } else if (rowCount > this.log.rowCount || this.#computeDigest(rowCount) !== digest) {
       const earlier = this.#conflictingExpiries.get(nonce) ?? 0n;
       this.#conflictingExpiries.set(nonce, expiry > earlier ? expiry : earlier);
       return true;
+    } else {
+      this.#compatibleExpiries.set(nonce, expiry);
     }
     return false;
   }

@@ -42,6 +42,8 @@ export interface PaymentBatch {
   allowsSimilarRows?: boolean;
   /** Limits allowsSimilarRows to the payments that a review has seen: pass its `sequence`. */
   reviewedSequence?: bigint;
+  /** Retries only the failures that a review has seen: pass its `height`. A later one is the row's result. */
+  reviewedHeight?: bigint;
 }
 
 /** The timeout applies to each row, from its submission. */
@@ -71,6 +73,8 @@ export interface BatchReview {
   balance: bigint;
   /** The review has seen the wallet's history through this entry. */
   sequence: bigint;
+  /** The review has seen the rows' attempts through this height of the wallet's ledger. */
+  height: bigint;
 }
 
 type Transfer = ReturnType<typeof createTransfer>;
@@ -130,6 +134,8 @@ export class BatchPayer {
   readonly #results = new Map<number, RequestResult>();
   readonly #claims: BatchClaims;
   readonly #history: BatchHistory;
+  /** The slots whose outcome is at or below the batch's reviewedHeight. */
+  readonly #reviewedSlotIds = new Set<string>();
   /** Set by a review that finds an unpaid row. */
   #rowClaims?: BatchClaims;
   /** The sequence of the newest entry that this run has read. */
@@ -138,6 +144,7 @@ export class BatchPayer {
   #historyRead: Promise<unknown> = Promise.resolve();
   /** Slots are read at this chain height or later, when the conflicting claims have expired. */
   #minReadHeight = 0n;
+  #startChainHeight = 0n;
   #isSending = false;
   #hasCallbackFailed = false;
 
@@ -203,12 +210,13 @@ export class BatchPayer {
       limit: 0,
     });
     this.context.outcomes.requireUpdate(height);
+    this.#startChainHeight = chainHeight;
     this.#history.recordBatchTime(this.#claims.firstTimeMillis ?? timeMillis);
     const remainingBlocks = claimEndHeight - chainHeight;
     if (remainingBlocks <= 0n) this.#minReadHeight = claimEndHeight;
     const absentSlots = await this.#readTrees(this.#trees.flatMap((tree) => tree.listFirstSlots()));
     const history = this.#history;
-    if (!this.#hasOpenRows) return { ...this.#createReview(history), balance, sequence };
+    if (!this.#hasOpenRows) return { ...this.#createReview(history), balance, sequence, height };
     for await (const entry of wallet.readStatement(this.options)) {
       history.addEntry(entry);
       this.#historyCursor = entry.sequence;
@@ -220,13 +228,18 @@ export class BatchPayer {
     if (remainingBlocks > 0n && this.#hasOpenRows) throw new BatchInUseError(remainingBlocks);
     history.excludeOwnDebits(new Set(this.#trees.flatMap((tree) => tree.listUsedIds())));
     if (this.#hasOpenRows) await this.#readRowClaims(chainHeight);
-    return { ...this.#createReview(history), balance, sequence };
+    return { ...this.#createReview(history), balance, sequence, height };
+  }
+
+  async #openRowLog(): Promise<BatchClaims> {
+    const log = createRowLog(this.#batchUuid, this.#transfers);
+    const rowClaims = new BatchClaims(this.context, log, this.options);
+    await rowClaims.skipExpiredRecords(this.#startChainHeight);
+    return rowClaims;
   }
 
   async #readRowClaims(chainHeight: bigint): Promise<void> {
-    const log = createRowLog(this.#batchUuid, this.#transfers);
-    this.#rowClaims = new BatchClaims(this.context, log, this.options);
-    await this.#rowClaims.skipExpiredRecords(chainHeight);
+    this.#rowClaims = await this.#openRowLog();
     const remainingBlocks = (await this.#rowClaims.readClaims()) - chainHeight;
     if (remainingBlocks > 0n) throw new BatchInUseError(remainingBlocks, true);
   }
@@ -264,6 +277,8 @@ export class BatchPayer {
     this.#isSending = true;
     for (const [rowIndex, result] of this.#results) this.#reportResult(rowIndex, result);
     while (this.#hasOpenRows) {
+      if (this.batch.reviewedHeight !== undefined)
+        for (const tree of this.#trees) tree.finishFailedRows(this.#reviewedSlotIds);
       const attempts = this.#trees.flatMap((tree) => tree.planAttempts());
       await runInGroups(attempts, (group) => {
         const sendGroup = (signal: AbortSignal) => {
@@ -282,7 +297,26 @@ export class BatchPayer {
     );
     if (results.every(({ status }) => status !== "unknown"))
       await Promise.all([this.#claims.releaseClaim(), this.#rowClaims?.releaseClaim()]);
+    // After an error the rows' results stand, and the claims expire.
+    if (results.every(({ status }) => status === "completed"))
+      await this.#releaseOtherRuns().catch(() => {});
     return results;
+  }
+
+  /**
+   * Call it only once every row is paid. Another run of the batch can then pay nothing, unless it has
+   * other memos, and so a conflicting claim in the batch's log. That log must be read last.
+   */
+  async #releaseOtherRuns(): Promise<void> {
+    const rowClaims = this.#rowClaims ?? (await this.#openRowLog());
+    if (!this.#rowClaims) await rowClaims.readClaims();
+    const nonces = rowClaims.listCompatibleNonces(this.#startChainHeight);
+    if (nonces.length === 0) return;
+    const { wallet, outcomes } = this.context;
+    const { chainHeight, height } = await wallet.getHistory({ ...this.options, limit: 0 });
+    outcomes.requireUpdate(height);
+    if ((await this.#claims.readClaims()) <= chainHeight)
+      await rowClaims.releaseOtherClaims(nonces);
   }
 
   /** Each call awaits a read that starts after it. Concurrent rows share the read, and so a signature. */
@@ -382,9 +416,11 @@ export class BatchPayer {
     const debitHeight = this.#history.debitHeights.get(id);
     const minHeight = debitHeight === undefined ? this.#minReadHeight : debitHeight + 1n;
     const saved = await this.context.outcomes.findResult(id, minHeight, signal);
-    if (saved)
-      this.#history.recordBatchTime(getProvenHeader(saved.outcome.proof.header).timeMillis);
-    return saved && { content: findContent(saved.outcome, tree.recipient), result: saved.result };
+    if (!saved) return undefined;
+    const { height, timeMillis } = getProvenHeader(saved.outcome.proof.header);
+    this.#history.recordBatchTime(timeMillis);
+    if (height <= (this.batch.reviewedHeight ?? 0n)) this.#reviewedSlotIds.add(id);
+    return { content: findContent(saved.outcome, tree.recipient), result: saved.result };
   }
 
   #listOpenRows(): [rowIndex: number, transfer: Transfer][] {

@@ -32,11 +32,14 @@ interface RouteCache {
   freezeWatchBlocks?: number;
   /** The URLs of the participants whose blocks are being read. */
   relayUrls?: Set<string>;
+  isFetchingEpochs?: boolean;
 }
 
 /** An epoch that ended this long ago is no longer trusted, so an older route is first refreshed. */
 const MAX_ROUTE_AGE_BLOCKS = 30;
 const FREEZE_WATCH_BLOCKS = 6;
+/** In flight per ledger, while closed epochs are prefetched. */
+const MAX_EPOCH_QUERIES = 16;
 
 /** Reads and caches facts that the chain signed (docs/client.md, "Chain facts"). */
 export class ChainClient {
@@ -123,13 +126,23 @@ export class ChainClient {
     return this.#fetchFinalEpoch(ledger, epoch);
   }
 
-  /** Old proofs need closed epochs, which only the chain serves. Each route query fetches one. */
-  #prefetchClosedEpoch({ ledger: { id, nextEpoch }, epochs }: ChainFact_Route): void {
+  /** Old proofs need closed epochs, which only the chain serves. After a failure, the next route query goes on. */
+  async #prefetchClosedEpochs(
+    { ledger, epochs }: ChainFact_Route,
+    cache: RouteCache,
+  ): Promise<void> {
     const isKnown = (epoch: number) =>
-      this.#finalEpochs.has(`${id}/${epoch}`) || epochs.some((record) => record.epoch === epoch);
-    let epoch = nextEpoch - 1;
-    while (epoch > 0 && isKnown(epoch)) epoch--;
-    if (epoch > 0) this.#fetchFinalEpoch(id, epoch).catch(() => {});
+      this.#finalEpochs.has(`${ledger.id}/${epoch}`) ||
+      epochs.some((record) => record.epoch === epoch);
+    let epoch = ledger.nextEpoch - 1;
+    cache.isFetchingEpochs = true;
+    while (epoch > 0) {
+      const queries: Promise<EpochRecord>[] = [];
+      for (; epoch > 0 && queries.length < MAX_EPOCH_QUERIES; epoch--)
+        if (!isKnown(epoch)) queries.push(this.#fetchFinalEpoch(ledger.id, epoch));
+      if ((await Promise.allSettled(queries)).some(({ status }) => status === "rejected")) break;
+    }
+    cache.isFetchingEpochs = false;
   }
 
   async #fetchFinalEpoch(ledger: number, epoch: number): Promise<EpochRecord> {
@@ -205,7 +218,7 @@ export class ChainClient {
     );
     if (!cache.route || route.chainHeight >= cache.route.chainHeight) cache.route = route;
     this.#submitFrozenCertificate(cache);
-    this.#prefetchClosedEpoch(cache.route);
+    if (!cache.isFetchingEpochs) this.#prefetchClosedEpochs(cache.route, cache);
     return cache.route;
   }
 

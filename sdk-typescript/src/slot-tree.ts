@@ -166,6 +166,14 @@ export class SlotTree {
     );
   }
 
+  /** Ends one open row for each failure of another run that is not among retriedIds. */
+  finishFailedRows(retriedIds: ReadonlySet<string>): void {
+    for (const group of this.#groups.values()) {
+      for (const failure of group.earlierFailures.splice(0).reverse())
+        if (!retriedIds.has(failure.id)) this.#finishRow(group, failure);
+    }
+  }
+
   /** Ends the open rows as unknown if the slots' results do not allow another attempt. */
   finishBlockedRows(): void {
     const reason = this.#openRowCount > 0 && this.#describeBlockage();

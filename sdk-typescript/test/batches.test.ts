@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import fc from "fast-check";
 import { BatchClaims, createBatchLog } from "../src/batch-claims.js";
 import { BatchHistory } from "../src/batch-history.js";
@@ -29,6 +30,7 @@ import {
 import { createKey, getKeyAddress } from "../src/keys.js";
 import { RequestSender } from "../src/request-sender.js";
 import { type Attempt, type Content, SlotTree } from "../src/slot-tree.js";
+import { expectFailure } from "./expected-failure.js";
 
 const vectors = JSON.parse(
   readFileSync(new URL("../../test-vectors/batches.json", import.meta.url), "utf8"),
@@ -39,8 +41,8 @@ type Status = "completed" | "refunded";
 
 const DAY_MILLIS = 86_400_000n;
 
-function createHeaderProof(timeMillis = 0n, chainHeight = 0n) {
-  return { ancestors: [], certificate: { header: { timeMillis, chainHeight } } };
+function createHeaderProof(timeMillis = 0n, chainHeight = 0n, height = 0n) {
+  return { ancestors: [], certificate: { header: { timeMillis, chainHeight, height } } };
 }
 
 class MemoryLedger {
@@ -82,6 +84,7 @@ class MemoryLedger {
             balance: 1000n,
             sequence: BigInt(this.outsideDebits.length),
             chainHeight: this.chainHeight,
+            height: BigInt(this.slots.size),
             timeMillis: this.timeMillis,
           }) as HistoryPage,
         async *readStatement() {
@@ -108,7 +111,8 @@ class MemoryLedger {
             counterparty: to,
             ...slot,
           };
-          const header = createHeaderProof(this.outcomeTimes.get(id));
+          const height = BigInt([...this.slots.keys()].indexOf(id) + 1);
+          const header = createHeaderProof(this.outcomeTimes.get(id), 0n, height);
           const outcome = { proof: { result, header } } as unknown as Answer_Outcome;
           return slot && { outcome, result: { ...getResult(id), isRepeat: true } };
         },
@@ -577,4 +581,89 @@ test("an approval with reviewedSequence covers no later payment, also one of the
   };
   await assert.rejects(createPayer(sequence).sendRows(), /as id=second/);
   assert.equal((await createPayer(sequence + 1n).sendRows())[0]?.status, "completed");
+});
+
+function sendReviewedRows(context: BatchContext, reviewedHeight: bigint, contents = [SALARY]) {
+  const rows = contents.map((row) => ({ ...row, to: recipient }));
+  return new BatchPayer(context, { id: batchId, rows, reviewedHeight }, {})
+    .sendRows()
+    .then((results) => results.map(({ status }) => status));
+}
+
+test("with reviewedHeight, only a failure that the review has seen is retried", async () => {
+  const statuses: Status[] = ["refunded"];
+  const ledger = new MemoryLedger(async () => statuses.pop() ?? "completed");
+  const rows = [SALARY, SALARY, BONUS];
+  const countPaidRows = async (reviewedHeight: bigint) =>
+    (await sendReviewedRows(ledger.createContext(), reviewedHeight, rows)).filter(
+      (status) => status === "completed",
+    ).length;
+  const first = await ledger.createPayer(rows).reviewRows();
+  assert.equal(await countPaidRows(first.height), 2);
+  assert.equal(await countPaidRows(first.height), 2);
+  const second = await ledger.createPayer(rows).reviewRows();
+  assert.equal(await countPaidRows(second.height), 3);
+  assert.equal(await countPaidRows(first.height), 3);
+  assert.equal(ledger.slots.size, 4);
+});
+
+test("with reviewedHeight, a concurrent run's failure is not retried", async () => {
+  const statuses: Status[] = ["refunded"];
+  const ledger = new MemoryLedger(async () => statuses.pop() ?? "completed");
+  const context = ledger.createContext();
+  const { submitOnce } = context.sender;
+  context.sender.submitOnce = async (submission, signal) => {
+    if (ledger.slots.size === 0) await sendReviewedRows(ledger.createContext(), 0n);
+    return submitOnce(submission, signal);
+  };
+  assert.deepEqual(await sendReviewedRows(context, 0n), ["refunded"]);
+});
+
+test("with reviewedHeight, concurrent runs of equal rows pay no row that one reports as failed", async () => {
+  const rows = Array<Content>(5).fill(SALARY);
+  let attemptCount = 0;
+  // Attempts 2 and 3 share a round. The other run starts between their outcomes.
+  const ledger = new MemoryLedger(async () => {
+    const attempt = ++attemptCount;
+    if (attempt === 3) {
+      await setImmediate();
+      await sendReviewedRows(ledger.createContext(), 0n, rows);
+    }
+    return attempt === 2 ? "refunded" : "completed";
+  });
+  const statuses = await sendReviewedRows(ledger.createContext(), 0n, rows);
+  const paidCount = [...ledger.slots.values()].filter(
+    ({ status }) => status === "completed",
+  ).length;
+  assert.ok(paidCount <= rows.length);
+  await expectFailure("web-tabs-retry-equal-rows", () =>
+    assert.equal(statuses.filter((status) => status === "completed").length, paidCount),
+  );
+});
+
+for (const isPaid of [false, true]) {
+  test(`a finished batch releases the claim of a run that was interrupted with isPaid=${isPaid}`, async () => {
+    const ledger = await interruptRun();
+    const id = computeRowId(computeBatchUuid(batchId), recipient, 0n);
+    if (isPaid) ledger.slots.set(id, { ...SALARY, status: "completed" });
+    await ledger.createPayer([SALARY]).sendRows();
+    await createPayerWithId(ledger, "other").sendRows();
+    assert.equal(ledger.slots.size, 2);
+  });
+}
+
+test("a repeat with a failed row keeps the claim of an interrupted run", async () => {
+  const ledger = await interruptRun();
+  ledger.decideStatus = async () => "refunded";
+  await ledger.createPayer([SALARY]).sendRows();
+  await assert.rejects(createPayerWithId(ledger, "other").sendRows(), BatchInUseError);
+});
+
+test("a paid batch keeps the claim of an interrupted run with another memo", async () => {
+  const ledger = await interruptRun();
+  const edited = { ...SALARY, memo: "edited" };
+  const id = computeRowId(computeBatchUuid(batchId), recipient, 0n);
+  ledger.slots.set(id, { ...edited, status: "completed" });
+  assert.equal((await ledger.createPayer([edited]).sendRows())[0]?.status, "completed");
+  await assert.rejects(createPayerWithId(ledger, "other").sendRows(), BatchInUseError);
 });

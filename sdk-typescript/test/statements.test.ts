@@ -212,6 +212,24 @@ test("the epoch that a handover closed is still known after the chain has stoppe
   );
 });
 
+test("one route query fetches every closed epoch, once", async () => {
+  const route = createRoute({ ...signingEpoch, epoch: 41, state: "active", end: undefined });
+  const queriedEpochs: number[] = [];
+  const { client } = createClient((path) => {
+    if (!path.includes("/epochs/")) return route;
+    const epoch = Number(path.split("/").at(-1));
+    queriedEpochs.push(epoch);
+    return {
+      kind: "epoch",
+      chainHeight: 1000n,
+      epoch: { ...signingEpoch, epoch, state: "cancelled" },
+    };
+  });
+  await client.chain.fetchRoute(ledger);
+  await waitUntil(async () => queriedEpochs.includes(1), 30_000);
+  assert.deepEqual([queriedEpochs.length, new Set(queriedEpochs).size], [40, 40]);
+});
+
 test("a liar and a member that lacks a required update prove no absence", async () => {
   const key = createKey(ledger);
   const id = createRequestId();

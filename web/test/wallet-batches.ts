@@ -10,12 +10,13 @@ import {
   getKeyAddress,
 } from "@tarnwell/sdk";
 import type { Locator } from "playwright-core";
-import { advanceClockUntil, checkNarrowLayout, saveScreenshot } from "./browser.js";
+import { advanceClockUntil, checkNarrowLayout, openTab, saveScreenshot } from "./browser.js";
 import { clickButton, confirmPayment, saveDownload, unlockWallet } from "./wallet-driver.js";
 import {
   blockCalls,
   createSdkWallet,
   directory,
+  errors,
   importKey,
   openFundedWallet,
   reloadUnblocked,
@@ -187,5 +188,31 @@ test("stored batch: it outlasts the unlock of a replaced key, and the new key pa
   await importKey(page, key);
   await waitForText(panel, /^1 paid$/);
   assert.equal(await payee.getBalance(), 10n);
+  await page.context().close();
+});
+
+test("stored batch: a delayed tab does not retry a row that the first tab shows as not paid", async () => {
+  const { page } = await openFundedWallet(900n);
+  const otherTab = await openTab(page.context(), page.url(), errors);
+  await unlockWallet(otherTab);
+  const [panel, otherPanel] = [page.locator("#batch"), otherTab.locator("#batch")];
+  await otherPanel.waitFor();
+  await blockCalls(otherTab, '"kind":"get_absence"');
+  const lateKey = createKey(2);
+  await reviewFile(panel, `${HEADER}${getKeyAddress(lateKey)},20,\n`);
+  // The batch stays stored until the other tab has started it.
+  await blockCalls(page, '"kind":"submit"');
+  await confirmPayment(panel);
+  await waitForText(otherPanel, "0 of 1");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await waitForText(panel, /^1 not paid$/);
+  const payee = await createSdkWallet(lateKey);
+  await otherTab.unrouteAll({ behavior: "ignoreErrors" });
+  await waitForText(otherPanel, /^1 (not )?paid$/);
+  assert.equal(await payee.getBalance(), 0n);
+  await clickButton(otherPanel, "Review and retry");
+  await clickButton(otherPanel, "Pay 21");
+  await waitForText(otherPanel, /^1 paid/);
+  assert.equal(await payee.getBalance(), 20n);
   await page.context().close();
 });

@@ -219,6 +219,7 @@ export function BatchPanel({ session, ledgerCount, fee }: Props) {
               ...batch,
               allowsSimilarRows: needsConfirmation(review),
               reviewedSequence: review.sequence,
+              reviewedHeight: review.height,
             });
             setDraft(undefined);
           }}

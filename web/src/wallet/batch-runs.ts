@@ -21,6 +21,8 @@ export interface PendingBatch {
   allowsSimilarRows?: boolean;
   /** The newest history entry when the user confirmed. A later payment needs another confirmation. */
   reviewedSequence: bigint;
+  /** The ledger's height at that review. No tab retries a later failure, which another may show. */
+  reviewedHeight: bigint;
 }
 
 export interface BatchRun extends PendingBatch {
@@ -46,7 +48,7 @@ export function isInterrupted({ results = [], error }: BatchRun): boolean {
 type StoredRow = [line: number, to: string, amount: string, memo: string];
 
 function formatBatch(batch: PendingBatch): string {
-  const { name, rows, maxFee, allowsSimilarRows, reviewedSequence } = batch;
+  const { name, rows, maxFee, allowsSimilarRows, reviewedSequence, reviewedHeight } = batch;
   const storedRows = rows.map(
     ({ line, payment: { to, amount, memo = "" } }): StoredRow => [line, to, `${amount}`, memo],
   );
@@ -55,18 +57,27 @@ function formatBatch(batch: PendingBatch): string {
     maxFee: `${maxFee}`,
     allowsSimilarRows,
     reviewedSequence: `${reviewedSequence}`,
+    reviewedHeight: `${reviewedHeight}`,
     rows: storedRows,
   });
 }
 
 function parseBatch(id: string, text: string): PendingBatch {
-  const { name, maxFee, allowsSimilarRows, reviewedSequence = 0, rows } = JSON.parse(text);
+  const {
+    name,
+    maxFee,
+    allowsSimilarRows,
+    reviewedSequence = 0,
+    reviewedHeight = 0,
+    rows,
+  } = JSON.parse(text);
   return {
     id,
     name,
     maxFee: BigInt(maxFee),
     allowsSimilarRows,
     reviewedSequence: BigInt(reviewedSequence),
+    reviewedHeight: BigInt(reviewedHeight),
     rows: rows.map(([line, to, amount, memo]: StoredRow) => ({
       line,
       payment: { to, amount: BigInt(amount), memo },
@@ -97,7 +108,7 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
   }
 
   async function runBatch(batch: PendingBatch, text: string, isResumed: boolean) {
-    const { id, rows, maxFee, allowsSimilarRows, reviewedSequence } = batch;
+    const { id, rows, maxFee, allowsSimilarRows, reviewedSequence, reviewedHeight } = batch;
     const run: BatchRun = { ...batch, isResumed, finishedCount: 0 };
     const updateRun = (change: Partial<BatchRun>) => {
       const updatedRun = { ...Object.assign(run, change) };
@@ -112,6 +123,7 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
           id,
           allowsSimilarRows,
           reviewedSequence,
+          reviewedHeight,
           rows: rows.map(({ payment }) => ({ ...payment, maxFee })),
         },
         {

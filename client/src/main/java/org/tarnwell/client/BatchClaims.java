@@ -44,6 +44,9 @@ final class BatchClaims {
   /** By nonce, the unreleased claims whose rows are not the first rows of this run. */
   private final Map<String, Long> conflictingExpiries = new HashMap<>();
 
+  /** By nonce, the other unreleased claims of other runs. */
+  private final Map<String, Long> compatibleExpiries = new HashMap<>();
+
   private int nextIndex;
   private long firstTimeMillis = Long.MAX_VALUE;
   private @Nullable Long ownExpiry;
@@ -149,7 +152,7 @@ final class BatchClaims {
       ownExpiry = null;
     }
     while (ownExpiry == null) {
-      if (appendRecord("claim")) {
+      if (appendRecord("claim", nonce)) {
         throw new ClientException(ProblemCode.CONFLICT, conflictMessage);
       }
     }
@@ -160,10 +163,27 @@ final class BatchClaims {
   void releaseClaim() throws InterruptedException {
     try {
       while (ownExpiry != null) {
-        appendRecord("release");
+        appendRecord("release", nonce);
       }
     } catch (ClientException _) {
       // The rows' results stand, and the claim expires.
+    }
+  }
+
+  /** Returns the other runs whose claims are in force at chainHeight, and do not conflict. */
+  List<String> listCompatibleNonces(long chainHeight) {
+    return compatibleExpiries.entrySet().stream()
+        .filter(claim -> claim.getValue() >= chainHeight)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Call it only if the runs with these nonces can pay nothing more. */
+  void releaseOtherClaims(List<String> nonces) throws InterruptedException {
+    for (String runNonce : nonces) {
+      while (compatibleExpiries.containsKey(runNonce)) {
+        appendRecord("release", runNonce);
+      }
     }
   }
 
@@ -171,7 +191,7 @@ final class BatchClaims {
   void recordRefusal() throws InterruptedException {
     try {
       if (nextIndex == 0) {
-        appendRecord("release");
+        appendRecord("release", nonce);
       }
     } catch (ClientException _) {
       // The caller needs the reason for the refusal.
@@ -179,8 +199,8 @@ final class BatchClaims {
   }
 
   /** Makes one attempt. Returns true if a conflicting claim has taken the index. */
-  private boolean appendRecord(String kind) throws InterruptedException {
-    String memo = kind + " " + nonce + " " + ownRowCount + " " + computeDigest(ownRowCount);
+  private boolean appendRecord(String kind, String runNonce) throws InterruptedException {
+    String memo = kind + " " + runNonce + " " + ownRowCount + " " + computeDigest(ownRowCount);
     // No balance covers this amount, and the rejection stores the request.
     Action action = new Action.Transfer(wallet.address(), Long.MAX_VALUE, 0, memo);
     try {
@@ -216,9 +236,12 @@ final class BatchClaims {
       ownExpiry = isClaim ? expiry : null;
     } else if (!isClaim) {
       conflictingExpiries.remove(memo.group(2));
+      compatibleExpiries.remove(memo.group(2));
     } else if (rowCount > ownRowCount || !computeDigest(rowCount).equals(memo.group(4))) {
       conflictingExpiries.merge(memo.group(2), expiry, Math::max);
       return true;
+    } else {
+      compatibleExpiries.put(memo.group(2), expiry);
     }
     return false;
   }

@@ -66,6 +66,8 @@ final class BatchSender {
   /** The height of the payer's ledger before this run sent anything. */
   private long startHeight;
 
+  private long startChainHeight;
+
   /** Slots are read at this chain height or later, when the conflicting claims have expired. */
   private long minReadHeight;
 
@@ -137,6 +139,7 @@ final class BatchSender {
     // Read first: a debit between the two reads then cannot count as unpaid and as spent.
     WalletView view = Scheduler.awaitResult(client.readBalance(wallet));
     startHeight = view.header().height();
+    startChainHeight = view.header().chainHeight();
     wallet.outcomes().requireUpdate(startHeight);
     history.recordBatchTime(Math.min(view.header().timeMillis(), claims.getFirstTimeMillis()));
     long remainingBlocks = claimEndHeight - view.header().chainHeight();
@@ -171,10 +174,15 @@ final class BatchSender {
     return createReview(view.getBalance());
   }
 
-  private void readRowClaims(long chainHeight) throws InterruptedException {
+  private BatchClaims openRowLog() throws InterruptedException {
     BatchClaims log = claims.createRowLog(batchUuid, payments);
+    log.skipExpiredRecords(startChainHeight);
+    return log;
+  }
+
+  private void readRowClaims(long chainHeight) throws InterruptedException {
+    BatchClaims log = openRowLog();
     rowClaims = log;
-    log.skipExpiredRecords(chainHeight);
     long remainingBlocks = log.readClaims() - chainHeight;
     if (remainingBlocks > 0) {
       throw new ClientException(
@@ -235,7 +243,35 @@ final class BatchSender {
         rowClaims.releaseClaim();
       }
     }
+    if (rowResults.stream().allMatch(result -> result.status() == Status.COMPLETED)) {
+      try {
+        releaseOtherRuns();
+      } catch (ClientException _) {
+        // The rows' results stand, and the claims expire.
+      }
+    }
     return rowResults;
+  }
+
+  /**
+   * Call it only once every row is paid. Another run of the batch can then pay nothing, unless it
+   * has other memos, and so a conflicting claim in the batch's log. That log must be read last.
+   */
+  private void releaseOtherRuns() throws InterruptedException {
+    BatchClaims log = rowClaims;
+    if (log == null) {
+      log = openRowLog();
+      log.readClaims();
+    }
+    List<String> nonces = log.listCompatibleNonces(startChainHeight);
+    if (nonces.isEmpty()) {
+      return;
+    }
+    WalletView view = Scheduler.awaitResult(client.readBalance(wallet));
+    wallet.outcomes().requireUpdate(view.header().height());
+    if (claims.readClaims() <= view.header().chainHeight()) {
+      log.releaseOtherClaims(nonces);
+    }
   }
 
   private static void requireBalance(BatchReview review) {

@@ -37,8 +37,8 @@ import org.tarnwell.protocol.verification.VerificationException;
  * attempt and fails with {@link ClientException}. Thread-safe.
  */
 public final class ChainClient {
-  /** Per route query. The next ones fetch older epochs. */
-  private static final int MAX_EPOCH_QUERIES = 16;
+  /** Concurrent queries for the closed epochs of one ledger. */
+  static final int MAX_EPOCH_QUERIES = 16;
 
   private final NetworkDescriptor network;
   private final Transport transport;
@@ -98,6 +98,10 @@ public final class ChainClient {
             .limit(MAX_EPOCH_QUERIES)
             .mapToObj(epoch -> getEpoch(ledger, epoch))
             .toArray(CompletableFuture[]::new));
+  }
+
+  boolean hasStoredEpoch(int ledger, int epoch) {
+    return routeFiles != null && routeFiles.hasEpoch(ledger, epoch);
   }
 
   /** Returns the stored record of a closed epoch, which is final, if its signature is valid. */

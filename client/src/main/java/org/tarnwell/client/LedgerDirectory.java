@@ -1,10 +1,13 @@
 package org.tarnwell.client;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -43,6 +46,8 @@ final class LedgerDirectory {
 
   /** Calls that failed or were escalated. While there are any, the route is polled. */
   private final AtomicInteger retryingCount = new AtomicInteger();
+
+  private final AtomicBoolean isFetchingEpochs = new AtomicBoolean();
 
   private volatile @Nullable LedgerRoute route;
   private volatile @Nullable CompletableFuture<LedgerRoute> routeQuery;
@@ -401,6 +406,36 @@ final class LedgerDirectory {
     leaderTracker.setParticipants(fact.ledger().currentEpoch(), newRoute.participants());
     route = newRoute;
     submitCertificateIfFrozen();
+    if (isFetchingEpochs.compareAndSet(false, true)) {
+      prefetchClosedEpochs(fact.ledger().nextEpoch());
+    }
     return newRoute;
+  }
+
+  /**
+   * Fetches the missing epochs below endEpoch, which old proofs need and only the chain serves.
+   * After a failure, the next route query goes on.
+   */
+  private void prefetchClosedEpochs(int endEpoch) {
+    List<Integer> missingEpochs =
+        IntStream.iterate(endEpoch - 1, epoch -> epoch > 0, epoch -> epoch - 1)
+            .filter(epoch -> !epochs.containsKey(epoch) && !chain.hasStoredEpoch(ledger, epoch))
+            .limit(ChainClient.MAX_EPOCH_QUERIES)
+            .boxed()
+            .toList();
+    if (missingEpochs.isEmpty()) {
+      isFetchingEpochs.set(false);
+      return;
+    }
+    CompletableFuture.allOf(
+            missingEpochs.stream().map(this::queryEpoch).toArray(CompletableFuture[]::new))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                prefetchClosedEpochs(missingEpochs.getLast());
+              } else {
+                isFetchingEpochs.set(false);
+              }
+            });
   }
 }

@@ -2,16 +2,21 @@ package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 
 class BatchClaimTest extends NetworkFixture {
@@ -80,6 +85,68 @@ class BatchClaimTest extends NetworkFixture {
         .extracting(RequestResult::status)
         .containsOnly(Status.COMPLETED);
     assertThat(getSpentAmount()).isEqualTo(6 + 8 + 10);
+  }
+
+  private CompletableFuture<List<RequestResult>> sendNextSalary() {
+    return wallet.sendBatch("April", List.of(SALARY), _ -> {}, (_, _) -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void finishedBatchReleasesTheClaimOfAnInterruptedRun(boolean isPaidBeforeRepeat) {
+    Request delayed = interruptRun(SALARY);
+    if (isPaidBeforeRepeat) {
+      source.applyTransfer(delayed, network.ledgers.get(1));
+    }
+    assertThat(sendRows(SALARY).join().getFirst().id()).isEqualTo(delayed.id());
+    assertThatThrownBy(wallet.sendBatch("April", List.of(SALARY), (_, _) -> {})::join)
+        .hasMessageContaining("outside this batch");
+    sendNextSalary().join();
+    assertThat(getSpentAmount()).isEqualTo(6 + 6);
+  }
+
+  @Test
+  void repeatWithAFailedRowKeepsTheClaimOfAnInterruptedRun() {
+    Request delayed = interruptRun(SALARY);
+    network.behaviors.put(
+        0,
+        call -> {
+          if (call.call() instanceof Call.Submit submit && isRow(submit.request())) {
+            source.saveOutcome(
+                delayed.id(), new Result.Rejection(delayed, Reason.INSUFFICIENT_FUNDS));
+          }
+          return network.answerByRole(0, call);
+        });
+    assertThat(sendRows(SALARY).join().getFirst().status()).isEqualTo(Status.REJECTED);
+    assertThatThrownBy(sendNextSalary()::join).hasMessageContaining("another id");
+  }
+
+  @Test
+  void paidBatchKeepsTheClaimOfAnInterruptedRunWithAnotherMemo() {
+    Request delayed = interruptRun(SALARY);
+    sendRawPayment(wallet, delayed.id(), 5, "edited");
+    assertThat(sendRows(new Payment(RECIPIENT, 5, "edited")).join().getFirst().isRepeat()).isTrue();
+    assertThatThrownBy(sendNextSalary()::join).hasMessageContaining("another id");
+  }
+
+  @Test
+  void batchIsPaidWhileTheQuotaOfRejectionsIsExhausted() {
+    for (int node = 0; node < 6; node++) {
+      int nodeId = node;
+      network.behaviors.put(
+          node,
+          call ->
+              call.call() instanceof Call.Submit submit && !isRow(submit.request())
+                  ? FakeNetwork.createProblem(ProblemCode.RATIONED)
+                  : network.answerByRole(nodeId, call));
+    }
+    assertThat(wallet.sendPayment(OTHER, 9, "").join().status()).isEqualTo(Status.COMPLETED);
+    CompletableFuture<?> run = sendRows(SALARY);
+    waitUntil(() -> run.isDone() || listSubmissions().filter(signed -> !isRow(signed)).count() > 5);
+    expectFailure("batch-needs-rejection-quota", () -> assertThat(getSpentAmount()).isEqualTo(16));
+    network.behaviors.clear();
+    run.join();
+    assertThat(getSpentAmount()).isEqualTo(16);
   }
 
   @Test

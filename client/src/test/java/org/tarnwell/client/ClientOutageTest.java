@@ -76,6 +76,25 @@ class ClientOutageTest extends NetworkFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
+  void recurringBatchIsPaidWhileTheChainIsDownAfterManyHandovers(
+      boolean storesRoutes, @TempDir Path routeDirectory) {
+    List<Payment> rows = List.of(new Payment(RECIPIENT, 5, "salary"));
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
+    wallet.sendBatch("January", rows, (_, _) -> {}).join();
+    IntStream.range(0, 40).forEach(_ -> source.startEpoch(0, List.of(2, 3, 4)));
+    ClientOptions options = ClientOptions.DEFAULTS;
+    openClient(LONG_BLOCK_MS, storesRoutes ? options.withRouteDirectory(routeDirectory) : options);
+    client.prefetchRoutes().join();
+    waitUntil(() -> network.servedEpochs.contains(1));
+
+    network.chainDown = true;
+    assertThat(wallet.sendBatch("February", rows, _ -> {}, (_, _) -> {}).join())
+        .extracting(RequestResult::status)
+        .containsExactly(Status.COMPLETED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
   void pollOfTheMembersFollowsAHandoverWhileTheChainIsDown(boolean checksOpenWallet) {
     openClient(2000, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(20)));
     client.prefetchRoutes().join();

@@ -65,6 +65,7 @@ final class FakeNetwork implements AutoCloseable {
 
   final Queue<LedgerCall> receivedCalls = new ConcurrentLinkedQueue<>();
   final Queue<Transaction> receivedTransactions = new ConcurrentLinkedQueue<>();
+  final Queue<Integer> servedEpochs = new ConcurrentLinkedQueue<>();
   final AtomicInteger batchCount = new AtomicInteger();
   final AtomicInteger routeQueryCount = new AtomicInteger();
   final AtomicInteger blockQueryCount = new AtomicInteger();
@@ -339,6 +340,7 @@ final class FakeNetwork implements AutoCloseable {
     }
     if (path.length > 4) {
       EpochRecord epoch = ledger.epochs.get(Integer.parseInt(path[5]));
+      servedEpochs.add(Integer.parseInt(path[5]));
       return epoch == null ? null : new ChainFact.Epoch(height, epoch);
     }
     routeQueryCount.incrementAndGet();
