@@ -6,13 +6,17 @@ import static org.tarnwell.server.testing.Polling.waitUntil;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -171,6 +175,31 @@ class ChainRecoveryTest {
     fixture.startChain();
     requireOneGrowingHistory();
     assertThat(skipFile).doesNotExist();
+  }
+
+  /** A paused process accepts connections and answers nothing. */
+  @Test
+  void skipFileFromBeforeTheStartSkipsNoNodeThatTimesOut() throws Exception {
+    replaceDirectory(true);
+    Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
+    try (ServerSocket _ =
+        new ServerSocket(fixture.lastApiPort, 50, InetAddress.getLoopbackAddress())) {
+      fixture.launchChain();
+      waitForOperators("operators=[3]");
+    }
+    startLastNode(0);
+    requireOneGrowingHistory();
+  }
+
+  @Test
+  void nodeThatClaimsNewerBlocksIsSkippedOnlyAfterTheFileIsTouched() throws Exception {
+    replaceDirectory(true);
+    Path skipFile = Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
+    startLastNode(1_000_000);
+    fixture.launchChain();
+    waitForOperators("operators=[3]");
+    Files.setLastModifiedTime(skipFile, FileTime.from(Instant.now()));
+    requireOneGrowingHistory();
   }
 
   @Test

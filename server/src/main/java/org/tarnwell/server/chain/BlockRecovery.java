@@ -52,13 +52,20 @@ final class BlockRecovery {
   /** The operators among those whose clocks differ from this host's. */
   private final Set<Integer> differingClocks = new TreeSet<>();
 
+  /** The operators whose last request ended in a connection failure. */
+  private final Set<Integer> unreachable = new TreeSet<>();
+
+  /** The unsettled operators and the modification time of skipFile, as of the previous round. */
+  private List<Integer> lastUnsettled = List.of();
+
+  private long lastSkipTimeMs;
+
   private final ArrayDeque<OperatorRecord> downloads = new ArrayDeque<>();
   private long provenHeight;
   private long roundStartHeight;
   private int pendingCount;
   private String status = "the chain is asking the nodes for newer blocks";
 
-  /** While skipFile exists, the recovery waits for no node. */
   BlockRecovery(
       CoreLoop loop, HttpConnector connector, BlockLog log, Path skipFile, Runnable onRecovered) {
     this.loop = loop;
@@ -181,8 +188,11 @@ final class BlockRecovery {
     }
     List<Integer> unsettled = listUnsettled().stream().map(OperatorRecord::id).toList();
     boolean hasGap = provenHeight > log.getHeight();
-    boolean skipsNodes = Files.exists(skipFile);
-    if (hasGap && (skipsNodes || heights.keySet().containsAll(unsettled))) {
+    long skipTimeMs = skipFile.toFile().lastModified();
+    boolean skipsNodes = canSkipNodes(unsettled, skipTimeMs);
+    lastUnsettled = unsettled;
+    lastSkipTimeMs = skipTimeMs;
+    if (hasGap && (Files.exists(skipFile) || heights.keySet().containsAll(unsettled))) {
       String reason =
           ("the data directory ends at height=%d, but a node holds the signed block of"
                   + " height=%d and none supplied the child of this directory's last block;"
@@ -219,10 +229,20 @@ final class BlockRecovery {
     }
   }
 
+  /**
+   * A node that times out or is ahead may be running. Only a file that was written while the chain
+   * waited for that node refers to it.
+   */
+  private boolean canSkipNodes(List<Integer> unsettled, long skipTimeMs) {
+    return Files.exists(skipFile)
+        && (unreachable.containsAll(unsettled)
+            || (skipTimeMs != lastSkipTimeMs && lastUnsettled.containsAll(unsettled)));
+  }
+
   private String describeMissingNodes(String cause, String quantity, List<Integer> operators) {
     return ("%s, so the chain signs nothing above height=%d until %s nodes of operators=%s have shown"
             + " their newest blocks; start them, or, if they are gone for good or no block after that"
-            + " height was signed, create the file %s in the data directory")
+            + " height was signed, create or touch the file %s in the data directory")
         .formatted(cause, log.getHeight(), quantity, operators, ChainRuntime.SKIP_FILE);
   }
 
@@ -248,6 +268,11 @@ final class BlockRecovery {
         timeoutMs,
         response -> {
           connection.close();
+          if (response.isConnectionFailure()) {
+            unreachable.add(operator.id());
+          } else {
+            unreachable.remove(operator.id());
+          }
           callback.accept(response.findValue(type));
         });
   }

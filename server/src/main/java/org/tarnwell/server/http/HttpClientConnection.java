@@ -28,6 +28,7 @@ public final class HttpClientConnection implements AutoCloseable {
   /** Exceeds any page of blocks. */
   public static final int MAX_PAGE_BYTES = 32 << 20;
 
+  private static final String TIMEOUT_PREFIX = "no response within timeout_ms=";
   private static final Pattern URL =
       Pattern.compile("(https?)://((?:\\[[^]/]+]|[^:/]+)(:[0-9]+)?)((?:/[^?#\\s]*)?)");
 
@@ -38,6 +39,11 @@ public final class HttpClientConnection implements AutoCloseable {
    * @param failure why status is 0
    */
   public record Response(int status, Bytes body, String failure) {
+    /** Returns whether the request failed before its timeout, as it does if no server listens. */
+    public boolean isConnectionFailure() {
+      return status == 0 && !failure.startsWith(TIMEOUT_PREFIX);
+    }
+
     /** Returns the binary body of a successful response, or null if it is no such value. */
     public <T> @Nullable T findValue(Class<T> type) {
       try {
@@ -123,9 +129,7 @@ public final class HttpClientConnection implements AutoCloseable {
             request,
             callback,
             loop.scheduleEvent(
-                timeoutMs,
-                TimeUnit.MILLISECONDS,
-                () -> closeChannel("no response within timeout_ms=" + timeoutMs)));
+                timeoutMs, TimeUnit.MILLISECONDS, () -> closeChannel(TIMEOUT_PREFIX + timeoutMs)));
     if (channel != null) {
       loop.writeMessage(channel, request);
       return;
