@@ -7,7 +7,7 @@ backup on another host published the old values again.
 
 **Fix.** `ParameterEdits` stores the versions of the file that the chain has processed, and publishes only the difference from the last one,
 value by value and auditor by auditor. Ignoring the file for one start would not do: the next start, or the next edit of another value, would revert the rest.
-A start takes no edit if it recovers a block that changed the parameters. Nor does it if the store is not known to be current and the file
+A start that recovers a block with parameters takes [only some edits](bug-edit-before-recovery-is-ignored.md). It takes none if the store is not known to be current and the file
 equals an earlier version, which is a newer backup restored beside a standby host's old file. The first version of the fix missed that case.
 
 **Test.** `ChainParametersTest`. Three of its cases failed before, and the standby case fails without its condition. The tester's script failed before and passes.

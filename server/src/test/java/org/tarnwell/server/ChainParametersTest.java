@@ -110,6 +110,38 @@ class ChainParametersTest {
             original, changed, new NetworkParameters(300, 30, 2, 10, List.of(auditor)));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void editBeforeTheRecoveryIsPublished(boolean hasBackup) throws Exception {
+    replaceStore(hasBackup);
+    runChain(new NetworkParameters(30, 30, 2, 10, original.auditors()));
+    assertThat(listPublishedParameters())
+        .containsExactly(original, changed, new NetworkParameters(300, 30, 2, 10, List.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void revocationBeforeTheRecoveryIsPublished(boolean hasBackup) throws Exception {
+    runChain(new NetworkParameters(400, 30, 1, 10, List.of(fixture.chainSigner.getPublicKey())));
+    replaceStore(hasBackup);
+    NetworkParameters revoked = new NetworkParameters(400, 30, 1, 10, List.of());
+    runChain(revoked);
+    assertThat(listPublishedParameters()).hasSize(4).endsWith(revoked);
+  }
+
+  /** The file is newer than the backup, and older than the last change. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void supersededValuesOfARecoveredBlockAreNoEdit(long registrationFee) throws Exception {
+    List<PublicKey> auditors = List.of(fixture.chainSigner.getPublicKey());
+    runChain(new NetworkParameters(400, 30, 1, 10, auditors));
+    runChain(new NetworkParameters(500, 30, 1, 10, List.of()));
+    replaceStore(true);
+    runChain(new NetworkParameters(400, 30, registrationFee, 10, auditors));
+    assertThat(listPublishedParameters())
+        .endsWith(new NetworkParameters(500, 30, registrationFee, 10, List.of()));
+  }
+
   /** A restore into the directory of a standby host keeps that host's genesis file. */
   @Test
   void newerStoreBesideAnOlderFileRevertsNothing() throws Exception {

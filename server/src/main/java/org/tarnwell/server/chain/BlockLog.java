@@ -14,6 +14,7 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Ed25519;
@@ -124,15 +125,17 @@ public final class BlockLog {
 
   /** Appends a block that this chain signed earlier. Returns false unless it is the next one. */
   boolean recoverBlock(SignedBlock signed) {
+    NetworkParameters recovered = signed.block().parameters();
+    NetworkParameters replaced =
+        recovered == null || getHeight() == 0 ? recovered : chain.getSummary().parameters();
     try {
       chain.replayBlock(signed);
     } catch (IllegalArgumentException _) {
       return false;
     }
     markOutdated();
-    if (signed.block().parameters() != null) {
-      // The genesis file may be as old as the store, and must not revert this block.
-      parameterEdits.markProcessed();
+    if (recovered != null) {
+      parameterEdits.recordRecoveredChange(Objects.requireNonNull(replaced), recovered);
     }
     storeBlock(signed);
     return true;

@@ -3,6 +3,7 @@ package org.tarnwell.server.chain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Encoding;
@@ -35,8 +36,44 @@ final class ParameterEdits {
 
   /** From now on the file's present values are no edit. */
   void markProcessed() {
-    if (versions.isEmpty() || !versions.getLast().equals(configured)) {
-      versions.add(configured);
+    appendVersion(configured);
+  }
+
+  /**
+   * Accounts for a recovered block that changed the parameters. The file may date from before or
+   * after that block, so only a value that neither version has is an edit. An edited file revokes
+   * every auditor that it omits.
+   *
+   * @param replaced the published parameters before that block
+   */
+  void recordRecoveredChange(NetworkParameters replaced, NetworkParameters recovered) {
+    if (versions.isEmpty()) {
+      appendVersion(replaced);
+    }
+    NetworkParameters previous = versions.getLast();
+    if (configured.equals(previous) || configured.equals(recovered)) {
+      markProcessed();
+      return;
+    }
+    appendVersion(
+        new NetworkParameters(
+            selectBaseValue(recovered, NetworkParameters::silenceBlocks),
+            selectBaseValue(recovered, NetworkParameters::disputeBlocks),
+            selectBaseValue(recovered, NetworkParameters::registrationFee),
+            selectBaseValue(recovered, NetworkParameters::openingFee),
+            Stream.concat(previous.auditors().stream(), recovered.auditors().stream())
+                .distinct()
+                .toList()));
+  }
+
+  private <T> T selectBaseValue(NetworkParameters recovered, Function<NetworkParameters, T> field) {
+    T value = field.apply(configured);
+    return value.equals(field.apply(recovered)) ? value : field.apply(versions.getLast());
+  }
+
+  private void appendVersion(NetworkParameters version) {
+    if (versions.isEmpty() || !versions.getLast().equals(version)) {
+      versions.add(version);
       store.putValue(
           VERSIONS_KEY,
           Encoding.encodeValue(FileVersions.class, new FileVersions(List.copyOf(versions))));
