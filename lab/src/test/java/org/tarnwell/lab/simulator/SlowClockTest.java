@@ -77,6 +77,23 @@ class SlowClockTest {
     }
   }
 
+  /** The first new block after member 1's start waits for it while it is paused. */
+  @Test
+  void blockThatArrivesDuringAPauseSetsNoClock() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.simulation.runBlocks(0.6);
+    scenario.faults.killNode(1, 0.1);
+    scenario.simulation.runBlocks(0.6);
+    scenario.faults.pauseNode(1, 5);
+    scenario.simulation.runBlocks(0.5);
+    scenario.faults.crashChain(Scenario.UNTIL_HEALED);
+    scenario.simulation.runBlocks(5.5);
+    scenario.faults.killNode(5, Scenario.UNTIL_HEALED);
+
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.5))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+  }
+
   @Test
   void majorityWhoseClocksStepBackStallsNoPayment() {
     SimulatedRequest.State state = payAfterRollingRestart(new Scenario(3, 1), Duration.ofHours(-4));

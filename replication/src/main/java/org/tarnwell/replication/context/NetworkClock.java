@@ -19,6 +19,9 @@ public final class NetworkClock {
   /** The median of this many blocks ignores one that arrived late or has a wrong timestamp. */
   private static final int SAMPLE_COUNT = 3;
 
+  /** A page that is overdue by more than this gives no sample. */
+  private static final long MAX_PAGE_DELAY_MILLIS = Duration.ofSeconds(10).toMillis();
+
   /** The chain starts with a clock that is at most this far from most nodes' clocks. */
   private static final long MAX_STORED_LEAD_MILLIS = Duration.ofMinutes(5).toMillis();
 
@@ -37,6 +40,7 @@ public final class NetworkClock {
   private long lastMonotonicMillis;
   private long lastWallMillis;
   private boolean hasReadTip;
+  private long tipReadAtMillis;
 
   public NetworkClock(NodeHost host, Store store, long blockIntervalMillis) {
     this.host = host;
@@ -51,10 +55,14 @@ public final class NetworkClock {
   }
 
   /**
-   * Records a page from the chain that ends at its tip. The first one's blocks may be of any age.
+   * Records a page from the chain that ends at its tip. The first one's blocks may be of any age,
+   * and a later one's as old as the previous page, since this process may have been paused.
    */
   public void onTipRead(@Nullable Block newBlock) {
-    if (hasReadTip && newBlock != null) {
+    long nowMillis = host.getTimeMicros() / 1000;
+    boolean isTimely = nowMillis - tipReadAtMillis <= maxStepMillis + MAX_PAGE_DELAY_MILLIS;
+    tipReadAtMillis = nowMillis;
+    if (hasReadTip && isTimely && newBlock != null) {
       offsetSamples.addLast(newBlock.timestampMs() - readSteadyMillis());
       if (offsetSamples.size() > SAMPLE_COUNT) {
         offsetSamples.removeFirst();
