@@ -101,6 +101,29 @@ class HeadroomIT {
     }
   }
 
+  @Test
+  void topsUpOnlyForARefundedPaymentThatTheAccountCovers() throws Exception {
+    ClusterSpec spec = createSpec().withStakeAmount(LIQUIDITY);
+    try (TestCluster cluster = TestCluster.startCluster(directory, spec);
+        NetworkClient client = cluster.openClient()) {
+      Wallet recipient = cluster.openWallet(client, 0, 0);
+      Wallet payer = cluster.openWallet(client, 1, OPENING_BALANCE);
+      Wallet operator = client.loadWallet(cluster.processes.getNode(0).getFiles().getKeyFile());
+      long initialLiquidity = sumLiquidity(client, operator);
+      for (long amount : List.of(2 * spec.getOperatorAccountBalance(), 2 * LIQUIDITY)) {
+        assertThat(payer.sendPayment(recipient.getAddress(), amount, "").join().getReason())
+            .isEqualTo(Reason.NO_HEADROOM);
+      }
+      Instant deadline = Instant.now().plus(TestCluster.TIMEOUT);
+      while (sumLiquidity(client, operator) == initialLiquidity) {
+        assertThat(Instant.now()).as("the node tops up").isBefore(deadline);
+        Thread.sleep(10 * PAUSE_MS);
+      }
+
+      assertThat(sumLiquidity(client, operator) - initialLiquidity).isEqualTo(LIQUIDITY * 5 / 4);
+    }
+  }
+
   /** Ledger 0 has no balances, so only its traffic requires liquidity. */
   private static ClusterSpec createSpec() {
     ClusterSpec spec = ClusterSpec.createSpec(OPERATOR_COUNT, 3).withBlockIntervalMs(3000);

@@ -255,12 +255,19 @@ public final class Ledger {
 
   /** Returns the headroom that the ledger has once its net position is settled. */
   public long getTotalLiquidity() {
-    return state.accounting.getCreditLimit() + state.accounting.getTotals().netPosition();
+    return state.accounting.getTotalLiquidity();
   }
 
-  /** Returns the liquidity that is missing for a repeat of the largest recently refused credit. */
-  public long getRefusedCreditShortfall() {
-    return Math.max(0, state.accounting.getRefusedCredit(state.chainHeight) - getTotalLiquidity());
+  /**
+   * Returns the liquidity that is missing for a repeat of the largest recently refused credit that
+   * lacks at most maxShortfall, or 0.
+   */
+  public long getRefusedCreditShortfall(long maxShortfall) {
+    long liquidity = Math.max(0, getTotalLiquidity());
+    long maxAmount = liquidity + Math.min(maxShortfall, Long.MAX_VALUE - liquidity);
+    return Math.max(
+        0,
+        state.accounting.refusedCredits.getLargestAmount(maxAmount, state.chainHeight) - liquidity);
   }
 
   /**

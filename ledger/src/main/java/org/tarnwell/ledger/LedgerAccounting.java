@@ -30,8 +30,6 @@ final class LedgerAccounting {
   /** An idle ledger keeps 1/n of its balances as headroom. */
   private static final int IDLE_HEADROOM_DIVISOR = 20;
 
-  private static final int REFUSAL_MEMORY_BLOCKS = 30;
-
   private final Map<PublicKey, Long> debts = new TreeMap<>();
   private @Nullable Hash cachedDebtsDigest;
   private long balances;
@@ -51,20 +49,17 @@ final class LedgerAccounting {
   /** The minimum of getCreditLimit during the newest update. It is not part of the state. */
   private long lowestCreditLimit;
 
-  /** The largest recent credit refused for lack of headroom. It is not part of the state. */
-  private long refusedCredit;
-
-  private long refusedAt;
+  final RefusedCredits refusedCredits = new RefusedCredits();
 
   void recordRefusedCredit(long amount, long chainHeight) {
-    if (amount >= getRefusedCredit(chainHeight)) {
-      refusedCredit = amount;
-      refusedAt = chainHeight;
+    refusedCredits.removeAmounts(getTotalLiquidity());
+    if (amount > getTotalLiquidity()) {
+      refusedCredits.addAmount(amount, chainHeight);
     }
   }
 
-  long getRefusedCredit(long chainHeight) {
-    return chainHeight < refusedAt + REFUSAL_MEMORY_BLOCKS ? refusedCredit : 0;
+  long getTotalLiquidity() {
+    return getCreditLimit() + netPosition;
   }
 
   long getLowestCreditLimit() {

@@ -1,12 +1,15 @@
 package org.tarnwell.replication.chain;
 
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.LiquidityTopUp;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vacancy;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeSettings;
@@ -39,6 +42,11 @@ public final class LiquidityManager {
   /** The last chain height at which the operator's liquidity sufficed or changed. */
   private long progressAt;
 
+  /** The last chain height at which missing liquidity called for no top-up. */
+  private long idleAt;
+
+  private ChainFact.@Nullable Account account;
+
   private long liquidity = -1;
 
   private long missingLiquidity;
@@ -68,27 +76,30 @@ public final class LiquidityManager {
     if (ledger.getChainHeight() != height) {
       return;
     }
-    long posted =
-        ledger.getLiquidity(Objects.requireNonNull(chain.findOperator(self)).getAccountKey());
+    long posted = ledger.getLiquidity(getAccountKey());
     long required = ledger.getRequiredHeadroom(chain);
-    long shortfall = Math.max(required - posted, ledger.getRefusedCreditShortfall());
-    if (shortfall <= 0 || posted != liquidity) {
+    long refusedShortfall = ledger.getRefusedCreditShortfall(Long.MAX_VALUE);
+    boolean isCovered = posted >= required && refusedShortfall == 0;
+    if (isCovered || posted != liquidity) {
       progressAt = height;
       liquidity = posted;
     }
     missingLiquidity = 0;
-    if (shortfall <= 0) {
+    if (isCovered) {
       return;
     }
     long budget = getBudget() - posted;
-    // Others' liquidity may cover the ledger while this operator's is short.
-    long totalShortfall =
-        Math.max(required - ledger.getTotalLiquidity(), ledger.getRefusedCreditShortfall());
     if (budget <= 0 || height >= progressAt + REPORT_DELAY_BLOCKS) {
-      missingLiquidity = Math.max(0, totalShortfall);
+      // Others' liquidity may cover the ledger while this operator's is short.
+      missingLiquidity = Math.max(required - ledger.getTotalLiquidity(), refusedShortfall);
+    }
+    long shortfall = Math.max(required - posted, pollAffordableShortfall(ledger, budget));
+    if (shortfall <= 0) {
+      idleAt = height;
+      return;
     }
     boolean isDue =
-        height < progressAt + RETRY_INTERVAL_BLOCKS
+        height < Math.max(progressAt, idleAt) + RETRY_INTERVAL_BLOCKS
             || height >= submittedAt + RETRY_INTERVAL_BLOCKS;
     if (isDue && budget > 0 && shortfall > (submittedAt == height ? submittedShortfall : 0)) {
       submittedAt = height;
@@ -98,6 +109,26 @@ public final class LiquidityManager {
       LiquidityTopUp topUp = new LiquidityTopUp(ledgerId, epoch.epoch(), amount, height);
       host.submitTransaction(new Transaction.TopUp(topUp, signer.signRecord(topUp)));
     }
+  }
+
+  /**
+   * Returns the most that a refused credit lacks and the account can supply in full. A part would
+   * empty the account, and the repeat would still be refunded. Blocks list no balances, so this is
+   * 0 until the chain has answered at the current height.
+   */
+  private long pollAffordableShortfall(Ledger ledger, long budget) {
+    if (ledger.getRefusedCreditShortfall(budget) == 0) {
+      return 0;
+    }
+    if (account == null || account.chainHeight() != chain.getHeight()) {
+      host.fetchAccount(getAccountKey(), fetched -> account = fetched);
+      return 0;
+    }
+    return ledger.getRefusedCreditShortfall(Math.min(budget, account.balance()));
+  }
+
+  private PublicKey getAccountKey() {
+    return Objects.requireNonNull(chain.findOperator(self)).getAccountKey();
   }
 
   /** Returns the liquidity that the ledger lacks and that top-ups do not supply. */

@@ -3,8 +3,10 @@ package org.tarnwell.replication.host;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -39,6 +41,11 @@ public abstract class ForwardingHost implements NodeHost {
   @Override
   public void submitTransaction(Transaction transaction) {
     host.submitTransaction(transaction);
+  }
+
+  @Override
+  public void fetchAccount(PublicKey key, Consumer<ChainFact.Account> callback) {
+    host.fetchAccount(key, callback);
   }
 
   @Override

@@ -3,8 +3,10 @@ package org.tarnwell.replication.host;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -33,6 +35,9 @@ public interface NodeHost {
 
   /** Offers a transaction to the chain once. The node repeats it until a block shows its effect. */
   void submitTransaction(Transaction transaction);
+
+  /** Asks the chain for an account once. callback does not run if the chain does not answer. */
+  void fetchAccount(PublicKey key, Consumer<ChainFact.Account> callback);
 
   /** Runs callback once all earlier writes are durable. Callbacks run in order. */
   void syncStore(Runnable callback);

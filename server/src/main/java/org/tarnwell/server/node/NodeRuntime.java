@@ -14,11 +14,13 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.NodeHealth;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.host.NodeEvents;
@@ -66,6 +68,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   private final SignatureVerifier verifier;
   private final CredentialCache credentials;
   private final TransactionSubmitter submitter;
+  private final AccountReader accountReader;
   private final NodeEvents node;
   private final ChainFollower follower;
   private final CallQueue calls;
@@ -108,6 +111,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     HttpConnector connector =
         new HttpConnector(loop, settings.network().certificateAuthority(), _ -> true);
     this.submitter = new TransactionSubmitter(connector, settings.network().chainUrl());
+    this.accountReader = new AccountReader(connector, settings);
     this.node = factory.createNode(settings, store, this);
     this.follower = new ChainFollower(loop, connector, settings.network().chainUrl(), node, store);
     transport.startListening(config.peerListen());
@@ -289,6 +293,11 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     if (follower.findFork() == null) {
       submitter.submitTransaction(transaction);
     }
+  }
+
+  @Override
+  public void fetchAccount(PublicKey key, Consumer<ChainFact.Account> callback) {
+    accountReader.fetchAccount(key, callback);
   }
 
   @Override

@@ -14,10 +14,12 @@ import org.tarnwell.lab.byzantine.Collusion;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
@@ -469,6 +471,21 @@ public final class SimulatedNode {
       } else {
         interceptor.submitTransaction(id, transaction);
       }
+    }
+
+    @Override
+    public void fetchAccount(PublicKey key, Consumer<ChainFact.Account> callback) {
+      SimulatedNetwork network = world.getNetwork();
+      network.transmitPacket(
+          id,
+          network.getChainEndpoint(),
+          () -> {
+            if (world.getChain().isRunning()) {
+              ChainFact.Account account = world.getChain().getState().getAccount(key);
+              network.transmitPacket(
+                  network.getChainEndpoint(), id, () -> runTask(() -> callback.accept(account)));
+            }
+          });
     }
 
     @Override
