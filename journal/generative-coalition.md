@@ -36,7 +36,7 @@ Before any fix, 188 of 6,000 seeds failed. Failures were attributed by invariant
 | An endless freeze, not attributed | 1 |
 | Faults of the simulator | 5 |
 
-It found none of the defects that need a bulk of a particular shape or several timed steps. On release 0.2 it missed 12 of 21 mutants: unchecked signatures (2), restarted signature checks, a delivery's certificate, the anchor timer, the signing limit, escalations of an unheard operator, a later epoch's update, a syncing member's denial, and three size rules.
+It found none of the defects that need a bulk of a particular shape or several timed steps. On release 0.2 it missed 12 of 21 mutants: unchecked signatures (2), restarted signature checks, a delivery's certificate, the anchor timer, the signing limit, escalations of an unheard operator, a later epoch's update, a syncing member's denial, and three size rules. [A later count](mutants.md) names the test for each miss.
 
 ## Found in the new design
 | seen as | cause |

@@ -94,6 +94,15 @@ class CancelledHandoverTest implements Interceptor {
         .isTrue();
   }
 
+  @Test
+  void prematureUpdateOfAPendingEpochBlocksNoUpdateOfTheCurrentOne() {
+    Ledger fork =
+        Ledger.restoreLedger(Objects.requireNonNull(state.getHead()), state.createSnapshot());
+    assertThat(commitUpdate(fork, 2, 0, List.of())).isNull();
+
+    assertThat(commitUpdate(1, 0, List.of())).isNotNull();
+  }
+
   private void leadFor(int epoch, double blocks) {
     for (double elapsed = 0; elapsed < blocks; elapsed += 0.05) {
       assertThat(commitUpdate(epoch, 0, List.of())).isNotNull();
@@ -101,11 +110,16 @@ class CancelledHandoverTest implements Interceptor {
     }
   }
 
-  /** Proposes an update, and publishes and returns its certificate if every member prevotes. */
   private @Nullable Certificate commitUpdate(int epoch, int handoverEpoch, List<Entry> entries) {
+    return commitUpdate(state, epoch, handoverEpoch, entries);
+  }
+
+  /** Proposes an update, and publishes and returns its certificate if every member prevotes. */
+  private @Nullable Certificate commitUpdate(
+      Ledger ledger, int epoch, int handoverEpoch, List<Entry> entries) {
     List.of(1, 2, 3).forEach(open -> broadcastMessage(new PeerMessage.Beacon(0, open, 0)));
     UpdateBuilder builder =
-        state.beginUpdate(
+        ledger.beginUpdate(
             epoch,
             world.getChain().getHeight(),
             world.getEpochMillis(),

@@ -95,6 +95,26 @@ class RestoreScenariosTest {
             problem -> assertThat(problem.code()).isEqualTo(ProblemCode.NOT_FOUND));
   }
 
+  @Test
+  void restoredMemberDeniesNoWallet() {
+    Scenario scenario = new Scenario(5, 1);
+    FaultInjector.DiskImage image = scenario.faults.captureDisk(5);
+    scenario.dropMessages((_, recipient, _) -> recipient == 5);
+    assertThat(scenario.faults.restoreDisk(image, true, 0.01)).isTrue();
+    scenario.simulation.runBlocks(0.1);
+    assertThat(scenario.world.getNode(5).copyLedger(0)).isNotNull();
+    List<Answer> answers = new ArrayList<>();
+    Call check = new Call.CheckOpen(scenario.wallets.getAddress(0, 7).key());
+    scenario.world.getNode(5).receiveCall(new LedgerCall(0, true, check), answers::add);
+    scenario.simulation.runBlocks(0.3);
+
+    assertThat(answers)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Answer.Problem.class,
+            problem -> assertThat(problem.code()).isEqualTo(ProblemCode.UNAVAILABLE));
+  }
+
   /** Dropped History messages model a backfill that outlasts the loss of every member's disk. */
   @Test
   void holderOfTheLastCopyOfTheHistoryStaysUntilAMajorityHasIt() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.ledger.GenesisUpdates;
@@ -68,22 +69,36 @@ class ArchiveTest {
 
   /** Returns a store with one update, whose results fill two blocks. */
   private static Store createStore() {
+    Store store = new MemoryStore();
+    appendUpdate(new LedgerLog(store, 0), 1, 40);
+    return store;
+  }
+
+  private static void appendUpdate(LedgerLog log, long height, int resultCount) {
     List<Result> results =
-        IntStream.range(0, 40)
+        IntStream.range(0, resultCount)
             .<Result>mapToObj(index -> new Result.ChannelHead(index, 1, Hash.ZERO))
             .toList();
     MerkleTree tree = ResultStore.createTree(results);
     Totals totals = new Totals(0, 0, 0, 0, 0, 0, 0);
     Header header =
         new Header(
-            0, 1, 1, Hash.ZERO, 0, Hash.ZERO, tree.getRoot(), Hash.ZERO, Hash.ZERO, totals, 0);
+            0, 1, height, Hash.ZERO, 0, Hash.ZERO, tree.getRoot(), Hash.ZERO, Hash.ZERO, totals, 0);
     Update genesis = createGenesis(1).getFirst();
+    log.appendUpdate(
+        new ExecutedUpdate(new Update(header, genesis.signature(), genesis.body()), results), tree);
+  }
+
+  /** Each update has one entry, and over 1 MiB of results. */
+  @Test
+  void historyPageCountsTheBytesOfResults() {
     Store store = new MemoryStore();
-    new LedgerLog(store, 0)
-        .appendUpdate(
-            new ExecutedUpdate(new Update(header, genesis.signature(), genesis.body()), results),
-            tree);
-    return store;
+    LedgerLog log = new LedgerLog(store, 0);
+    appendUpdate(log, 1, 32_000);
+    appendUpdate(log, 2, 32_000);
+
+    PeerMessage.History page = Archive.findHistory(store, new PeerMessage.FetchHistory(0, 2));
+    assertThat(Objects.requireNonNull(page).updates().size()).isEqualTo(1);
   }
 
   /** The import has no secret index seed, and a stored run would fix the seed for ever. */
