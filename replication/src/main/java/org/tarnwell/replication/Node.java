@@ -44,6 +44,7 @@ import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.replica.FormerReplicas;
 import org.tarnwell.replication.replica.PeerRequests;
 import org.tarnwell.replication.replica.Replica;
+import org.tarnwell.replication.replica.SilenceCountSender;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
 import org.tarnwell.replication.takeover.RedemptionRelay;
@@ -81,6 +82,7 @@ public final class Node implements NodeEvents {
   private @Nullable PeerRequests requests;
   private @Nullable FormerReplicas formerReplicas;
   private @Nullable RedemptionRelay redemptionRelay;
+  private @Nullable SilenceCountSender silenceCounts;
   private long lostStateHeight;
   private long startedAtMicros;
   private long pollDueAtMicros;
@@ -209,6 +211,12 @@ public final class Node implements NodeEvents {
       return;
     }
     FormerReplicas former = Objects.requireNonNull(formerReplicas);
+    for (EpochRecord epoch : changed) {
+      Replica replica = replicas.get(epoch.ledger());
+      if (replica != null) {
+        Objects.requireNonNull(silenceCounts).onEpochChanged(epoch, replica);
+      }
+    }
     BitSet participants = new BitSet();
     for (LedgerRecord ledger : chain.listLedgers()) {
       boolean isParticipant = false;
@@ -255,6 +263,7 @@ public final class Node implements NodeEvents {
                   lostStateHeight);
           requests = new PeerRequests(context);
           redemptionRelay = new RedemptionRelay(context);
+          silenceCounts = new SilenceCountSender(context);
           formerReplicas = new FormerReplicas(context);
           for (LedgerRecord ledger : chain.listLedgers()) {
             formerReplicas.addLedger(ledger.id());
@@ -327,6 +336,7 @@ public final class Node implements NodeEvents {
       requests.onTick();
       formerReplicas.onTick();
       Objects.requireNonNull(redemptionRelay).onTick();
+      Objects.requireNonNull(silenceCounts).onTick();
       leaders.onTick(context);
     }
     for (Replica replica : replicas.values()) {

@@ -38,9 +38,7 @@ class UnpenalizedFaultTest {
     assertThat(scenario.listOutcomes()).hasSize(2);
     assertThat(scenario.listMembers()).filteredOn(members::contains).hasSizeLessThan(2);
 
-    expectFailure(
-        "j39-redraw-restarts-silence",
-        () -> assertThat(seizures).extracting(StakeEvent::ledger).contains(0));
+    assertThat(seizures).extracting(StakeEvent::ledger).contains(0);
   }
 
   @Test

@@ -1,5 +1,10 @@
 package org.tarnwell.replication.detection;
 
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import org.tarnwell.protocol.chain.EpochRecord;
+
 /** Times an operator's silence, across views, epochs and restarts of this member. */
 public final class SilenceTimer {
   /** The timer's durable state, in whole blocks since the operator was last heard, and last led. */
@@ -11,6 +16,14 @@ public final class SilenceTimer {
   private int operator;
   private long unheardMicros;
   private long notLeadingMicros;
+
+  /** The newest epoch in which this process has heard the operator, or appended its update. */
+  private int heardEpoch;
+
+  /** The unheard blocks that each member of countedEpoch has sent. */
+  private final Map<Integer, Long> formerCounts = new HashMap<>();
+
+  private int countedEpoch;
 
   public SilenceTimer(long blockMicros, State stored) {
     this.blockMicros = blockMicros;
@@ -24,10 +37,33 @@ public final class SilenceTimer {
   }
 
   /** Handles an update that enters the log, also one that this node missed while it was down. */
-  public void onAppended(int proposer) {
+  public void onAppended(int epoch, int proposer) {
     if (proposer == operator) {
+      heardEpoch = Math.max(heardEpoch, epoch);
       resetTimer();
     }
+  }
+
+  /**
+   * Continues from the count that a majority of the ended epoch former has reached, and so an
+   * honest member, unless the operator has been heard since.
+   */
+  public void addFormerCount(EpochRecord former, int member, long unheardBlocks) {
+    if (former.operator() != operator || former.epoch() < Math.max(heardEpoch, countedEpoch)) {
+      return;
+    }
+    if (former.epoch() > countedEpoch) {
+      countedEpoch = former.epoch();
+      formerCounts.clear();
+    }
+    formerCounts.put(member, unheardBlocks);
+    long majorityBlocks =
+        formerCounts.values().stream()
+            .sorted(Comparator.reverseOrder())
+            .skip(former.getThresholds().majority() - 1L)
+            .findFirst()
+            .orElse(0L);
+    unheardMicros = Math.max(unheardMicros, majorityBlocks * blockMicros);
   }
 
   public void resetTimer() {
@@ -40,10 +76,14 @@ public final class SilenceTimer {
    *     blocks
    * @param isReplaced whether updates commit under another leader
    */
-  public void onTick(long elapsedMicros, int currentOperator, boolean isHeard, boolean isReplaced) {
+  public void onTick(
+      long elapsedMicros, int epoch, int currentOperator, boolean isHeard, boolean isReplaced) {
     if (operator != currentOperator) {
       operator = currentOperator;
       resetTimer();
+    }
+    if (isHeard) {
+      heardEpoch = Math.max(heardEpoch, epoch);
     }
     unheardMicros = isHeard ? 0 : unheardMicros + elapsedMicros;
     notLeadingMicros += isReplaced ? elapsedMicros : 0;

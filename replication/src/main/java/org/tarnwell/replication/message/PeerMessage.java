@@ -220,6 +220,10 @@ public sealed interface PeerMessage {
   @Tag(71)
   record RelayRedemption(int ledger, Transaction.Redeem redemption) implements PeerMessage {}
 
+  /** Tells a newcomer for how long the sender had not heard the operator when epoch ended. */
+  @Tag(72)
+  record SilenceCount(int ledger, int epoch, long unheardBlocks) implements PeerMessage {}
+
   @Tag(23)
   record FetchBlocks(int ledger, long fromHeight) implements PeerMessage {}
 

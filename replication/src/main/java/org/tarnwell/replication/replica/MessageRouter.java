@@ -35,6 +35,10 @@ record MessageRouter(ReplicaParts parts) {
         }
         return false;
       }
+      case PeerMessage.SilenceCount count -> {
+        parts.timers.onSilenceCount(peer, count);
+        return false;
+      }
       case PeerMessage.Propose propose -> {
         if (isParticipant) {
           onPropose(peer, propose);

@@ -5,6 +5,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.replication.call.Escalations;
 import org.tarnwell.replication.consensus.SigningRules;
@@ -16,6 +17,7 @@ import org.tarnwell.replication.detection.CensorshipCheck;
 import org.tarnwell.replication.detection.ProgressTimer;
 import org.tarnwell.replication.detection.SilenceTimer;
 import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
 
@@ -23,6 +25,9 @@ import org.tarnwell.replication.storage.Table;
 final class ReplicaTimers {
   /** The next leader ends the censorship, so the accusation must outlast the observation. */
   private static final int CENSORSHIP_MEMORY_BLOCKS = 2;
+
+  /** A newcomer observes this much of a silence itself, whatever the former members counted. */
+  private static final int MIN_OBSERVED_BLOCKS = 3;
 
   final ProgressTimer progress;
   final SilenceTimer silence;
@@ -86,7 +91,7 @@ final class ReplicaTimers {
   /** session is that of the update's epoch, if this node has one. */
   void onAppended(@Nullable EpochSession session, Header header, int proposer) {
     progress.onAppended();
-    silence.onAppended(proposer);
+    silence.onAppended(header.epoch(), proposer);
     if (session != null
         && proposer == session.rules.getRecord().operator()
         && isOperatorLeading(session.rules)
@@ -102,6 +107,25 @@ final class ReplicaTimers {
     timeBounds.onCommitted(
         context.chain().getHeight(),
         context.clock().isSynchronized() ? context.clock().getEpochMillis() : 0);
+  }
+
+  void onSilenceCount(int peer, PeerMessage.SilenceCount count) {
+    EpochRecord former = log.getEpochs().findEpoch(count.epoch());
+    EpochRecord current =
+        Objects.requireNonNull(context.chain().findCurrentEpoch(log.getLedgerId()));
+    if (former != null
+        && SilenceCountSender.hasJustEnded(former, context.chain().getHeight())
+        && former.findSeat(peer) != null
+        && former.findSeat(context.self()) == null
+        // An earlier process may have heard the operator after the count was taken.
+        && context.chain().isRegisteredSinceStart(current)) {
+      long observedBlocks =
+          Math.ceilDiv(
+              context.getTimeouts().getBlocksMicros(MIN_OBSERVED_BLOCKS), context.getBlockMicros());
+      long maxBlocks =
+          Math.max(0, context.chain().getParameters().silenceBlocks() - observedBlocks);
+      silence.addFormerCount(former, peer, Math.clamp(count.unheardBlocks(), 0, maxBlocks));
+    }
   }
 
   private static boolean isOperatorLeading(SigningRules rules) {
@@ -148,6 +172,7 @@ final class ReplicaTimers {
     }
     silence.onTick(
         isConnected && !chainOutage.isExpired() ? now - tickAtMicros : 0,
+        epoch,
         operator,
         operator == context.self() || live.peers.findRecentStatus(operator) != null,
         rules.getLeader() != operator && progress.isCommitting());
