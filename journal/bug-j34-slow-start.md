@@ -8,4 +8,14 @@ Their ledger freezes, and the chain redraws both seats. The operator keeps its l
 **Why it stays.** A member that starts late looks the same as a dead one, and a ledger that lacks two members of five commits nothing until they are replaced. Nodes already wait 20 s after their own start, and the chain
 3 blocks more. A longer wait is a longer outage whenever a machine does not return from a power loss. To avoid it, start all nodes within 20 s, or start the chain last.
 
+**What was tried.** A wait of 120 s instead of 20 s, in the simulator:
+
+| two members start | wait of 20 s | wait of 120 s |
+| --- | --- | --- |
+| after 85 s | outage of 77 s, seats lost | outage of 85 s, seats kept |
+| after 200 s, or never | outage of 77 s, seats lost | outage of 166 s, seats lost |
+
+It passes the test and only moves the limit. A run in which the members start after any given time is identical, until then, to one in which they are dead. So whatever replaces dead members in finite time, as promised,
+also replaces some late ones. Returning a seat afterwards was not built: members could then stall a ledger again and again, and never lose their seats.
+
 **Test.** `HonestOperatorPenaltyTest.slowStartCostsNoSeat` is marked as expected to fail. `slowStartBeforeTheChainsCostsNoSeat` passes.

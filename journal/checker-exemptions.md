@@ -15,7 +15,7 @@ An exemption may stay if the brief does not promise its case. Otherwise it must 
 | `Atomicity` starts at the debit, and needs a commit in each block. | Stays. | The wait before the debit is [J25](bug-j25-backlog-beyond-capacity.md) and [J29](bug-j29-full-escalation-slots.md), and a ledger that pauses under a live operator is [J27](bug-j27-disputed-freeze.md) and [J28](bug-j28-minority-pauses-ledger.md). |
 | `Atomicity` counts whole intervals, so it allows just under 4 blocks. | Stays. | It fails at the first block after three whole ones. `checkOutcomeDeadline` allows exactly 3 intervals. |
 | A "stalled" ledger need not progress, and each blocked redraw adds 36 blocks. | Stays; **it had no test.** | An honest majority is promised its balances. Now an [open bug](bug-minority-stalls-every-redraw.md). Safety is still checked. |
-| An undetectable rollback makes its node Byzantine. | Stays; **it had no test.** | It applies only once the node signs twice, and only if no answering peer held the first signature. Now an [open bug](bug-undetected-rollback.md). |
+| An undetectable rollback makes its node Byzantine. | Stays; **it had no test.** | It applies only once the node signs twice, and only if no answering peer held the first signature. [Fixed for proposals](bug-undetected-rollback.md), and [open for votes](bug-undetected-member-rollback.md). |
 | An operator that any fault has touched may be deposed. | Stays. | It must still get its stake back. The brief promises no more, scripts and `checkLedgersKept` bound the absence, and [J17](bug-j17-minority-and-partitioned-member.md) is open. |
 | A captured quorum may convict its participants, and former members that turn Byzantine may certify. | Stays. | Both need a dishonest majority. |
 | `Progress` counts only blocks without a fault and with room. | Stays. | The brief has none of its deadlines. Its 8 blocks for an escalated call cover several dishonest leaders, which is [J22](bug-j22-successive-dishonest-leaders.md). |
@@ -37,7 +37,7 @@ With these changes, seeds 1 to 5,000 pass.
 | The deadline needs both ledgers live. | Stays. | That is the brief's condition. Pauses under a live operator are J27 and J28, and are now bounded. |
 | A majority of false accusers may depose an operator (`aff7804`). | Stays. | It has no honest majority. It is limited to that epoch, that time and two causes, and [J20](bug-j20-redraw-seats-false-accusers.md) has a test. |
 | Any payment credential opens a refusal (`aff7804`). | Stays. | The brief promises no privacy, but the API's page did. It is limited to that result and that credential, and [J44](bug-j44-public-refusal.md) has a test. |
-| A silent operator may keep its ledger if most seats changed. | Stays. | [J39](bug-j39-redraw-restarts-silence.md) has a test. |
+| A silent operator may keep its ledger if most seats changed. | Stays. | [J39](bug-j39-redraw-restarts-silence.md) is fixed, but faults can still [lose the count](bug-silence-count-lost.md). |
 | A payment may be refunded for `no_headroom`. | Stays. | The brief allows a refusal, and [J37](bug-j37-missing-headroom.md) has a test. |
 | An operator that has cheated may lose its stake and answer wrongly. | Stays. | The promises are to the honest. |
 

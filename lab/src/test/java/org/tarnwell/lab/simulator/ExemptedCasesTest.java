@@ -47,7 +47,7 @@ class ExemptedCasesTest {
     scenario.simulation.runBlocks(5);
     scenario.finishScenario();
 
-    expectFailure("undetected-rollback", () -> assertThat(scenario.isConvicted(0)).isFalse());
+    assertThat(scenario.isConvicted(0)).isFalse();
   }
 
   /** Ledger 5 has no load, and its operator is a member of ledger 0. */

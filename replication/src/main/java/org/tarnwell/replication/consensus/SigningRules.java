@@ -54,6 +54,7 @@ public final class SigningRules {
   private boolean isReportOnChain;
   private long certifiedHeight;
   private long lockRequestedHeight;
+  private long proposalFloorHeight;
 
   /**
    * This node's newest proposals, above this height, have no other member's vote yet. It neither
@@ -159,9 +160,12 @@ public final class SigningRules {
         && (handshake.answerCount() >= thresholds.voteThreshold() || handshake.isNewEpoch());
   }
 
-  /** Returns whether the next update would be above every one that this node signed and dropped. */
+  /**
+   * Returns whether the next update would be above every one that this node signed and dropped, and
+   * every proposal that a rollback of its disk may have dropped.
+   */
   public boolean isPastDroppedUpdates() {
-    return log.getId().height() >= state.maxSignedHeight();
+    return log.getId().height() >= Math.max(state.maxSignedHeight(), proposalFloorHeight);
   }
 
   public boolean canPropose() {
@@ -222,6 +226,11 @@ public final class SigningRules {
 
   public void applyHandshake(Handshake next) {
     handshake = next;
+  }
+
+  /** Forbids proposals at or below height, where an earlier process may have signed others. */
+  public void setProposalFloor(long height) {
+    proposalFloorHeight = height;
   }
 
   /** Applies a verified lock or certificate of this epoch. */

@@ -147,7 +147,7 @@ public final class FailureDetector {
       return false;
     }
     PeerMessage.Status status = peers.findStatus(leader);
-    return status == null || (!status.ready() && !status.hasLostState());
+    return status == null || (!status.canLead() && !status.hasLostState());
   }
 
   private boolean areMembersStarting() {

@@ -6,6 +6,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.consensus.Handshake;
 import org.tarnwell.replication.consensus.SigningRules;
@@ -27,6 +28,7 @@ final class Heartbeats {
   private final SigningRules rules;
   private final PeerTable peers;
   private NodeStatus.@Nullable Phase sentPhase;
+  private boolean hasSetProposalFloor;
 
   Heartbeats(ReplicaParts parts, EpochSession session) {
     this.parts = parts;
@@ -104,6 +106,30 @@ final class Heartbeats {
             peers.countAnswers(),
             context.chain().isRegisteredSinceStart(rules.getRecord()),
             session.recovery.hasRecovered()));
+    updateProposalFloor();
+  }
+
+  /**
+   * A member that has not answered may hold the only copy of a proposal that a rolled-back disk
+   * lacks. A vote threshold includes a holder of every committed update, so its heads bound the
+   * height of that proposal.
+   */
+  private void updateProposalFloor() {
+    Thresholds thresholds = rules.getRecord().getThresholds();
+    int answerCount = peers.countAnswers();
+    if (answerCount == thresholds.memberCount()
+        || context.chain().isRegisteredSinceStart(rules.getRecord())) {
+      rules.setProposalFloor(0);
+    } else if (!hasSetProposalFloor && answerCount >= thresholds.voteThreshold()) {
+      hasSetProposalFloor = true;
+      long headHeight = log.getHeight();
+      for (int member : rules.getRecord().listMembers()) {
+        PeerMessage.Status answer = peers.findAnswer(member);
+        headHeight = Math.max(headHeight, answer == null ? 0 : answer.head().height());
+      }
+      rules.setProposalFloor(
+          Math.min(headHeight, Long.MAX_VALUE / 2) + LeaderSession.MAX_UPDATES_IN_FLIGHT);
+    }
   }
 
   /**

@@ -22,7 +22,7 @@ import org.tarnwell.replication.message.PeerMessage;
 
 /** The leader's role in one view: turns waiting work into signed updates. */
 final class LeaderSession implements Role {
-  private static final int MAX_UPDATES_IN_FLIGHT = 12;
+  static final int MAX_UPDATES_IN_FLIGHT = 12;
 
   /** Members verify only every so many certificates; that keeps their voting window open. */
   private static final int CERTIFICATE_STRIDE = 12;
