@@ -24,6 +24,7 @@ so it must refuse the id in both or risk applying it twice. These narrower rules
 | Admit every id of a wallet whose first entry is above the gap | Unsafe. A wallet that is not open can have outcomes: `UNKNOWN_WALLET`, and the `EXPIRED` of a `Cancel`. They leave no entry. A final rejection could become a payment, and a batch row or request that a later attempt has paid could be paid again under its first id. |
 | Admit the payment of a request that expires over 90 days after the gap | For the default expiry of 30 days it helps only after 60. The call for an absence carries ids without terms, so the API and all clients would change. |
 | Admit recovery ids | A repeated recovery could reinstall a signing key that has since been replaced. |
+| Ask the other participants | Members already accept [the votes of a majority](bug-j5-repeated-id.md#the-votes-of-members-that-backfill) in place of their own lookup. Here none can cast the first one. |
 | Derive ids that state a time | Changes the id of every batch and recovery that a released client may repeat. |
 
 ## Test

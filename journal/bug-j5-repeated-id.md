@@ -1,6 +1,6 @@
 # An id that is signed again is paid twice (J5)
 
-**Status:** fixed for honest leaders, and for dishonest ones while the honest members hold the history. One case is open.
+**Status:** fixed
 
 ## How it showed
 
@@ -17,7 +17,7 @@ a gap in that index. The members co-signed whatever the state accepted.
 
 ## Fix
 
-- A node that backfills admits no request that it cannot find. As leader it still includes what members forward, since they have checked
+- A node that backfills admits no request that it cannot find. As leader without a seat it still includes what members forward, since they have checked
   their own history, so it is not blamed for censorship.
 - Such a node passes the lead to a participant that has the history, and does not ask for it back unless its silence would depose it.
 - Every member looks up each request of a proposal in its own index. It does not append an update that repeats a forgotten id until a
@@ -39,12 +39,26 @@ a gap in that index. The members co-signed whatever the state accepted.
 - An operator that backfills for longer than 10 blocks must lead for one block in 20. Requests are then served only by escalation.
 - While no participant holds the whole history, only [provably newer ids](bug-history-gap-refuses-all-payments.md) are admitted. Credits and reads go on.
 
-## What is open
+## The votes of members that backfill
 
-A member that backfills still votes. If such members and dishonest ones are a majority, a dishonest participant can have a repeat committed:
-`backfillingMembersCommitNoRepeatOfADishonestLeader`, marked as expected to fail. Both SDKs ask the members before they sign an id again,
-so it takes a client that does not.
+At first such a member still voted. With a dishonest minority, one of them was enough to put a repeat into a freeze's base, and two of 5 to commit it.
 
-One rule would close it, and was not built: a member that backfills appends an update with requests only after a majority has voted for it.
-The first honest voter then holds the history. But after a redraw of the whole quorum, every payment would wait until a majority had copied
-the whole history, and the leader would need to know that, or the stall would cause the next redraw.
+- A member does not append an uncommitted update with an id that its gap may hold until a majority of the members has. That includes an honest one, and the first honest one checked the id.
+  The rule also holds in a freeze. Members send their prevotes to one that backfills, so the unanimous path stays open.
+- A leader proposes a request only if a running majority holds the history, or if its own gap provably lacks the id. Members apply the same test before they forward and time one. So a backfill causes no freeze.
+- A leader with a seat proposes no forwarded id that it cannot check, because it votes for its own proposals.
+- A handover waits up to 10 blocks for a majority of the next members to hold the history.
+- While any member lacks history, an omitted request changes the leader but is no censorship. Otherwise two members could deny their history to the leader alone, and depose it with one honest accusation.
+
+| option | verdict |
+| --- | --- |
+| Decide the vote only by whether the id is provably newer | A new gap ends now, so no id passes until a day of history is copied. One newcomer would stop a quorum of 3. It is kept for permanent gaps. |
+| Count the operator as a holder | It may be dishonest together with a minority. |
+| State in the heartbeat where the gap ends | It would shorten the wait to the copy of one day. Nodes of 0.3.0 cannot decode such a heartbeat. |
+
+Tests: `ForgottenIdTest.backfillingMembersCommitNoRepeatOfADishonestLeader`, `backfillingMemberProposesNoForwardedRepeat`, and `BackfillingMembersTest`. Each rule has a test that fails without it, and 1,500 simulator seeds passed.
+
+A commit takes one more trip and sync while a member backfills, and [payments wait while a majority does](bug-payments-wait-for-backfilling-majority.md).
+
+One exception lies outside the [fault model](../docs/protocol.md#fault-model) of a freeze. A member that lost its disk in the frozen epoch, and hears no participant with the whole history, recovers updates unchecked.
+They may have committed with its lost vote, and it would otherwise wait for ever.

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.coalition.Audience;
 import org.tarnwell.lab.simulator.coalition.Branch;
@@ -51,20 +52,58 @@ class ForgottenIdTest {
         .isEqualTo(SimulatedRequest.State.COMPLETED);
   }
 
-  /** With the two dishonest members, the two that lack the history reach the vote threshold. */
+  /**
+   * With the dishonest members, one that lacks the history is a majority for a freeze's base, and
+   * memberCount / 2 reach the vote threshold of 5 or 7.
+   */
+  @ParameterizedTest
+  @CsvSource({"3, 1", "5, 1", "5, 2", "7, 3"})
+  void backfillingMembersCommitNoRepeatOfADishonestLeader(int memberCount, int backfillingCount) {
+    Scenario scenario = new Scenario(memberCount, 1);
+    SignedRequest first = payAndForget(scenario);
+    wipeLastMembers(scenario, backfillingCount);
+    long balance = scenario.getBalance(0);
+
+    proposeRepeat(scenario, first);
+    scenario.simulation.runBlocks(0.3);
+    assertThat(scenario.getReplica(memberCount).headHeight())
+        .isEqualTo(scenario.getReplica(memberCount - backfillingCount).headHeight());
+    scenario.freezeLedger(0);
+    scenario.simulation.runBlocks(40);
+
+    assertThat(scenario.listOutcomes()).isNotEmpty();
+    assertThat(scenario.getBalance(0)).isEqualTo(balance);
+  }
+
   @Test
-  void backfillingMembersCommitNoRepeatOfADishonestLeader() {
+  void backfillingMemberProposesNoForwardedRepeat() {
     Scenario scenario = new Scenario(5, 1);
     SignedRequest first = payAndForget(scenario);
-    wipeWithoutBackfill(scenario, List.of(4));
-    awaitNextEpoch(scenario);
-    scenario.faults.wipeDisks(List.of(5), 0.1);
-    awaitNextEpoch(scenario);
-    assertThat(List.of(4, 5)).allMatch(node -> scenario.getReplica(node).backfillHeight() > 0);
-    proposeRepeat(scenario, first);
+    wipeLastMembers(scenario, 1);
+    int view = scenario.getReplica(0).view() + 5;
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.RequestView);
+    // Node 5 finds no successor, because every other participant has just led.
+    for (int next = view - 4; next <= view; next++) {
+      passLead(scenario, next);
+    }
+    List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
 
-    ExpectedViolation.expectViolation(
-        "j5-repeated-id", "NoSilentLoss", () -> scenario.simulation.runBlocks(3));
+    scenario.injectMessage(
+        1, 5, new PeerMessage.Forward(0, List.of(signAgain(scenario, first)), List.of()));
+    scenario.simulation.runBlocks(0.5);
+
+    assertThat(proposals)
+        .isNotEmpty()
+        .flatMap(proposal -> proposal.update().body().entries())
+        .noneMatch(Entry.Submission.class::isInstance);
+  }
+
+  private static void passLead(Scenario scenario, int view) {
+    int leader = scenario.simulation.findLeader(0);
+    PeerMessage request = new PeerMessage.RequestView(0, scenario.getEpoch().epoch(), view);
+    scenario.listMembers().forEach(member -> scenario.injectMessage(leader, member, request));
+    scenario.simulation.runBlocks(0.15);
+    assertThat(scenario.simulation.findLeader(0)).isEqualTo(leader + 1);
   }
 
   @Test
@@ -200,7 +239,7 @@ class ForgottenIdTest {
     scenario.simulation.runBlocks(3);
   }
 
-  private static SignedRequest signPayment(Scenario scenario) {
+  static SignedRequest signPayment(Scenario scenario) {
     return scenario.wallets.signRequest(
         scenario.getWallet(0),
         new Action.Transfer(scenario.wallets.getAddress(0, 1), 3000, 10, ""),
@@ -227,12 +266,25 @@ class ForgottenIdTest {
     branch.proposeUpdate(List.of(new Entry.Submission(signAgain(scenario, first))));
   }
 
-  private static SignedRequest payAndForget(Scenario scenario) {
+  static SignedRequest payAndForget(Scenario scenario) {
     SignedRequest first = signPayment(scenario);
     assertThat(scenario.awaitOutcome(scenario.wallets.submitRequest(first), 1))
         .isEqualTo(SimulatedRequest.State.COMPLETED);
     scenario.simulation.runBlocks(BLOCKS_PAST_REPLAY_WINDOW);
     return first;
+  }
+
+  /** Leaves count members without the history until the drop filters are cleared. */
+  static void wipeLastMembers(Scenario scenario, int count) {
+    List<Integer> members = scenario.listMembers().reversed().subList(0, count);
+    for (int member : members) {
+      int epoch = scenario.getEpoch().epoch();
+      wipeWithoutBackfill(scenario, List.of(member));
+      // A handover waits 10 blocks for a majority with the history.
+      scenario.simulation.runUntil("the next epoch", 20, () -> scenario.getEpoch().epoch() > epoch);
+      scenario.simulation.runBlocks(3);
+    }
+    assertThat(members).allMatch(member -> scenario.getReplica(member).backfillHeight() > 0);
   }
 
   private static SimulatedNetwork.MessageFilter wipeWithoutBackfill(

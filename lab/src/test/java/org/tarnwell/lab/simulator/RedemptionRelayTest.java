@@ -46,6 +46,21 @@ class RedemptionRelayTest {
     assertThat(relayed).isEmpty();
   }
 
+  /** Like the filter, a node of 0.3.0 discards the message. */
+  @Test
+  void operatorRedeemsThroughMembersOfThePreviousRelease() {
+    scenario.blockChainAccess(List.of(0));
+    deposeOperator(3);
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.RelayRedemption);
+    scenario.simulation.runBlocks(10);
+    assertThat(relayed).isNotEmpty();
+
+    ExpectedViolation.expectViolation(
+        "old-members-relay-no-redemption",
+        "HonestNodesLoseNoStake",
+        () -> scenario.simulation.runBlocks(HOLD_BLOCKS));
+  }
+
   @Test
   void operatorThatReachesTheChainAsksNoPeer() {
     deposeOperator(3);

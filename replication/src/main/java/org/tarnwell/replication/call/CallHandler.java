@@ -325,17 +325,16 @@ public final class CallHandler {
     }
 
     // The missing history may hold the id. Members that have it still forward escalations.
-    if (location == null
-        && log.getDamagedUpdates()
-            .readOrDefault(
-                () -> HistoryGap.mayHoldId(log, key.id(), context.clock().getEpochMillis()),
-                true)) {
+    if (location == null && HistoryGap.mayHoldId(context, log, key.id())) {
       return createUnavailable("this node is fetching the history of ledger=" + log.getLedgerId());
     }
     if (location == null && !leadership.isLeading()) {
       Admission admission = checkRequest(signed);
       if (admission != Admission.APPLIED) {
         return PendingCalls.createProblem(signed.request(), admission);
+      }
+      if (!HistoryGap.canMajorityCheckId(context, log, leadership, key.id())) {
+        return pendingCalls.createMembersBackfilling();
       }
       if (escalations.isFull()) {
         return pendingCalls.createOverloaded();

@@ -150,6 +150,10 @@ public final class Escalations {
     for (SignedRequest signed : List.copyOf(requests.keySet())) {
       switch (checkRequest(signed)) {
         case APPLIED -> {
+          if (!HistoryGap.canMajorityCheckId(context, log, leadership, signed.request().id())) {
+            paused.add(signed);
+            continue;
+          }
           longestMicros = Math.max(longestMicros, requests.merge(signed, watchedMicros, Long::sum));
           hasResumedRequest |= pausedBefore.contains(signed);
         }
@@ -207,9 +211,13 @@ public final class Escalations {
   /**
    * Returns whether an honest leader may have deferred work that the last {@link #advanceTimers}
    * timed: a request that was paused until then, a credit whose wait only a local timer ended, or a
-   * delivery for which an update had no room.
+   * delivery for which an update had no room. While any member lacks history, that is every
+   * request, because dishonest members can tell the leader alone that they lack it too.
    */
   public boolean hasDeferrableWork() {
-    return hasResumedRequest || inbound.hasExpiredHeadroomWait() || inbound.hasDisplacedDelivery();
+    return hasResumedRequest
+        || (requests.size() > paused.size() && leadership.hasMemberWithoutHistory())
+        || inbound.hasExpiredHeadroomWait()
+        || inbound.hasDisplacedDelivery();
   }
 }

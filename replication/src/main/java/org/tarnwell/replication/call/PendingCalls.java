@@ -339,6 +339,17 @@ public final class PendingCalls {
     failRequest(request, createOverloaded());
   }
 
+  /** Answers the calls for a request whose id too few members can check. */
+  void refuseAsUncheckable(Request request) {
+    failRequest(request, createMembersBackfilling());
+  }
+
+  Answer.Problem createMembersBackfilling() {
+    return Answer.Problem.createProblem(
+        ProblemCode.UNAVAILABLE,
+        "most members are unreachable or fetching the history of ledger=" + log.getLedgerId());
+  }
+
   private void failRequest(Request request, Answer.Problem problem) {
     requests
         .takeWaiters(RequestKey.createKey(request))

@@ -6,10 +6,12 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.UpdateBuilder;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.wallet.Action;
@@ -162,11 +164,29 @@ public final class RequestQueue {
 
   /** Returns false if the update has no room for the request, which then stays queued. */
   private boolean addEntry(UpdateBuilder builder, SignedRequest request) {
+    if (!mayProposeId(request.request().id())) {
+      pendingCalls.refuseAsUncheckable(request.request());
+      return true;
+    }
     Admission admission = builder.addEntry(new Entry.Submission(request));
     if (admission != Admission.APPLIED && admission != Admission.UPDATE_FULL) {
       pendingCalls.refuseRequest(request.request(), admission);
     }
     return admission != Admission.UPDATE_FULL;
+  }
+
+  /**
+   * A dishonest member can forward a repeat. A leader with a seat votes for its own proposals, so
+   * it must have checked the id itself.
+   */
+  private boolean mayProposeId(UUID id) {
+    if (HistoryGap.mayHoldId(context, log, id)) {
+      EpochRecord epoch = leadership.findLiveEpoch();
+      if (epoch == null || epoch.findSeat(context.self()) != null) {
+        return false;
+      }
+    }
+    return HistoryGap.canMajorityCheckId(context, log, leadership, id);
   }
 
   /** Removes and returns as many nonces as fit in an update. */

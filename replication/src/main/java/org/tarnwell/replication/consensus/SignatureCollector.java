@@ -117,6 +117,14 @@ public final class SignatureCollector {
         .toList();
   }
 
+  /** Returns whether member has sent any attestation of update. */
+  public boolean hasAttested(int member, UpdateId update) {
+    return Stream.of(prevotes, votes, cosignatures)
+        .map(table -> table.getOrDefault(update.height(), Map.of()).get(member))
+        .anyMatch(
+            received -> received != null && received.signed.attestation().update().equals(update));
+  }
+
   public void discardThrough(long height) {
     prevotes.headMap(height, true).clear();
     votes.headMap(height, true).clear();

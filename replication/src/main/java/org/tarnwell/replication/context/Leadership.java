@@ -23,6 +23,15 @@ public interface Leadership {
   /** Returns whether this node has intact state of the epoch, confirmed by its peers. */
   boolean isReady();
 
+  /** Returns whether a member of the live epoch has not said that it holds the whole history. */
+  boolean hasMemberWithoutHistory();
+
+  /**
+   * Returns whether all members of the live epoch, or a majority that is running, hold the whole
+   * history.
+   */
+  boolean hasMajorityWithHistory();
+
   /** Reports new work for the next update. It has no effect unless this node leads. */
   void scheduleProposal();
 }

@@ -13,6 +13,7 @@ import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.verification.QuorumChecks;
+import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.context.RunClock;
 import org.tarnwell.replication.context.Timeouts;
@@ -261,6 +262,24 @@ public final class PeerTable {
       count += peer.isMember && (peer.id == self || isMatch.test(peer)) ? 1 : 0;
     }
     return count;
+  }
+
+  /** See {@link Leadership#hasMemberWithoutHistory}. */
+  public boolean hasMemberWithoutHistory(boolean hasOwnHistory) {
+    return countHistoryHolders(hasOwnHistory, _ -> true) < record.members().size();
+  }
+
+  /** See {@link Leadership#hasMajorityWithHistory}. */
+  public boolean hasMajorityWithHistory(boolean hasOwnHistory) {
+    return !hasMemberWithoutHistory(hasOwnHistory)
+        || countHistoryHolders(hasOwnHistory, peer -> !peer.isUnreachable && isRecent(peer))
+            >= record.getThresholds().majority();
+  }
+
+  private int countHistoryHolders(boolean hasOwnHistory, Predicate<Peer> isMatch) {
+    int count =
+        countMembers(peer -> peer.status != null && peer.status.hasHistory() && isMatch.test(peer));
+    return hasOwnHistory || record.findSeat(self) == null ? count : count - 1;
   }
 
   /** Returns how many members, this node included, have answered since it started. */

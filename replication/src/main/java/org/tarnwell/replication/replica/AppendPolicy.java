@@ -6,6 +6,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.consensus.TimeBounds;
@@ -84,6 +85,29 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
     return parts.log.getEpochs().getRecord().currentEpoch() == header.epoch()
         && next != null
         && next.state() == EpochRecord.State.REGISTERED;
+  }
+
+  /**
+   * A majority includes an honest member, and the first such to append an update checked its ids.
+   */
+  @Override
+  public boolean maySkipIdCheck(List<UpdateId> branch) {
+    EpochSession session = parts.sessions.findSession(branch.getFirst().epoch());
+    return session != null
+        && (session.countHolders(branch) >= session.rules.getRecord().getThresholds().majority()
+            || isRecoveringWithoutHistory(session));
+  }
+
+  /**
+   * The update may have committed with a vote that this node has lost, so its report must include
+   * it, and no backfill will finish.
+   */
+  private static boolean isRecoveringWithoutHistory(EpochSession session) {
+    return session.rules.isFrozen()
+        && session.rules.getState().hasLostState()
+        && session.rules.listParticipants().stream()
+            .map(session.peers::findRecentStatus)
+            .noneMatch(status -> status != null && status.hasHistory());
   }
 
   @Override

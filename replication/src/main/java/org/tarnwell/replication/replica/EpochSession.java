@@ -107,7 +107,7 @@ final class EpochSession {
             viewChanger,
             this::isReady,
             parts.download::isFarBehind);
-    member = new MemberSession(parts, rules);
+    member = new MemberSession(parts, rules, peers);
     recovery = new StateRecovery(parts, rules, peers);
     heartbeats = new Heartbeats(parts, this);
     role = rules.isChangingView() ? new Role.AwaitingView(view) : createStartedRole();
@@ -269,6 +269,18 @@ final class EpochSession {
     }
   }
 
+  /** Returns how many members have said that their log holds one of updates. */
+  long countHolders(List<UpdateId> updates) {
+    return rules.getRecord().listMembers().stream()
+        .filter(
+            id -> {
+              PeerMessage.Status status = peers.findStatus(id);
+              return (status != null && updates.contains(status.head()))
+                  || updates.stream().anyMatch(update -> collector.hasAttested(id, update));
+            })
+        .count();
+  }
+
   void onLeaderMessage(int peer) {
     if (peer == rules.getLeader() && !rules.isChangingView()) {
       detector.onLeaderHeard();
@@ -322,6 +334,7 @@ final class EpochSession {
         rules.requestLock(update.height());
       }
       fraud.inspectVote(signed);
+      parts.synchronizer.getIngest().retryIdCheck();
     }
   }
 
@@ -341,6 +354,7 @@ final class EpochSession {
   }
 
   void onPoll() {
+    parts.synchronizer.getIngest().retryIdCheck();
     detector.onPoll(isLeading());
     if (!rules.isFrozen() && !rules.hasHandedOver()) {
       failover.onPoll();

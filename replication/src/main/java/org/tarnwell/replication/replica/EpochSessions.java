@@ -121,6 +121,18 @@ final class EpochSessions implements Leadership {
   }
 
   @Override
+  public boolean hasMemberWithoutHistory() {
+    EpochSession live = findLiveSession();
+    return live == null || live.peers.hasMemberWithoutHistory(parts.log.hasHistory());
+  }
+
+  @Override
+  public boolean hasMajorityWithHistory() {
+    EpochSession live = findLiveSession();
+    return live != null && live.peers.hasMajorityWithHistory(parts.log.hasHistory());
+  }
+
+  @Override
   public boolean isReady() {
     EpochSession session = findLiveSession();
     return session != null && session.isReady();

@@ -92,12 +92,14 @@ final class HandoverPolicy {
     long stragglerMicros =
         RotationDelay.computeDelayMicros(context, log.getLedgerId())
             + STRAGGLER_TICKS * context.getTickMicros();
-    boolean isDue =
+    boolean isReady =
         next.listParticipants().stream().allMatch(pending::isReady)
             || (clock.getTimeMicros() - pending.registeredAtMicros() >= stragglerMicros
                 && next.listMembers().stream().filter(pending::isReady).count()
-                    >= next.getThresholds().voteThreshold())
-            || hasWaitedEnough(pending);
+                    >= next.getThresholds().voteThreshold());
+    // The next epoch admits requests only once a majority of its members can check their ids.
+    boolean isHistoryCopied = !log.hasHistory() || pending.peers().hasMajorityWithHistory(true);
+    boolean isDue = (isReady && isHistoryCopied) || hasWaitedEnough(pending);
     return isDue ? next.epoch() : 0;
   }
 

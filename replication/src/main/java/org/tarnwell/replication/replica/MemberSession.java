@@ -12,6 +12,7 @@ import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.channel.OutboundTags;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.ChannelTags;
 import org.tarnwell.replication.message.PeerMessage;
@@ -26,6 +27,7 @@ final class MemberSession {
   private final LedgerHead log;
   private final OutboundTags tags;
   private final SigningRules rules;
+  private final PeerTable peers;
   private final List<Integer> members;
   private final Map<Attestation.Kind, SignedAttestation> newest =
       new EnumMap<>(Attestation.Kind.class);
@@ -40,7 +42,8 @@ final class MemberSession {
 
   private @Nullable SignedAttestation unshared;
 
-  MemberSession(ReplicaParts parts, SigningRules rules) {
+  MemberSession(ReplicaParts parts, SigningRules rules, PeerTable peers) {
+    this.peers = peers;
     this.context = parts.context;
     this.log = parts.log;
     this.tags = parts.outbound.tags;
@@ -64,6 +67,19 @@ final class MemberSession {
     context.broadcastMessage(
         kind == Attestation.Kind.VOTE ? members : List.of(rules.getLeader()),
         new PeerMessage.Attest(log.getLedgerId(), signed, created));
+    if (kind == Attestation.Kind.PREVOTE) {
+      sendToBackfillingMembers(signed);
+    }
+  }
+
+  /** They cannot check every id, and then prevote only after a majority has. */
+  private void sendToBackfillingMembers(SignedAttestation prevote) {
+    for (int member : members) {
+      PeerMessage.Status status = peers.findRecentStatus(member);
+      if (status != null && !status.hasHistory() && member != rules.getLeader()) {
+        context.sendMessage(member, new PeerMessage.Attest(log.getLedgerId(), prevote));
+      }
+    }
   }
 
   private static long getHeight(SignedAttestation signed) {

@@ -26,6 +26,7 @@ import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.call.HistoryGap;
 import org.tarnwell.replication.channel.InboundTags;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerEpochs;
@@ -105,6 +106,7 @@ public final class UpdateIngest {
   private int lastProposer = -1;
 
   private boolean isDraining;
+  private boolean isAwaitingIdCheck;
 
   /** The updates whose checks are at the verifier, whether or not they are still candidates. */
   private int verifyingCount;
@@ -376,6 +378,10 @@ public final class UpdateIngest {
         || getPermission(candidate) != UpdateValidator.Permission.APPEND) {
       return false;
     }
+    if (candidate.stage == Stage.VERIFIED && hasUncheckedId(candidate)) {
+      isAwaitingIdCheck = true;
+      return false;
+    }
     if (candidate.stage == Stage.VERIFIED && repeatsForgottenId(candidate.update)) {
       candidate.stage = Stage.REPEATED_ID;
       context.host().logEvent("repeated_id", log.getLedgerId(), "height=" + header.height());
@@ -417,6 +423,31 @@ public final class UpdateIngest {
         candidate.proposal,
         context.getTimeMicros() - startMicros);
     return true;
+  }
+
+  /**
+   * Returns whether the missing history may hold an id that no honest member is known to have
+   * checked.
+   */
+  private boolean hasUncheckedId(Candidate candidate) {
+    if (log.hasHistory()) {
+      return false;
+    }
+    List<UpdateId> branch = new ArrayList<>();
+    for (Candidate next = candidate; next != null; next = byParent.get(next.getId().hash())) {
+      branch.add(next.getId());
+    }
+    return !validator.maySkipIdCheck(branch)
+        && UncheckedSignatures.listRequests(candidate.update).stream()
+            .anyMatch(signed -> HistoryGap.mayHoldId(context, log, signed.request().id()));
+  }
+
+  /** Resumes an update that waits for other members' votes, or for the backfill. */
+  public void retryIdCheck() {
+    if (isAwaitingIdCheck) {
+      isAwaitingIdCheck = false;
+      drainCandidates();
+    }
   }
 
   /**

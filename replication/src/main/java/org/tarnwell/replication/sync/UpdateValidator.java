@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** What the epochs' signing rules say about the updates that peers send. */
@@ -18,6 +19,12 @@ public interface UpdateValidator {
   }
 
   Permission getPermission(Update update, SignedAttestation proposal);
+
+  /**
+   * Returns whether an update may be appended although this node's missing history may hold one of
+   * its ids. branch is that update, followed by its waiting descendants.
+   */
+  boolean maySkipIdCheck(List<UpdateId> branch);
 
   /**
    * Removes from requests, and returns, those whose checks this node may leave to other members.

@@ -1,0 +1,20 @@
+# Payments wait while most members fetch the history
+
+**Status:** open
+
+## How it shows
+
+It is the cost of the fix of [J5](bug-j5-repeated-id.md), whose developer showed it in the simulator. While no running majority of the members holds the whole history, new requests get `UNAVAILABLE`,
+also by escalation. Credits and reads go on, and nobody is accused. It takes the loss of most members' disks, or a redraw whose newcomers need longer for the copy than the 10 blocks that a handover waits.
+A freeze does not wait for the copy.
+
+If a failure ends that majority while a request is in flight, the update stays uncommitted and the ledger freezes. The reports then conflict, so the window lasts `dispute_blocks`.
+In a quorum of 3, that takes one member that backfills and one that dies.
+
+## Why it is not fixed
+
+A member with a gap sees the same messages whether a minority with the history is honest and the id is new, or dishonest and the id is in the gap. It must wait in both cases or pay twice in one.
+
+## Test
+
+`BackfillingMembersTest.paymentIsDecidedWhileAMajorityBackfills` is marked as expected to fail.
