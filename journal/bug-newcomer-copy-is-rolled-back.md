@@ -1,6 +1,6 @@
 # A freeze loses a completed payment that only a newcomer or a former participant holds
 
-**Status:** fixed. A copy that lacks the handover [stalls the ledger](bug-last-copy-without-handover.md).
+**Status:** fixed. A copy that lacked the handover [stalled the ledger](bug-last-copy-without-handover.md).
 
 ## How it showed
 

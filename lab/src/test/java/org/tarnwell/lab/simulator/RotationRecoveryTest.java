@@ -1,10 +1,11 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +16,9 @@ import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.LedgerLog;
 
@@ -237,7 +241,7 @@ class RotationRecoveryTest {
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 25)).isEqualTo(State.COMPLETED);
   }
 
-  /** The newcomer's snapshot postdates the handover, so no node holds the handover's header. */
+  /** The newcomer's snapshot postdates the handover, so no log holds the handover. */
   @Test
   void ledgerResumesFromANewcomersSnapshotAlone() {
     Rotation rotation = startRotation();
@@ -247,17 +251,33 @@ class RotationRecoveryTest {
     awaitHandover(scenario);
     scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.History);
     scenario.world.getNode(rotation.newcomer()).startNode();
-    completePayment(scenario, rotation.newcomer());
+    UpdateId committed = completePayment(scenario, rotation.newcomer());
     assertThat(scenario.getReplica(rotation.newcomer()).backfillHeight()).isPositive();
     stopAfterCatchUp(scenario, rotation.newcomer());
     rotation.loseDisks(false);
     scenario.world.getNode(rotation.newcomer()).startNode();
     scenario.world.getNode(rotation.leaver()).startNode();
     scenario.world.getChain().startChain();
-    scenario.simulation.runBlocks(20);
 
-    expectFailure(
-        "last-copy-without-handover",
-        () -> assertThat(scenario.getEpoch().epoch()).isNotEqualTo(1));
+    scenario.simulation.runUntil(
+        "a commit after " + committed,
+        45,
+        () -> scenario.getCommittedHead().epoch() > committed.epoch());
+    assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(committed.height());
+
+    // The lost updates may hold any id that was created up to a day after them.
+    scenario.world.skipTime(Duration.ofHours(25));
+    scenario.simulation.runBlocks(10);
+    Request payment =
+        new Request(
+            scenario.getWallet(0),
+            new UUID(scenario.world.getEpochMillis() << 16 | 0x7000, Long.MIN_VALUE),
+            scenario.world.getChain().getHeight() + 30,
+            new Action.Transfer(scenario.wallets.getAddress(0, 1), 100, 10, ""));
+    SignedRequest signed =
+        SignedRequest.signRequest(scenario.world.createWalletSigner(0, 0), payment);
+    assertThat(scenario.awaitOutcome(scenario.wallets.submitRequest(signed), 5))
+        .isEqualTo(State.COMPLETED);
+    assertThat(scenario.simulation.getModel().isCaptured(0)).isFalse();
   }
 }

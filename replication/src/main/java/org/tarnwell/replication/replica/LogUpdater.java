@@ -239,6 +239,7 @@ final class LogUpdater implements LogWriter {
       context.host().scheduleTask(0, parts.synchronizer::fetchIfBehindChain);
     }
     if (header.handoverEpoch() != 0) {
+      log.getStorage().putHandover(certificate);
       parts.certificateSubmitter.onHandover(certificate);
     }
   }

@@ -107,7 +107,16 @@ public final class PeerRequests {
 
   private void sendSnapshotChunk(
       int peer, PeerMessage.FetchSnapshot fetch, @Nullable Replica replica) {
-    Runnable send = () -> sendResponse(peer, () -> archive.findSnapshotChunk(fetch));
+    Runnable send =
+        () -> {
+          PeerMessage chunk = createWithinBudget(peer, () -> archive.findSnapshotChunk(fetch));
+          if (chunk != null) {
+            if (fetch.height() == 0 && replica != null) {
+              replica.parts.certificateSubmitter.sendUnrecordedHandover(peer);
+            }
+            context.sendMessage(peer, chunk);
+          }
+        };
     if (fetch.height() == 0
         && replica != null
         && admitRequest(peer)

@@ -1,5 +1,6 @@
 package org.tarnwell.replication.replica;
 
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.replication.call.CallHandler;
 import org.tarnwell.replication.call.Escalations;
 import org.tarnwell.replication.call.PendingCalls;
@@ -67,7 +68,9 @@ final class ReplicaParts {
     calls = new CallHandler(node, log, sessions, inbound, pendingCalls, escalations, queue);
     writer = new LogUpdater(this);
     meter = new CapacityMeter(timeouts, node.startedAtMicros(), node.getTimeMicros());
-    download = new SnapshotDownload(context, log, writer, meter::getMinNanosPerResult);
+    download =
+        new SnapshotDownload(
+            context, log, writer, meter::getMinNanosPerResult, this::findCertifiedHead);
     backfill = new Backfill(context, log, writer);
     synchronizer =
         new Synchronizer(context, log, writer, download, inboundTags, new AppendPolicy(this));
@@ -75,5 +78,9 @@ final class ReplicaParts {
     handoverPolicy = new HandoverPolicy(context, log, clock);
     timeBounds = new TimeBounds(timeouts.convertToTicks(timeouts.getQueueingMicros()));
     timers = new ReplicaTimers(context, log, clock, escalations, handoverPolicy, timeBounds);
+  }
+
+  private Synchronizer.@Nullable CertifiedHead findCertifiedHead(int peer) {
+    return synchronizer.findCertifiedHead(peer);
   }
 }

@@ -153,6 +153,19 @@ public final class LedgerLog {
     }
   }
 
+  /** Stores a handover's certificate beside the log, since a snapshot may skip its update. */
+  public void putHandover(Certificate certificate) {
+    Certificate stored = findHandover();
+    if (stored == null || stored.header().epoch() < certificate.header().epoch()) {
+      rows.putRow(Certificate.class, Table.HANDOVER.createKey(ledger), certificate);
+    }
+  }
+
+  /** Returns the newest handover that this node has seen certified. */
+  public @Nullable Certificate findHandover() {
+    return rows.findRow(Certificate.class, Table.HANDOVER.createKey(ledger));
+  }
+
   /** Copies the updates from fromHeight to the head into rows that nothing deletes. */
   public void copyVoidUpdates(long fromHeight) {
     for (long height = fromHeight; height <= state.headHeight(); height++) {

@@ -34,7 +34,8 @@ public enum Table {
   INDEX_MIGRATION,
   VOID_UPDATE,
   CHANNEL_HEADS,
-  CHAIN_LEAD;
+  CHAIN_LEAD,
+  HANDOVER;
 
   /** The length of the ordinal and the id, with which every key starts. */
   public static final int PREFIX_BYTES = 1 + Integer.BYTES;

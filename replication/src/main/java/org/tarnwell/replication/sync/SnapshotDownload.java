@@ -1,6 +1,7 @@
 package org.tarnwell.replication.sync;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
@@ -11,6 +12,7 @@ import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerEpochs;
@@ -31,6 +33,9 @@ public final class SnapshotDownload {
   private static final int MIN_CHUNKS_PER_TICK = 8;
   private static final int ATTEMPTS_PER_PEER = 3;
 
+  /** How long a replica asks for a committed update that a peer lacks, before it skips it. */
+  private static final int MISSING_UPDATE_TICKS = 3 * NodeContext.TICKS_PER_BLOCK;
+
   /** A snapshot that is restored and stored as its chunks arrive, so that no event takes long. */
   private record Transfer(
       SnapshotManifest manifest, SnapshotReader reader, SnapshotStore.Draft draft) {}
@@ -39,6 +44,7 @@ public final class SnapshotDownload {
   private final LedgerHead log;
   private final LogWriter writer;
   private final LongSupplier getNanosPerResult;
+  private final IntFunction<Synchronizer.@Nullable CertifiedHead> findCertifiedHead;
   private final CatchUpPolicy policy = new CatchUpPolicy();
   private final RotationDelay rotationDelay;
   private @Nullable Transfer transfer;
@@ -50,11 +56,18 @@ public final class SnapshotDownload {
   /** This node's own time on the peer's chunks, which does not count against the peer. */
   private long restoreMicros;
 
+  private long lastTickHeight;
+  private int unservedTickCount;
   private int attemptCount;
   private int chunkLimit = INITIAL_CHUNK_LIMIT;
 
   public SnapshotDownload(
-      NodeContext context, LedgerHead log, LogWriter writer, LongSupplier getNanosPerResult) {
+      NodeContext context,
+      LedgerHead log,
+      LogWriter writer,
+      LongSupplier getNanosPerResult,
+      IntFunction<Synchronizer.@Nullable CertifiedHead> findCertifiedHead) {
+    this.findCertifiedHead = findCertifiedHead;
     this.getNanosPerResult = getNanosPerResult;
     this.context = context;
     this.log = log;
@@ -85,6 +98,18 @@ public final class SnapshotDownload {
     policy.onAppended(execution.results().size(), getMissingCount());
   }
 
+  /** Counts the ticks without progress since a peer that is ahead answered without updates. */
+  private void countUnservedTick() {
+    boolean isUnserved =
+        getMissingCount() > 0
+            && lastTickHeight == log.getHeight()
+            && log.getEpochs().listHolders().stream()
+                .map(findCertifiedHead::apply)
+                .anyMatch(head -> head != null && head.update().height() > log.getHeight());
+    unservedTickCount = isUnserved ? unservedTickCount + 1 : 0;
+    lastTickHeight = log.getHeight();
+  }
+
   /** Returns whether a peer is sending a certified state above the head. */
   public boolean isTransferring() {
     return transfer != null;
@@ -111,8 +136,10 @@ public final class SnapshotDownload {
 
   /** mustLead is whether this node needs the lead soon, even if it is too slow to catch up. */
   public void onTick(boolean mustLead) {
+    countUnservedTick();
     boolean isNeeded =
         log.findLedger() == null
+            || unservedTickCount > MISSING_UPDATE_TICKS
             || policy.prefersSnapshot(getMissingCount(), getOwnChunkCount())
             || (mustLead && isFarBehind());
     if (!isNeeded) {
@@ -220,7 +247,8 @@ public final class SnapshotDownload {
         || header.height() <= log.getHeight()
         || header.chainHeight() > context.chain().getHeight()
         || offered.chunkCount() < 1
-        || offered.chunkCount() > chunkLimit) {
+        || offered.chunkCount() > chunkLimit
+        || lacksHandover(header.epoch())) {
       return false;
     }
     if (proof == null) {
@@ -229,6 +257,15 @@ public final class SnapshotDownload {
     return proof.getHeader().equals(header)
         && QuorumChecks.isLinked(proof)
         && context.verifyProof(proof.certificate());
+  }
+
+  /** If this node becomes the last holder of a pending epoch's state, it must prove its start. */
+  private boolean lacksHandover(int epoch) {
+    EpochRecord record = log.getEpochs().findEpoch(epoch);
+    Certificate handover = log.getStorage().findHandover();
+    return record != null
+        && record.state() == EpochRecord.State.REGISTERED
+        && (handover == null || handover.header().handoverEpoch() != epoch);
   }
 
   private void installSnapshot(

@@ -11,6 +11,7 @@ import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.PeerMessage;
 
 /** Brings a ledger's certificates to the chain: anchors, handovers, and evidence for a takeover. */
 public final class CertificateSubmitter {
@@ -44,13 +45,7 @@ public final class CertificateSubmitter {
    */
   public void onChainAdvanced(@Nullable QuorumProof proof) {
     ticksSinceBlock = 0;
-    int currentEpoch = log.getEpochs().getRecord().currentEpoch();
-    // Once a pending epoch has committed an update, the handover is not the newest certificate.
-    Certificate stored =
-        log.getId().epoch() > currentEpoch
-            ? log.getStorage().findLastCertificate(currentEpoch)
-            : log.findCertificate();
-    for (QuorumProof held : Arrays.asList(stored, proof)) {
+    for (QuorumProof held : Arrays.asList(findStoredCertificate(), proof)) {
       if (held instanceof Certificate certificate) {
         onHandover(certificate);
         context.submitToReportWindow(certificate);
@@ -58,10 +53,35 @@ public final class CertificateSubmitter {
     }
   }
 
+  /** Returns the highest stored certificate that is not of a pending epoch. */
+  private @Nullable Certificate findStoredCertificate() {
+    Certificate handover = log.getStorage().findHandover();
+    if (handover != null && isUnrecordedHandover(handover)) {
+      return handover;
+    }
+    int currentEpoch = log.getEpochs().getRecord().currentEpoch();
+    // Once a pending epoch has committed an update, the handover is not the newest certificate.
+    return log.getId().epoch() > currentEpoch
+        ? log.getStorage().findLastCertificate(currentEpoch)
+        : log.findCertificate();
+  }
+
+  private boolean isUnrecordedHandover(Certificate certificate) {
+    EpochRecord successor = log.getEpochs().findEpoch(certificate.header().handoverEpoch());
+    return successor != null && successor.state() == EpochRecord.State.REGISTERED;
+  }
+
+  /** Sends the certificate without which peer accepts no snapshot of the pending epoch. */
+  public void sendUnrecordedHandover(int peer) {
+    Certificate stored = findStoredCertificate();
+    if (stored != null && isUnrecordedHandover(stored)) {
+      context.sendMessage(peer, new PeerMessage.Certified(log.getLedgerId(), stored));
+    }
+  }
+
   /** Submits certificate if it is a handover that the chain has not yet recorded. */
   public void onHandover(Certificate certificate) {
-    EpochRecord successor = log.getEpochs().findEpoch(certificate.header().handoverEpoch());
-    if (successor != null && successor.state() == EpochRecord.State.REGISTERED) {
+    if (isUnrecordedHandover(certificate)) {
       context.host().submitTransaction(new Transaction.AddCertificate(certificate));
     }
   }
