@@ -10,8 +10,16 @@ that base, which nobody can reach, although the third member holds every complet
 
 ## Why it stays open
 
-The chain must keep what a majority reports, because it may be committed on the unanimous path. Going back later would change an epoch's recorded end,
-on which every proof relies, and would need evidence that no copy exists, which a late node refutes. No fix was attempted.
+Take a second execution, in which the third member is Byzantine. It prevotes those updates, so they commit on the unanimous path and a wallet gets its receipt. Then it denies
+having seen them. If the certificate reaches no other node, the chain receives the same reports, and after the disk losses every node receives the same messages, as in the first execution.
+A rule that resumes below the base in the first therefore drops a completed payment in the second. No rule can resume at the base, because only its hash remains.
+
+| Option | Result |
+| --- | --- |
+| Once every member has reported, leave out of the base what one report omits | Tried in `tools/check_commit_rule.py`, where it remains as two variants that must fail. With 3 or 5 members, one Byzantine member makes it drop a committed update, without any disk loss. |
+| Lower the base once its reporters say that they lost their disks | Rejected by the argument above. |
+| Keep the window open until every member holds the base | Not built. One member that never confirms would stall every freeze, and a disk loss during that wait leaves the same choice. |
+| Remove the unanimous path, so that only a lock enters the base | Not built. With 3 members every member then holds the base, but every payment would take 3 one-way trips instead of 2, and with 5 or 7 a lock can still lack one member. |
 
 ## Test
 
