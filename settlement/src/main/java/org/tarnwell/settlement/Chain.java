@@ -164,6 +164,8 @@ public final class Chain {
       return;
     }
     state.isFormatTwo = block.version() == 0;
+    state.replayedOutcomeLedgers =
+        block.outcomes().stream().map(outcome -> outcome.base().ledger()).toList();
     for (Transaction transaction : block.transactions()) {
       replayTransaction(transaction, block.height());
     }
@@ -171,6 +173,7 @@ public final class Chain {
         executor.finishBlock(
             block.timestampMs(), block.transactions(), block.deferredLedgers(), block.parameters());
     state.isFormatTwo = false;
+    state.replayedOutcomeLedgers = List.of();
     if (!replayed.equals(block)) {
       throw new IllegalStateException(
           "replay diverged: expected " + block + ", actual " + replayed);

@@ -81,6 +81,12 @@ final class ChainState implements ChainRecords {
   /** Whether the block in progress is a replayed one of format 2, which runs under its rules. */
   boolean isFormatTwo;
 
+  /**
+   * The ledgers whose report windows the replayed block closed. Release 0.3.0 closed them without
+   * the presence of the next epoch's majority, in blocks of the same version.
+   */
+  List<Integer> replayedOutcomeLedgers = List.of();
+
   long poolBalance;
   long burned;
 

@@ -117,6 +117,9 @@ final class Freezes {
         && state.getNextHeight() < ledger.timerStartedAt + getWindowBlocks(selection)) {
       return;
     }
+    if (awaitPresentMajority(ledger)) {
+      return;
+    }
     UpdateId base = ledger.outcome == null ? selection.getBase() : ledger.outcome.base();
     Verdict verdict = decideVerdict(epoch, ledger.reports);
     if (verdict != Verdict.BLAMELESS) {
@@ -124,6 +127,10 @@ final class Freezes {
           ledger, verdict == Verdict.FRAUD ? Vacancy.Cause.FRAUD : Vacancy.Cause.SILENCE);
     } else if (isContested(ledger)) {
       recordContestedStall(ledger);
+      // A redraw resets contestedAt, so the call after this wait does not redraw again.
+      if (awaitPresentMajority(ledger)) {
+        return;
+      }
     }
     vacancies.rankReporters(ledger);
     state.blockOutcomes.add(
@@ -141,6 +148,27 @@ final class Freezes {
       epochs.resumeLedger(ledger, base);
     }
     challengeNewcomers(ledger, epoch);
+  }
+
+  /**
+   * An epoch whose majority is down can neither commit nor freeze. Unless a majority of the seats
+   * has reported or proved its presence during this freeze, starts to remove the others. Returns
+   * whether the window stays open for those removals.
+   */
+  private boolean awaitPresentMajority(LedgerState ledger) {
+    List<Integer> unproven =
+        ledger.seats.stream()
+            .filter(
+                member ->
+                    state.presences.getOrDefault(member, 0L) < ledger.timerStartedAt
+                        && ledger.reports.stream().noneMatch(report -> report.member() == member))
+            .toList();
+    if (2 * unproven.size() < ledger.seats.size()
+        || state.replayedOutcomeLedgers.contains(ledger.id)) {
+      return false;
+    }
+    unproven.forEach(member -> removals.requestRemoval(ledger, member));
+    return unproven.stream().anyMatch(member -> ledger.removals.containsKey(member));
   }
 
   /**

@@ -82,6 +82,7 @@ class BareMajorityTest {
             network.submitInvalid(createFalseVerdict(network.getEpoch(0, 2), redrawn.getFirst())))
         .isEqualTo(ProblemCode.INVALID_TRANSACTION);
     network.commitTransactions(network.createFreeze(0, 5, Verdict.BLAMELESS));
+    network.commitPresences(0);
     assertThat(network.listMembers(0)).isEqualTo(redrawn).doesNotContainAnyElementsOf(COALITION);
     assertThat(countConvicted()).isEqualTo(3);
   }

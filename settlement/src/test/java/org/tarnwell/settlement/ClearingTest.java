@@ -56,6 +56,7 @@ class ClearingTest {
     assertThat(network.getBalance(50)).isEqualTo(70);
     assertThat(network.chain.getPayout(0, withdrawal.proof().result().computeHash()).paid())
         .isTrue();
+    network.commitPresences(0);
 
     assertThat(network.getOutcome(0).base().height()).isEqualTo(4);
   }

@@ -47,8 +47,8 @@ class ReportWindowTest {
                 network.beginReport(0, 1).withVotes(List.of(saved)).signReport(),
                 network.beginReport(0, 2).signReport())));
     network.createBlocks(29);
-    network.submitValid(new Transaction.AddCertificate(network.certifyHeader(saved)));
-    assertThat(network.countBlocksUntilClose(0)).isEqualTo(1);
+    network.commitTransactions(new Transaction.AddCertificate(network.certifyHeader(saved)));
+    assertThat(network.commitPresences(0).outcomes()).hasSize(1);
     assertThat(network.getOutcome(0).base()).isEqualTo(saved.computeId());
   }
 
@@ -102,6 +102,7 @@ class ReportWindowTest {
     network.commitTransactions(anchor);
     network.commitTransactions(
         new Transaction.Freeze(network.createReports(0, 5, Verdict.BLAMELESS)));
+    network.commitPresences(0);
 
     assertThat(network.getOutcome(0).base()).isEqualTo(anchor.certificate().header().computeId());
   }

@@ -6,6 +6,7 @@ import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,11 +14,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.Removal;
+import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Header;
 
@@ -110,6 +116,9 @@ class SeatTest {
           new Transaction.Freeze(
               network.createReports(
                   0, 5, report -> report.withRecovered(isRecovered && report.getMember() == 1))));
+      if (!network.getLedger(0).removals().isEmpty()) {
+        network.commitPresences(0);
+      }
       redrawnAtStall = network.listMembers(0).equals(List.of(1, 2, 3, 4, 5)) ? 0 : stall;
       network.createBlocks(gapBlocks);
     }
@@ -126,7 +135,8 @@ class SeatTest {
         new Transaction.Freeze(
             network.createReports(
                 0, 4, report -> report.withVotes(report.getMember() == 1 ? votes : List.of()))));
-    assertThat(network.countBlocksUntilClose(0)).isEqualTo(30);
+    network.createBlocks(30);
+    assertThat(network.commitPresences(0).outcomes()).hasSize(1);
     assertThat(network.listMembers(0)).filteredOn(member -> member <= 5).hasSizeLessThan(3);
   }
 
@@ -258,21 +268,76 @@ class SeatTest {
     small.reassignLedger(2);
     List<SignedReport> reports = small.createReports(0, 3, Verdict.BLAMELESS);
     small.commitTransactions(new Transaction.Freeze(reports.subList(1, 3)));
-    small.countBlocksUntilClose(0);
-    List<Integer> down = small.listMembers(0).stream().filter(member -> member != 3).toList();
-    assertThat(down).hasSize(2).doesNotContain(1, 2);
+    small.createBlocks(Removals.WAIT_BLOCKS);
+    List<Integer> down = listChallengedMembers(small);
+    assertThat(down).hasSize(2).doesNotContain(1, 2, 3);
 
+    runBlocksWithout(small, down);
+    assertThat(small.getCurrentEpoch(0).state()).isEqualTo(EpochRecord.State.ACTIVE);
+    assertThat(small.listMembers(0))
+        .contains(3)
+        .doesNotContain(1)
+        .doesNotContainAnyElementsOf(down);
+  }
+
+  @Test
+  void wholeRedrawReplacesOnlyTheDrawnOperatorsThatAreDown() {
+    network.commitTransactions(network.createFreeze(0, 5, Verdict.BLAMELESS));
+    network.commitTransactions(network.createFreeze(0, 5, Verdict.BLAMELESS));
+    List<Integer> drawn = listChallengedMembers(network);
+    List<Integer> down = drawn.subList(0, 3);
+
+    runBlocksWithout(network, down);
+    assertThat(network.getCurrentEpoch(0).state()).isEqualTo(EpochRecord.State.ACTIVE);
+    assertThat(network.listMembers(0))
+        .filteredOn(drawn::contains)
+        .isEqualTo(drawn.subList(3, drawn.size()));
+  }
+
+  /** Release 0.3.0 signed such blocks. */
+  @Test
+  void replaysABlockThatRedrawsAndResumesAtOnce() {
+    network.commitTransactions(network.createFreeze(0, 5, Verdict.BLAMELESS));
+    ChainState state =
+        ChainState.restoreState(
+            Encoding.decodeValue(ChainState.Snapshot.class, network.chain.createSnapshot()));
+    state.replayedOutcomeLedgers = List.of(0);
+    TransactionExecutor executor =
+        new TransactionExecutor(
+            state,
+            network.chainSigner,
+            new Verifier(new HashSignatureScheme(), network.chainSigner.getNetworkId()));
+    Transaction freeze = network.createFreeze(0, 5, Verdict.BLAMELESS);
+    Objects.requireNonNull(executor.prepareEffect(freeze)).action().run();
+    Block block = executor.finishBlock(0, List.of(freeze), List.of(), null);
+
+    network.chain.replayBlock(new SignedBlock(block, network.chainSigner.signRecord(block)));
+    EpochRecord resumed = Objects.requireNonNull(network.chain.getReader().findEpoch(0, 3));
+    assertThat(resumed.state()).isEqualTo(EpochRecord.State.ACTIVE);
+    assertThat(resumed.listMembers()).filteredOn(member -> member <= 5).hasSizeLessThan(3);
+  }
+
+  private static List<Integer> listChallengedMembers(TestNetwork network) {
+    return network.getLedger(0).removals().stream().map(Removal::member).toList();
+  }
+
+  private static void runBlocksWithout(TestNetwork network, List<Integer> down) {
     for (int index = 0; index < 20; index++) {
-      IntStream.range(0, 12)
-          .filter(operator -> operator != 1 && !down.contains(operator))
-          .forEach(operator -> small.submitValid(small.createPresence(operator)));
-      small.createBlock();
+      listChallengedMembers(network).stream()
+          .filter(member -> !down.contains(member))
+          .forEach(member -> network.submitValid(network.createPresence(member)));
+      network.createBlock();
     }
-    assertThat(small.listSeats(0)).doesNotContainAnyElementsOf(down);
+  }
 
-    List<Integer> running =
-        small.listMembers(0).stream().filter(member -> !down.contains(member)).toList();
+  @Test
+  void successorLeavesItsOwnLedgersQuorum() {
+    network.commitTransactions(network.createRequest(0, 0, EpochRequest.Kind.RESIGN));
+    int successor = network.reassignLedger(0);
+    assertThat(successor).isPositive();
+    network.createBlocks(100);
+
     expectFailure(
-        "redraw-seats-dead-majority", () -> assertThat(running).hasSizeGreaterThanOrEqualTo(2));
+        "operator-in-own-quorum", () -> assertThat(network.listSeats(0)).doesNotContain(successor));
   }
 }

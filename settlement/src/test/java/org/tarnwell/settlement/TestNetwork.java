@@ -360,6 +360,14 @@ final class TestNetwork {
     return new Transaction.ProvePresence(presence, getSigner(operator).signRecord(presence));
   }
 
+  /** Creates a block in which every member of ledger with a pending removal proves its presence. */
+  Block commitPresences(int ledger) {
+    return commitTransactions(
+        getLedger(ledger).removals().stream()
+            .map(removal -> createPresence(removal.member()))
+            .toArray(Transaction[]::new));
+  }
+
   Transaction.RequestEpoch createRequest(int ledger, int signer, EpochRequest.Kind kind) {
     int epoch =
         kind == EpochRequest.Kind.RENEW

@@ -18,6 +18,8 @@ class HolderLookbackTest {
   void newcomersAskTheLastQuorumThatCommitted(int emptyEpochCount) {
     Scenario scenario = new Scenario(Topology.createTopology(80, 3), 1);
     scenario.world.removeWorkLimits();
+    // The draws depend on the block height. From this one they meet the precondition below.
+    scenario.simulation.runBlocks(2);
     List<Integer> holders = scenario.listMembers();
     SimulatedNetwork.MessageFilter filter =
         scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.SnapshotChunk);

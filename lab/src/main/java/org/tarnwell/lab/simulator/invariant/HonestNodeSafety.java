@@ -154,12 +154,13 @@ public final class HonestNodeSafety implements SimulationObserver {
 
   /** Returns whether block holds evidence that only a quorum's majority vouches for. */
   private boolean hasCapturedVerdict(Block block) {
-    return block.outcomes().stream().anyMatch(outcome -> model.isCaptured(outcome.base().ledger()))
-        || block.transactions().stream()
-            .anyMatch(
-                transaction ->
-                    transaction instanceof Transaction.InvalidUpdate
-                        || transaction instanceof Transaction.AddCertificate);
+    return block.transactions().stream()
+        .anyMatch(
+            transaction ->
+                transaction instanceof Transaction.InvalidUpdate
+                    || transaction instanceof Transaction.AddCertificate
+                    || (transaction instanceof Transaction.Freeze freeze
+                        && model.isCaptured(freeze.reports().getFirst().report().ledger())));
   }
 
   private void checkHandshake(int signer, UpdateId id) {
