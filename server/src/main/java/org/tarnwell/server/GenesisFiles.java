@@ -14,6 +14,7 @@ import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.server.storage.CorruptStoreException;
 import org.tarnwell.server.storage.DurableFiles;
+import org.tarnwell.server.storage.UnreadableSectors;
 
 /** The genesis updates that a node reads from {@code DATA/genesis} on its first start. */
 public final class GenesisFiles {
@@ -43,7 +44,7 @@ public final class GenesisFiles {
     List<Update> updates = new ArrayList<>();
     for (Path file : listFiles(dataDirectory)) {
       try {
-        Content content = Encoding.decodeValue(Content.class, Files.readAllBytes(file));
+        Content content = Encoding.decodeValue(Content.class, UnreadableSectors.readFile(file));
         if (content.version() != VERSION) {
           throw new MalformedException(
               "version=" + content.version() + " is unsupported; expected " + VERSION);

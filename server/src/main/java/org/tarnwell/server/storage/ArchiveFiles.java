@@ -185,7 +185,7 @@ final class ArchiveFiles implements AutoCloseable {
     try {
       FileChannel source = takeReader(id.fileNumber());
       try {
-        LogSegment.readFully(source, stored, id.offset());
+        LogSegment.readFully(source, getPath(id.fileNumber()), stored, id.offset());
       } finally {
         releaseReader(id.fileNumber(), source);
       }

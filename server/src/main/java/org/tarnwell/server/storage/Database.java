@@ -501,6 +501,7 @@ final class Database implements AutoCloseable {
       return new CorruptStoreException(
           directory, String.valueOf(exception.getMessage()), exception);
     }
+    UnreadableSectors.throwIfDamaged(directory, exception);
     return new UncheckedIOException(
         "store=" + directory + " failed: " + exception.getMessage(), new IOException(exception));
   }

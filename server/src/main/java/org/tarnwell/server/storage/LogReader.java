@@ -15,7 +15,7 @@ final class LogReader {
       return null;
     }
     ByteBuffer header = ByteBuffer.allocate(WriteAheadLog.HEADER_BYTES);
-    LogSegment.readFully(file.channel(), header, 0);
+    LogSegment.readFully(file.channel(), file.path(), header, 0);
     LogSegment segment =
         new LogSegment(file, header.getLong(Integer.BYTES), header.getLong(Integer.BYTES + 8));
     segment.endOffset = WriteAheadLog.HEADER_BYTES;
@@ -25,7 +25,7 @@ final class LogReader {
   /** Indexes the records of segment, up to the first that is torn or from an earlier use. */
   static void readRecords(LogSegment segment) throws IOException {
     ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(segment.file.channel().size()));
-    LogSegment.readFully(segment.file.channel(), content, 0);
+    LogSegment.readFully(segment.file.channel(), segment.file.path(), content, 0);
     content.position(WriteAheadLog.HEADER_BYTES);
     while (content.remaining() >= 2 * Integer.BYTES) {
       int start = content.position();

@@ -59,7 +59,7 @@ final class LogSegment {
   byte[] readBytes(Extent extent) throws IOException {
     ByteBuffer value = ByteBuffer.allocate(extent.length());
     try {
-      readFully(file.channel(), value, extent.offset());
+      readFully(file.channel(), file.path(), value, extent.offset());
     } catch (EOFException exception) {
       throw new CorruptStoreException(file.path(), "the file is truncated", exception);
     }
@@ -80,11 +80,19 @@ final class LogSegment {
     return (int) checksum.getValue();
   }
 
-  static void readFully(FileChannel channel, ByteBuffer target, long offset) throws IOException {
-    while (target.hasRemaining()) {
-      if (channel.read(target, offset + target.position()) < 0) {
-        throw new EOFException("no byte at offset=" + (offset + target.position()));
+  /** Throws {@link CorruptStoreException} for an unreadable sector. */
+  static void readFully(FileChannel channel, Path path, ByteBuffer target, long offset)
+      throws IOException {
+    try {
+      while (target.hasRemaining()) {
+        if (channel.read(target, offset + target.position()) < 0) {
+          throw new EOFException("no byte at offset=" + (offset + target.position()));
+        }
       }
+    } catch (IOException failure) {
+      UnreadableSectors.throwIfDamaged(
+          path, offset + target.position(), target.remaining(), failure);
+      throw failure;
     }
   }
 }

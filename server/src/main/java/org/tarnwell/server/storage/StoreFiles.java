@@ -50,7 +50,8 @@ public final class StoreFiles {
     if (Files.notExists(current)) {
       throw new CorruptStoreException(directory, "file=CURRENT is missing", null);
     }
-    String name = Files.readString(current, StandardCharsets.ISO_8859_1).strip();
+    String name =
+        new String(UnreadableSectors.readFile(current), StandardCharsets.ISO_8859_1).strip();
     if (!name.matches("MANIFEST-[0-9]{1,20}")) {
       throw new CorruptStoreException(directory, "file=CURRENT names no manifest", null);
     }
@@ -78,6 +79,9 @@ public final class StoreFiles {
           }
         }
       }
+    } catch (IOException failure) {
+      UnreadableSectors.throwIfDamaged(manifest, 0, Long.MAX_VALUE, failure);
+      throw failure;
     }
   }
 }

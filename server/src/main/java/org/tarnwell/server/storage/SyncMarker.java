@@ -55,7 +55,7 @@ final class SyncMarker implements AutoCloseable {
           "file=" + FILE_NAME + " has size=" + Files.size(file) + "; expected " + SIZE_BYTES,
           null);
     }
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+    ByteBuffer content = ByteBuffer.wrap(UnreadableSectors.readFile(file));
     // The check value tells a damaged version, which means lost state, from another release's
     // store.
     int version = content.getInt(0);
