@@ -140,7 +140,7 @@ public final class NodeServer {
       List<Update> genesis = store.isEmpty() ? GenesisFiles.readUpdates(dataDirectory) : List.of();
       new IndexMigration(store, store::syncBlocking).migrateStore(new SecureRandom().nextLong());
       try {
-        runtime.startNode(genesis);
+        runtime.startNode(genesis, redeemer::stopPolling);
       } catch (InvalidUpdateException exception) {
         if (genesis.isEmpty()) {
           throw exception;
@@ -160,7 +160,6 @@ public final class NodeServer {
               + config.peerListen()
               + " api_listen="
               + config.apiListen());
-      redeemer.stopPolling();
       Throwable failure = runLoop.apply(loop);
       if (failure instanceof CorruptStoreException corruption) {
         throw corruption;

@@ -25,8 +25,9 @@ import org.tarnwell.server.http.HttpClientConnection;
 import org.tarnwell.server.runtime.Log;
 
 /**
- * Redeems the operator's seized stakes while the node's start blocks the core loop. The conversion
- * of a large store can outlast both silence_blocks and the period for a redemption.
+ * Redeems the operator's seized stakes until the node has read the chain to its tip. That read,
+ * like the conversion of a large store, can outlast both silence_blocks and the period for a
+ * redemption.
  */
 final class StartupRedeemer implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -53,7 +54,7 @@ final class StartupRedeemer implements AutoCloseable {
         }
       }
     } catch (InterruptedException _) {
-      // The node has started, and redeems by itself from now on.
+      // The node has read the chain, and redeems by itself from now on.
     }
   }
 

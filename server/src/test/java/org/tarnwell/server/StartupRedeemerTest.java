@@ -56,6 +56,24 @@ class StartupRedeemerTest {
     }
   }
 
+  /** The node stays below the tip, as one with an empty store does on a long chain. */
+  @Test
+  void startedNodeRedeemsASeizedStakeBeforeItHasReadTheChain(@TempDir Path directory)
+      throws Exception {
+    try (ServerFixture fixture = new ServerFixture(directory, 1000)) {
+      fixture.startNode();
+      fixture.node.ignoresBlocks = true;
+      seizeStake(fixture, directory);
+
+      waitUntil(
+          "the stake is redeemed",
+          () ->
+              getAccount(fixture).stakes().stream()
+                  .anyMatch(stake -> stake.status() == StakeRecord.Status.REDEEMED));
+      assertThat(fixture.node.blocks).isEmpty();
+    }
+  }
+
   /** Only a new JVM reads a hosts file. The chain listens on 127.0.0.1. */
   @ParameterizedTest
   @ValueSource(strings = {"tarnwell_chain", "two-addresses"})

@@ -43,6 +43,7 @@ final class StubNode implements NodeEvents, NodeQueries {
   volatile Health health = Health.SERVING;
   volatile int operator;
   volatile boolean isReadingChain;
+  volatile boolean ignoresBlocks;
   volatile List<NodeStatus.ReplicaStatus> formerReplicas = List.of();
   volatile Consumer<Runnable> stopHandler = Runnable::run;
   volatile long oldestKeptHeight;
@@ -73,7 +74,9 @@ final class StubNode implements NodeEvents, NodeQueries {
 
   @Override
   public void onBlocks(BlockPage page) {
-    blocks.addAll(page.blocks());
+    if (!ignoresBlocks) {
+      blocks.addAll(page.blocks());
+    }
   }
 
   @Override

@@ -24,6 +24,7 @@ final class ChainFollower {
   private final RocksStore store;
   private boolean connected;
   private @Nullable String fork;
+  private @Nullable Runnable onFirstTip;
   private int retryMs = MIN_RETRY_MS;
 
   ChainFollower(
@@ -43,8 +44,13 @@ final class ChainFollower {
     return fork;
   }
 
+  void startPolling(Runnable onFirstTip) {
+    this.onFirstTip = onFirstTip;
+    pollBlocks();
+  }
+
   /** The first request on a connection does not wait, so the node learns the tip at once. */
-  void pollBlocks() {
+  private void pollBlocks() {
     boolean wait = connected && fork == null;
     long height = node.getChainHeight();
     String path = "/v1/blocks?from=" + (height + 1) + (wait ? "&wait=true" : "");
@@ -80,6 +86,10 @@ final class ChainFollower {
       store.syncWrites(() -> {});
     }
     updateFork(page, heldHeight);
+    if (onFirstTip != null && page.tipHeight() > 0 && node.getChainHeight() == page.tipHeight()) {
+      onFirstTip.run();
+      onFirstTip = null;
+    }
     if (fork != null) {
       loop.runAfter(FORK_RETRY_MS, TimeUnit.MILLISECONDS, this::pollBlocks);
     } else if (node.getChainHeight() > previousHeight || !waited) {

@@ -175,12 +175,15 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     }
   }
 
-  /** Starts the state machine, and returns once all that it wrote is durable. */
-  public void startNode(List<Update> genesis) {
+  /**
+   * Starts the state machine, and returns once all that it wrote is durable. onFirstTip runs when
+   * the node first holds the chain's newest block.
+   */
+  public void startNode(List<Update> genesis, Runnable onFirstTip) {
     node.startNode(genesis);
     updateHostedLedgers();
     store.syncBlocking();
-    follower.pollBlocks();
+    follower.startPolling(onFirstTip);
     scheduleHeapCheck();
   }
 
