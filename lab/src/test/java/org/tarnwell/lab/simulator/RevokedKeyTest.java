@@ -29,11 +29,15 @@ class RevokedKeyTest {
   }
 
   private void completeAction(Action action) {
+    commitAction(action);
+    scenario.simulation.runBlocks(0.5);
+  }
+
+  private void commitAction(Action action) {
     assertThat(
             scenario.awaitOutcome(
                 scenario.wallets.submitRequest(scenario.wallets.signRequest(wallet, action, 5)), 2))
         .isEqualTo(State.COMPLETED);
-    scenario.simulation.runBlocks(0.5);
   }
 
   private ReadAccess getReadAccess(int node) {
@@ -67,9 +71,25 @@ class RevokedKeyTest {
   }
 
   @Test
-  void partitionedMemberGrantsNoRevokedKey() {
+  void partitionedMemberGrantsNoKeyAfterTheActivityTimeout() {
     isolateMember();
     completeAction(new Action.RemoveViewKey(viewKey));
+    scenario.simulation.runBlocks(0.3);
+    assertThat(getReadAccess(MEMBER)).isEqualTo(ReadAccess.UNKNOWN);
+
+    scenario.faults.killNode(MEMBER, 0.1);
+    scenario.simulation.runBlocks(0.3);
+    assertThat(getReadAccess(MEMBER)).isEqualTo(ReadAccess.UNKNOWN);
+
+    scenario.world.getNetwork().getDropFilters().clear();
+    scenario.simulation.runBlocks(1);
+    assertThat(getReadAccess(MEMBER)).isEqualTo(ReadAccess.DENIED);
+  }
+
+  @Test
+  void partitionedMemberGrantsNoRevokedKey() {
+    isolateMember();
+    commitAction(new Action.RemoveViewKey(viewKey));
     assertThat(getReadAccess(0)).isEqualTo(ReadAccess.DENIED);
     ReadAccess access = getReadAccess(MEMBER);
 
