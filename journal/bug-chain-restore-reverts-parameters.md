@@ -13,4 +13,4 @@ equals an earlier version, which is a newer backup restored beside a standby hos
 **Test.** `ChainParametersTest`. Three of its cases failed before, and the standby case fails without its condition. The tester's script failed before and passes.
 
 **Cost.** One optional key in the chain's store, which earlier releases ignore. An edit that coincides with such a start is not published; the chain logs
-`genesis_parameters_outdated` at every start until the file matches. Versions from before this release are not recorded, so the standby case covers only later ones.
+`genesis_parameters_outdated` at every start until the file matches. The fix [missed two cases](bug-chain-restore-reinstates-auditor.md).

@@ -28,6 +28,7 @@ import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.admin.AdminEndpoint;
+import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.storage.DirectoryLock;
 
 /** Backups of a stopped node. OperatorIT covers a running one. */
@@ -92,6 +93,23 @@ class BackupTest {
     assertThat(storeFile).hasContent("old content");
     assertThat(Path.of(previous, "store/000001.sst")).hasContent("new content");
     assertThat(operator.resolve("data/restored")).exists();
+  }
+
+  @Test
+  void restoreOnANewHostListsNoLostOperator() throws IOException {
+    Path config = operator.resolve("config.json");
+    Files.writeString(
+        config, Files.readString(config).replaceFirst("\\{", "{\"lost_operators\": [1],"));
+    Path second = directory.resolve("second.zip");
+    runMain("operator", "backup", "--dir", operator, "--output", second).requireSuccess();
+
+    Path restored = directory.resolve("restored");
+    runMain("operator", "restore", "--dir", restored, second).requireSuccess();
+
+    assertThat(
+            Json.readValue(NodeConfig.class, Files.readAllBytes(restored.resolve("config.json")))
+                .lostOperators())
+        .isNull();
   }
 
   @Test

@@ -18,6 +18,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.server.config.ResourceLimits;
+import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.storage.RocksStore;
 import org.tarnwell.server.testing.LoopThread;
 import org.tarnwell.settlement.Genesis;
 
@@ -49,8 +52,8 @@ class ChainParametersTest {
     fixture.close();
   }
 
-  /** Runs the chain until the node has a new block. */
-  private void runChain(NetworkParameters parameters) throws Exception {
+  private LoopThread startChain(NetworkParameters parameters, int blockIntervalMs)
+      throws Exception {
     Genesis genesis =
         Json.readValue(Genesis.class, Files.readAllBytes(directory.resolve("genesis.json")));
     fixture.writeJson(
@@ -58,7 +61,7 @@ class ChainParametersTest {
         new Genesis(
             genesis.version(),
             genesis.networkId(),
-            genesis.blockIntervalMs(),
+            blockIntervalMs,
             genesis.blockCapacity(),
             genesis.stakeAmount(),
             genesis.operators(),
@@ -67,7 +70,12 @@ class ChainParametersTest {
             parameters));
     // Operator 3 has no node.
     ChainServer.markNewNetwork(directory.resolve("chain-data"));
-    LoopThread chain = fixture.startChain();
+    return fixture.startChain();
+  }
+
+  /** Runs the chain until the node has a new block. */
+  private void runChain(NetworkParameters parameters) throws Exception {
+    LoopThread chain = startChain(parameters, 5);
     String health = ServerFixture.readPath(fixture.chainPort, "/health");
     long height = Long.parseLong(health.replaceAll("(?s).*\"chain_height\":\"(\\d+)\".*", "$1"));
     waitUntil("the node has a new block", () -> fixture.node.blocks.size() > height);
@@ -168,14 +176,45 @@ class ChainParametersTest {
     assertThat(listPublishedParameters()).containsExactly(original, changed, original);
   }
 
+  @Test
+  void restartBeforeTheFirstBlockRevertsNothing() throws Exception {
+    eraseTipMarker();
+    fixture.stopServer(startChain(original, 600_000));
+    runChain(original);
+    assertThat(listPublishedParameters()).containsExactly(original, changed);
+  }
+
+  /** Release 0.3.0 stored no versions of the file. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void fileFromBeforeAnUpgradeRevertsNothing(boolean hasRunSinceUpgrade) throws Exception {
+    try (CoreLoop loop = new CoreLoop();
+        RocksStore store =
+            new RocksStore(directory.resolve("chain-data/store"), ResourceLimits.DEFAULTS, loop)) {
+      byte[] versionsKey = {'p'};
+      assertThat(store.getValue(versionsKey)).isNotNull();
+      store.deleteKey(versionsKey);
+      store.syncBlocking();
+    }
+    if (hasRunSinceUpgrade) {
+      runChain(changed);
+    }
+    runChainAfterReboot(original);
+    assertThat(listPublishedParameters()).containsExactly(original, changed);
+  }
+
   private void runChainAfterReboot(NetworkParameters parameters) throws Exception {
+    eraseTipMarker();
+    runChain(parameters);
+  }
+
+  private void eraseTipMarker() throws Exception {
     Path store = directory.resolve("chain-data/store");
     Path newer = Files.move(store, directory.resolve("newer"));
     // A start on an empty store signs nothing, and erases the host's tip marker.
     fixture.stopServer(fixture.launchChain());
     Files.move(store, Files.createTempDirectory(directory, "lost").resolve("store"));
     Files.move(newer, store);
-    runChain(parameters);
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.tarnwell.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tarnwell.server.testing.Polling.waitUntil;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -37,6 +38,7 @@ import org.tarnwell.server.admin.AdminListeners;
 import org.tarnwell.server.chain.ChainRuntime;
 import org.tarnwell.server.http.Liveness;
 import org.tarnwell.server.testing.LoopThread;
+import org.tarnwell.server.testing.Polling;
 
 class ChainRecoveryTest {
   @TempDir Path directory;
@@ -137,6 +139,34 @@ class ChainRecoveryTest {
     assertThat(fixture.sendGet(fixture.chainPort, "/v1/chain").statusCode()).isEqualTo(503);
     startLastNode(0);
     requireOneGrowingHistory();
+  }
+
+  /** The node keeps polling the chain, which asks only the address in its blocks. */
+  @Test
+  void recoveryEndsAlthoughANodeHasMoved() throws Exception {
+    replaceDirectory(true);
+    LoopThread chain = fixture.launchChain();
+    waitForOperators("operators=[3]");
+    fixture.stopServer(chain);
+    fixture.stopServer(nodeThread);
+    int movedPort = Polling.findFreePort();
+    Path config = directory.resolve("node.json");
+    Files.writeString(
+        config,
+        Files.readString(config).replace("\"" + fixture.apiPort + "\"", "\"" + movedPort + "\""));
+    fixture.startNode();
+    startLastNode(0);
+    assertThat(fixture.sendGet(movedPort, "/health").statusCode()).isEqualTo(200);
+
+    fixture.launchChain();
+    waitUntil(
+        "the first round ends",
+        () -> !ServerFixture.readPath(fixture.chainPort, "/ready").contains("is asking the nodes"));
+    // 8 more rounds, and 400 block intervals.
+    Thread.sleep(Duration.ofSeconds(2));
+
+    int status = fixture.sendGet(fixture.chainPort, "/ready").statusCode();
+    expectFailure("chain-waits-for-moved-node", () -> assertThat(status).isEqualTo(200));
   }
 
   @Test

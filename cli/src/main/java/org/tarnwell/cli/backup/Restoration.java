@@ -31,12 +31,12 @@ import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.storage.CorruptStoreException;
 import org.tarnwell.server.storage.DirectoryLock;
 import org.tarnwell.server.storage.DurableFiles;
+import org.tarnwell.server.storage.QuarantinedStores;
 import org.tarnwell.server.storage.StoreFiles;
 
 /** Restores a backup for a stopped process. Its store is moved aside, and no key is touched. */
 public final class Restoration {
   private static final String RESTORED_MARKER = "restored";
-  private static final String PREVIOUS_PREFIX = "before-restore-";
   private static final String STAGING_PREFIX = "partial-restore-";
   private static final String STAGING_PATTERN = STAGING_PREFIX + "[0-9]+";
 
@@ -56,7 +56,8 @@ public final class Restoration {
               ? ""
               : "\nThe previous data is in "
                   + previousData
-                  + ". Delete it once the process serves again.")
+                  + ". Delete it once the process serves again and, for a node,"
+                  + " `operator status` shows every history as complete.")
           + (missingFiles.isEmpty()
               ? ""
               : "\nThe backup lacks "
@@ -239,7 +240,7 @@ public final class Restoration {
     Path store = dataDirectory.resolve(DirectoryLock.STORE_DIRECTORY);
     Path previous = null;
     if (Files.exists(store, LinkOption.NOFOLLOW_LINKS)) {
-      previous = Files.createTempDirectory(dataDirectory, PREVIOUS_PREFIX);
+      previous = Files.createTempDirectory(dataDirectory, QuarantinedStores.RESTORE_PREFIX);
       Files.move(store, previous.resolve(DirectoryLock.STORE_DIRECTORY));
       DurableFiles.syncPath(previous);
       DurableFiles.syncPath(dataDirectory);
@@ -260,6 +261,8 @@ public final class Restoration {
     config.put(kind.property, kind.fileName);
     config.put("key_file", ProcessFiles.KEY_FILE);
     config.put("data_directory", ProcessFiles.DATA_DIRECTORY);
+    // A listed operator may have returned since the backup, and hold the last copy of a payment.
+    config.remove("lost_operators");
     ProcessFiles files = new ProcessFiles(getDirectory());
     if (config.replace("admin_token_file", ProcessFiles.ADMIN_TOKEN_FILE) != null) {
       Files.deleteIfExists(files.getAdminTokenFile());

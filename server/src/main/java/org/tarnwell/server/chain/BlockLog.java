@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.NodeHealth;
@@ -88,7 +89,8 @@ public final class BlockLog {
       chain.replayBlock(signed);
       overviewIndex.addBlock(signed.block(), chain.getReader());
     }
-    Block tip = readTip();
+    parameterEdits.importVersions(LongStream.rangeClosed(1, getHeight()).mapToObj(this::readBlock));
+    Block tip = readBlock(getHeight());
     clock.recordTimestamp(tip.timestampMs());
     // A crash can leave a block that is readable but not durable.
     store.syncBlocking();
@@ -103,9 +105,9 @@ public final class BlockLog {
     }
   }
 
-  private Block readTip() {
-    byte[] tip = Objects.requireNonNull(store.getValue(createBlockKey(getHeight())));
-    return Encoding.decodeValue(SignedBlock.class, tip).block();
+  private Block readBlock(long height) {
+    byte[] block = Objects.requireNonNull(store.getValue(createBlockKey(height)));
+    return Encoding.decodeValue(SignedBlock.class, block).block();
   }
 
   /** Returns whether the log ends with the last block that this host published since its boot. */
@@ -162,7 +164,10 @@ public final class BlockLog {
       appendBlock();
     } else {
       store.syncBlocking();
-      tipMarker.writeHash(Hashing.hashRecord(readTip()));
+      // With the marker, a restart before the next block would take a restored file for an edit.
+      if (isCurrent || parameterEdits.isProcessed()) {
+        tipMarker.writeHash(Hashing.hashRecord(readBlock(getHeight())));
+      }
     }
   }
 

@@ -2,8 +2,10 @@ package org.tarnwell.server.chain;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Encoding;
@@ -32,6 +34,17 @@ final class ParameterEdits {
     if (stored != null) {
       versions.addAll(Encoding.decodeValue(FileVersions.class, stored).versions());
     }
+  }
+
+  /** Release 0.3.0 stored no versions, so those in its blocks stand in. Reads blocks only then. */
+  void importVersions(Stream<Block> blocks) {
+    if (versions.isEmpty()) {
+      blocks.map(Block::parameters).filter(Objects::nonNull).forEachOrdered(this::appendVersion);
+    }
+  }
+
+  boolean isProcessed() {
+    return !versions.isEmpty() && versions.getLast().equals(configured);
   }
 
   /** From now on the file's present values are no edit. */

@@ -16,13 +16,16 @@ import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.Log;
 
 /**
- * The damaged stores that a node has moved aside. Their intact rows may be the last copy of an
- * update, so they stay readable. They are open only while needed, because an operator may delete
- * them. Confined to the core loop.
+ * The stores that were moved aside for damage or by a restore. Their intact rows may be the last
+ * copy of an update, so they stay readable. They are open only while needed, because an operator
+ * may delete them. Confined to the core loop.
  */
 public final class QuarantinedStores implements AutoCloseable {
   /** Follows the name of the store's directory. */
   public static final String NAME_INFIX = "-corrupt-";
+
+  /** Starts the name of the directory into which a restore moves the store's directory. */
+  public static final String RESTORE_PREFIX = "before-restore-";
 
   private static final int OPEN_SECONDS = 60;
 
@@ -41,10 +44,17 @@ public final class QuarantinedStores implements AutoCloseable {
     if (!isOpen) {
       isOpen = true;
       loop.runAfter(OPEN_SECONDS, TimeUnit.SECONDS, this::close);
-      try (DirectoryStream<Path> directories =
-          Files.newDirectoryStream(
-              liveDirectory.resolveSibling("."), liveDirectory.getFileName() + NAME_INFIX + "*")) {
-        directories.forEach(this::openDatabase);
+      Path parent = liveDirectory.resolveSibling(".");
+      String name = String.valueOf(liveDirectory.getFileName());
+      try (DirectoryStream<Path> damaged =
+              Files.newDirectoryStream(parent, name + NAME_INFIX + "*");
+          DirectoryStream<Path> replaced = Files.newDirectoryStream(parent, RESTORE_PREFIX + "*")) {
+        damaged.forEach(this::openDatabase);
+        for (Path directory : replaced) {
+          if (Files.isDirectory(directory.resolve(name))) {
+            openDatabase(directory.resolve(name));
+          }
+        }
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
       }

@@ -62,6 +62,17 @@ class DamagedRowsTest {
   }
 
   @Test
+  void storeThatARestoreReplacedStaysReadable() throws IOException {
+    Files.move(directory, Files.createDirectory(root.resolve("before-restore-1")).resolve("store"));
+    Path withoutStore = Files.createDirectory(root.resolve("before-restore-2"));
+    try (CoreLoop loop = new CoreLoop();
+        RocksStore store = new RocksStore(directory, ResourceLimits.DEFAULTS, loop)) {
+      assertThat(store.listQuarantinedStores()).hasSize(1).allSatisfy(this::requireIntactRows);
+    }
+    assertThat(withoutStore).isEmptyDirectory();
+  }
+
+  @Test
   void quarantinedStoreStaysReadable() throws IOException {
     Files.move(directory, root.resolve("store-corrupt-1"));
     Files.createDirectory(root.resolve("store-corrupt-unreadable"));
