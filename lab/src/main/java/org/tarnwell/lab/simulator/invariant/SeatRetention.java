@@ -19,6 +19,7 @@ import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.StakeEvent;
@@ -90,6 +91,7 @@ public final class SeatRetention implements SimulationObserver {
     block.outcomes().stream()
         .filter(outcome -> outcome.verdict() == Verdict.BLAMELESS)
         .forEach(outcome -> recordStall(getSeats(outcome.base().ledger()), block.height()));
+    block.ledgers().forEach(ledger -> recordPendingRedraw(ledger, block.height()));
     for (StakeEvent event : block.stakeEvents()) {
       LedgerSeats seats = getSeats(event.ledger());
       if (event.kind() == StakeEvent.Kind.SEIZED) {
@@ -160,6 +162,24 @@ public final class SeatRetention implements SimulationObserver {
 
   private @Nullable EpochRecord findEpoch(UpdateId update) {
     return world.getChain().findEpoch(update.ledger(), update.epoch());
+  }
+
+  /**
+   * A second stall redraws the quorum in the block that challenges the newcomers. The outcome comes
+   * later, and a conviction in between changes its verdict.
+   */
+  private void recordPendingRedraw(LedgerRecord ledger, long height) {
+    LedgerSeats seats = getSeats(ledger.id());
+    int operator = world.getChain().getCurrentEpoch(ledger.id()).operator();
+    seats.isRedrawDue |=
+        ledger.takeover() != null
+            && height <= seats.stalledAt + CONTESTED_PERIOD_BLOCKS
+            && !world.getChain().getOperator(operator).convicted()
+            && ledger.removals().stream()
+                .anyMatch(
+                    removal ->
+                        removal.requestedAt() == height
+                            && !seats.members.contains(removal.member()));
   }
 
   private static void recordStall(LedgerSeats seats, long height) {
