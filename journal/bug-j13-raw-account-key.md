@@ -12,6 +12,9 @@
 
 **What is open.** The ledger and `Wallet.withdrawFunds` get 32 bytes, and cannot tell a mistyped key from a new account whose address was checked. The column `public_key` of an import names new wallets by design.
 
+The Java SDK's manual of 0.3.0 has programs pass `AccountAddress.parseAddress(text).key()`, so the balance check would refuse their first withdrawal to a new account. An overload for `AccountAddress` leaves that method as it is.
+Marking the keys that were parsed from hexadecimal would refuse a program that stores a checked key, and miss one that decodes the digits itself.
+
 **Tests.** `WalletRepeatIT.rawAccountNeedsABalanceUnlessTheWithdrawalIsARepeat`, and "a raw account key" in `repeats.test.ts`, which failed before the fix.
 `WithdrawalTest.mistypedRawKeyReceivesNoWithdrawal` is marked as expected to fail.
 

@@ -8,7 +8,7 @@
 
 **Cause.** Both SDKs looked for earlier use only if the key was the current one. Only the command line searched the history.
 
-**Fix.** Both refuse a key that the history shows as replaced. A wallet whose signing key is still that of its address skips the search, so a first recovery is not delayed.
+**Fix.** Both refuse a key that the history shows as replaced. A wallet whose signing key is still that of its address skipped the search, which was [a bug](bug-recovery-reinstalls-stolen-key.md).
 
 **Tests.** `WalletRepeatIT.repeatedRecoveryDoesNotReinstallAReplacedKey`, and "a repeated recovery" in `repeats.test.ts`, which failed before the fix.
 

@@ -8,7 +8,7 @@
 
 **Cause.** The later change [used up the id](bug-revoked-view-key-returns.md) of the earlier one, which then signed the next id.
 
-**Fix.** In both SDKs, a change whose id another one has taken fails with a conflict. Only a revocation goes on. A call that has not signed yet is concurrent with the other one, and may still apply after it. `view-key add` has a new key, so it signs only the first id, which any revocation uses up.
+**Fix.** In both SDKs, a change whose id another one has taken fails with a conflict. A revocation went on, which was [a bug](bug-retrying-revocation-undoes-later-addition.md). A call that has not signed yet is concurrent with the other one, and may still apply after it. `view-key add` has a new key, so it signs only the first id, which any revocation uses up.
 
 **Tests.** `WalletRepeatIT.retryingAdditionDoesNotUndoALaterRevocation`, and "an addViewKey that is still retrying" in `repeats.test.ts`, which failed before the fix.
 

@@ -11,7 +11,7 @@
 **Fix.** In both SDKs, the additions and removals of one view key share a sequence of derived ids, and so do the changes that one recovery key signs. A change takes the first id without an outcome, and the next after a conflict.
 Once it has applied, every earlier signature's id is used. This needs no ledger rule. The signing key's own rotation keeps a random id: it invalidates that key's other requests anyway, and a thief who holds the key could consume a predictable id.
 
-**Tests.** `sdk-typescript/test/repeats.test.ts`: "a delayed addViewKey", with and without the repeat, and "a delayed recovery" failed before the fix. "a revocation applies although" covers the conflict.
+**Tests.** `sdk-typescript/test/repeats.test.ts`: "a delayed addViewKey", with and without the repeat, and "a delayed recovery" failed before the fix. "a revocation whose id" covers the conflict.
 
 **Cost.** One lookup per earlier change of that key, and a proof of absence, which waits while the members backfill their history. A client of the HTTP API gets the guarantee only with these ids.
 

@@ -1,12 +1,11 @@
 // docs/client.md, "Other operations", key changes.
 import { parseAddress } from "./address.js";
 import { ConflictError } from "./errors.js";
-import { MAX_PAGE_ENTRIES } from "./history-reader.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
 import type { RequestSender } from "./request-sender.js";
 import type { Action } from "./schema.generated.js";
 import type { CallOptions } from "./timeouts.js";
-import { OUTCOME_TYPES, type WalletEntry } from "./verification.js";
+import { isPosting, OUTCOME_TYPES, type Posting } from "./verification.js";
 import type { WalletReader } from "./wallet-reader.js";
 
 /**
@@ -15,48 +14,60 @@ import type { WalletReader } from "./wallet-reader.js";
  */
 export async function sendOrderedChange(
   { outcomes, sender }: { outcomes: OutcomeReader; sender: RequestSender },
-  action: Action,
+  action: Extract<Action, { key: string }>,
   computeId: (slotIndex: number) => string,
   signal: AbortSignal,
 ): Promise<RequestResult> {
   for (let slotIndex = 0; ; slotIndex++) {
     const id = computeId(slotIndex);
     try {
-      if (await outcomes.findOutcome(id, "current", signal)) continue;
-      const result = await sender.submitOnce({ id, action, isNewId: false }, signal);
-      if (!result.isRepeat) return result;
+      const outcome = await outcomes.findOutcome(id, "current", signal);
+      const result = outcome
+        ? undefined
+        : await sender.submitOnce({ id, action, isNewId: false }, signal);
+      if (result && !result.isRepeat) return result;
+      if (action.kind !== "set_signing_key") continue;
+      const isInstalled = outcome
+        ? isPosting(outcome.proof.result) && setsSigningKey(outcome.proof.result, action.key)
+        : result?.status === "completed";
+      if (!isInstalled) continue;
     } catch (cause) {
       if (signal.aborted) return { id, status: "unknown", cause };
       if (!(cause instanceof ConflictError)) throw cause;
-      // The other change may be the later one, which only a revocation can safely override.
-      if (action.kind !== "remove_view_key") {
-        throw new ConflictError(
-          `another key change has taken id=${id}, so this one did not apply: check the wallet's keys, and repeat it if it is still needed`,
-        );
-      }
+      // The other change may be the later one.
+      throw new ConflictError(
+        `another key change has taken id=${id}, so this one did not apply: check the wallet's keys, and repeat it if it is still needed`,
+      );
     }
+    // This slot is newer than the history in which the caller has searched for the key.
+    throw createReplacedKeyError(action.key);
   }
 }
 
-function setsSigningKey({ type, counterparty = "" }: WalletEntry, publicKey: string): boolean {
+export function createReplacedKeyError(publicKey: string): ConflictError {
+  return new ConflictError(
+    `key=${publicKey} has been replaced, and may have been stolen, so nothing was revoked: rotate to a new key`,
+  );
+}
+
+function setsSigningKey({ type, counterparty = "" }: Posting, publicKey: string): boolean {
   return type === "signing_key_set" && parseAddress(counterparty).key === publicKey;
 }
 
-/** Throws unless the wallet's newest own request made publicKey its signing key. */
+/** Throws unless the wallet's newest own request made publicKey its signing key for the first time. */
 export async function requireUnusedSigningKey(
   reader: WalletReader,
   publicKey: string,
   options: CallOptions,
 ): Promise<void> {
-  let end = (await reader.getHistory({ ...options, limit: 0 })).sequence;
-  while (end > 0n) {
-    const limit = Math.min(MAX_PAGE_ENTRIES, Number(end));
-    end -= BigInt(limit);
-    const { entries } = await reader.getHistory({ ...options, after: end, limit });
-    const newest = entries.findLast(({ type }) => OUTCOME_TYPES.includes(type));
-    if (newest && setsSigningKey(newest, publicKey)) return;
-    if (newest) break;
+  let wasInstalled = parseAddress(reader.address).key === publicKey;
+  let isUnused = false;
+  for await (const entry of reader.readStatement(options)) {
+    if (!OUTCOME_TYPES.includes(entry.type)) continue;
+    isUnused = !wasInstalled && setsSigningKey(entry, publicKey);
+    wasInstalled ||= isUnused;
   }
+  if (isUnused) return;
   throw new ConflictError(
     `key=${publicKey} already is the signing key and has been used, so nothing was revoked: keep it, and rotate to a new key`,
   );

@@ -22,7 +22,12 @@ import {
 } from "./errors.js";
 import { computeRecoveryId, computeViewKeyChangeId, createRequestId, parseId } from "./ids.js";
 import { normalizeRecord } from "./json.js";
-import { hasBeenSigningKey, requireUnusedSigningKey, sendOrderedChange } from "./key-changes.js";
+import {
+  createReplacedKeyError,
+  hasBeenSigningKey,
+  requireUnusedSigningKey,
+  sendOrderedChange,
+} from "./key-changes.js";
 import { getKeyInfo, type KeyInfo, type KeyRole, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
 import type { RequestResult } from "./outcome-reader.js";
@@ -346,41 +351,39 @@ export class Wallet extends WalletReader {
     const earlierKeys = await readCurrentKeys();
     if (earlierKeys.signingKey === publicKey) return confirmRepeat(earlierKeys);
     checkRecoveryKey(earlierKeys, ownRecoveryKey, false);
+    // Only a recovery key can replace itself, so one that was there before is still the caller's.
+    const hadRecoveryKey = earlierKeys.recoveryKey !== undefined;
+    let result: RequestResult;
     try {
-      const wasRotated = earlierKeys.signingKey !== parseAddress(this.address).key;
-      if (wasRotated && (await hasBeenSigningKey(reader, publicKey, options))) {
-        throw new ConflictError(
-          `key=${publicKey} has been replaced, and may have been stolen, so nothing was revoked: rotate to a new key`,
+      if (await hasBeenSigningKey(reader, publicKey, options))
+        throw createReplacedKeyError(publicKey);
+      if (!hadRecoveryKey && !nextReader) {
+        throw new FormatError(
+          "key has no seed, which is needed to check afterwards that nobody has set a recovery key",
         );
       }
+      result = await this.#changeKey("set_signing_key", key, "signing", options);
     } catch (error) {
       if (!(error instanceof ConflictError || hasProblemCode(error, "unauthorized"))) throw error;
-      // An earlier call's request may have installed the key during the history scan.
+      // An earlier call's request may have installed the key since the first read.
       const keys = await readCurrentKeys();
       if (keys.signingKey !== publicKey) throw error;
       return confirmRepeat(keys);
     }
-    // Only a recovery key can replace itself, so one that was there before is still the caller's.
-    const hadRecoveryKey = earlierKeys.recoveryKey !== undefined;
-    if (!hadRecoveryKey && !nextReader) {
-      throw new FormatError(
-        "key has no seed, which is needed to check afterwards that nobody has set a recovery key",
-      );
-    }
-    const result = await this.#changeKey("set_signing_key", key, "signing", options);
     // An earlier call may have replaced this object's key in the meantime.
     const isReplaced = result.status === "unknown" && hasProblemCode(result.cause, "unauthorized");
     const needsCheck = isReplaced || (result.status === "completed" && !hadRecoveryKey);
     if (!nextReader || !needsCheck) return result;
     let laterKeys: WalletKeys;
     try {
-      laterKeys = await readKeys(nextReader, options);
+      reader = nextReader;
+      laterKeys = await readKeys(reader, options);
     } catch (cause) {
       return { id: result.id, status: "unknown", cause };
     }
-    if (isReplaced && laterKeys.signingKey !== publicKey) return result;
+    if (isReplaced) return laterKeys.signingKey === publicKey ? confirmRepeat(laterKeys) : result;
     checkRecoveryKey(laterKeys, ownRecoveryKey, true);
-    return isReplaced ? { id: NIL, status: "completed" } : result;
+    return result;
   }
 
   /** Returns the public key. */

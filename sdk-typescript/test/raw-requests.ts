@@ -9,9 +9,20 @@ export async function sendRawTransfer(
   { id, to, amount, memo = "" }: { id: string; to: string; amount: bigint; memo?: string },
   timeoutMs?: number,
 ): Promise<RequestResult> {
+  const action: Action = { kind: "transfer", recipient: to, amount, maxFee: 1n, memo };
+  return sendRawAction(client, key, id, action, timeoutMs);
+}
+
+/** As sendRawTransfer, for any action. */
+export async function sendRawAction(
+  client: NetworkClient,
+  key: WalletKey,
+  id: string,
+  action: Action,
+  timeoutMs?: number,
+): Promise<RequestResult> {
   const wallet = new Wallet(client, key);
   const expiry = (await client.getHead(key.ledger)).chainHeight + 30n;
-  const action: Action = { kind: "transfer", recipient: to, amount, maxFee: 1n, memo };
   const signer = new RequestSigner(key.seed, client.network.networkId);
   const signed = await signer.signAlone({ wallet: wallet.address, id, expiry, action });
   return wallet.sendRequest(signed, { timeoutMs });

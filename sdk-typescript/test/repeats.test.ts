@@ -238,7 +238,7 @@ for (const isRepeated of [true, false]) {
   });
 }
 
-test("a revocation applies although a delayed addViewKey takes its id first", async () => {
+test("a revocation whose id a delayed addViewKey takes is a conflict, and its repeat applies", async () => {
   const { wallet, key } = await createFundedWallet(3);
   const viewKey = createKeyForWallet(wallet.address, "view");
   const deliver = await delaySubmission(key, (owner, options) =>
@@ -252,6 +252,7 @@ test("a revocation applies although a delayed addViewKey takes its id first", as
       return fetch(url, init);
     },
   });
+  await assert.rejects(new Wallet(slowClient, key).revokeViewKey(viewKey), ConflictError);
   assert.equal((await new Wallet(slowClient, key).revokeViewKey(viewKey)).status, "completed");
   const { entries } = await wallet.getHistory({ limit: 2 });
   assert.deepEqual(
@@ -350,6 +351,45 @@ test("an addViewKey that is still retrying does not undo a later revocation", as
   await assert.rejects(new Wallet(slowClient, key).addViewKey(viewKey), ConflictError);
   assert.deepEqual((await wallet.getHistory()).keys.viewKeys, []);
 });
+
+test("a revocation that is still retrying does not undo a later addViewKey", async () => {
+  const { wallet, key } = await createFundedWallet(3);
+  const viewKey = createKeyForWallet(wallet.address, "view");
+  await wallet.addViewKey(viewKey);
+  let addition: Promise<unknown> | undefined;
+  const slowClient = cluster.createClient({
+    async fetch(url, init) {
+      if (`${init?.body}`.includes("remove_view_key")) addition ??= wallet.addViewKey(viewKey);
+      await addition;
+      return fetch(url, init);
+    },
+  });
+  await assert.rejects(new Wallet(slowClient, key).revokeViewKey(viewKey), ConflictError);
+  assert.deepEqual((await wallet.getHistory()).keys.viewKeys, [getKeyInfo(viewKey).publicKey]);
+});
+
+for (const isReplaced of [false, true]) {
+  test(`a recovery does not sign a key that was installed after its history scan, with isReplaced=${isReplaced}`, async () => {
+    const { wallet } = await createFundedWallet(4);
+    const recoveryKey = await addRecoveryKey(wallet);
+    const recovery = new Wallet(client, recoveryKey);
+    const key = createKeyForWallet(wallet.address, "signing");
+    const keys = isReplaced ? [key, createKeyForWallet(wallet.address, "signing")] : [key];
+    const slowRecovery = new Wallet(client, recoveryKey);
+    slowRecovery.readStatement = async function* (options) {
+      yield* recovery.readStatement(options);
+      for (const nextKey of keys.splice(0)) await recovery.rotateKey(nextKey);
+    };
+    const repeat = slowRecovery.rotateKey(key);
+    if (isReplaced) await assert.rejects(repeat, ConflictError);
+    else assert.equal(formatResult(await repeat), "completed repeat");
+    const { entries } = await recovery.getHistory();
+    assert.equal(
+      entries.filter(({ type }) => type === "signing_key_set").length,
+      isReplaced ? 2 : 1,
+    );
+  });
+}
 
 test("a raw account key must be that of an account with a balance", async () => {
   const { wallet } = await createFundedWallet(3);

@@ -31,10 +31,8 @@ import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.client.transport.JdkTransport;
 import org.tarnwell.client.transport.Transport;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Batch;
 import org.tarnwell.protocol.api.Call;
-import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.wallet.AccountAddress;
@@ -57,41 +55,6 @@ class WalletRepeatIT {
   private Path payee;
   private String payerAddress;
   private String payeeAddress;
-
-  /** Withholds every submission, and passes on all other exchanges. */
-  private static final class DelayingTransport implements Transport {
-    private final Transport network = new JdkTransport();
-    private final CompletableFuture<SignedRequest> delayedRequest = new CompletableFuture<>();
-    private volatile boolean isDelaying = true;
-
-    @Override
-    public void sendExchange(Exchange exchange, ResponseHandler handler) {
-      if (isDelaying && exchange.uri().getPath().equals("/v1/batch")) {
-        for (LedgerCall call : Encoding.decodeValue(Batch.class, exchange.body()).calls()) {
-          if (call.call() instanceof Call.Submit submit) {
-            delayedRequest.complete(submit.request());
-            handler.onFailure(new IOException("delayed"));
-            return;
-          }
-        }
-      }
-      network.sendExchange(exchange, handler);
-    }
-
-    NetworkClient openClient() throws IOException {
-      return NetworkClient.openNetwork(
-          cluster.processes.getNetworkFile(),
-          ClientOptions.DEFAULTS
-              .withTransport(this)
-              .withTimeout(TestCluster.TIMEOUT)
-              .withExpiryBlocks(Limits.MAX_EXPIRY_BLOCKS - 5));
-    }
-
-    @Override
-    public void close() {
-      network.close();
-    }
-  }
 
   /** Delays each read of history entries until release completes. */
   private static final class HistoryDelayingTransport implements Transport {
@@ -154,7 +117,7 @@ class WalletRepeatIT {
   private SignedRequest interceptRequest(Path keyFile, Function<Wallet, Object> operation)
       throws IOException {
     DelayingTransport transport = new DelayingTransport();
-    try (NetworkClient client = transport.openClient()) {
+    try (NetworkClient client = transport.openClient(cluster)) {
       var _ = operation.apply(client.loadWallet(keyFile));
       return transport.delayedRequest.join();
     }
@@ -200,7 +163,7 @@ class WalletRepeatIT {
     PublicKey recoveryKey = KeyFiles.readPublicPart(recovery).publicKey();
     SignedRequest first = interceptRequest(payer, wallet -> wallet.rotateKey(newKey, recoveryKey));
     DelayingTransport transport = new DelayingTransport();
-    try (NetworkClient delayed = transport.openClient();
+    try (NetworkClient delayed = transport.openClient(cluster);
         NetworkClient client = cluster.openClient()) {
       CompletableFuture<RequestResult> repeat =
           delayed.loadWallet(payer).rotateKey(newKey, recoveryKey);
@@ -248,7 +211,7 @@ class WalletRepeatIT {
   void retryingAdditionDoesNotUndoALaterRevocation() throws Exception {
     PublicKey viewKey = generateKey(KeyFile.Role.VIEW).getPublicKey();
     DelayingTransport transport = new DelayingTransport();
-    try (NetworkClient delayed = transport.openClient();
+    try (NetworkClient delayed = transport.openClient(cluster);
         NetworkClient client = cluster.openClient()) {
       CompletableFuture<RequestResult> addition = delayed.loadWallet(payer).addViewKey(viewKey);
       transport.delayedRequest.join();
@@ -259,6 +222,24 @@ class WalletRepeatIT {
       assertThatThrownBy(wallet.addNewViewKey(viewKey)::join)
           .hasMessageContaining("different content");
       assertThat(wallet.getBalance().join().state().getKeys().viewKeys()).isEmpty();
+    }
+  }
+
+  @Test
+  void retryingRevocationDoesNotUndoALaterAddition() throws Exception {
+    PublicKey viewKey = generateKey(KeyFile.Role.VIEW).getPublicKey();
+    DelayingTransport transport = new DelayingTransport();
+    try (NetworkClient delayed = transport.openClient(cluster);
+        NetworkClient client = cluster.openClient()) {
+      Wallet wallet = client.loadWallet(payer);
+      wallet.addViewKey(viewKey).join();
+      CompletableFuture<RequestResult> revocation =
+          delayed.loadWallet(payer).revokeViewKey(viewKey);
+      transport.delayedRequest.join();
+      assertThat(wallet.addViewKey(viewKey).join().status()).isEqualTo(Status.COMPLETED);
+      transport.isDelaying = false;
+      assertThatThrownBy(revocation::join).hasMessageContaining("another key change");
+      assertThat(wallet.getBalance().join().state().getKeys().viewKeys()).containsExactly(viewKey);
     }
   }
 
@@ -568,6 +549,60 @@ class WalletRepeatIT {
               "pay", payer, "--to", payeeAddress, "--amount", 1, "--id", id, "--dry-run");
       assertThat(run.exitCode()).as("%s", run).isEqualTo(2);
     }
+  }
+
+  @Test
+  void dryRunReportsWhatAUsedIdWouldDo() throws Exception {
+    UUID paidId = UUID.randomUUID();
+    cluster
+        .runWallet("pay", payer, "--to", payeeAddress, "--amount", 6000, "--id", paidId)
+        .requireSuccess();
+    previewPayment(paidId, 6).requireFailure("different content");
+    // The balance no longer covers the amount, which a repeat does not need.
+    assertThat(previewPayment(paidId, 6000).requireSuccess().getValue("repeat")).isEqualTo(true);
+
+    UUID rejectedId = UUID.randomUUID();
+    cluster.runWallet("pay", payer, "--to", payeeAddress, "--amount", 5000, "--id", rejectedId);
+    cluster.runCluster("fund", "--to", payerAddress, "--amount", 5000).requireSuccess();
+    previewPayment(rejectedId, 5000).requireFailure("used up");
+
+    UUID pendingId = UUID.randomUUID();
+    interceptRequest(
+        payer, wallet -> wallet.sendPayment(pendingId, Address.parseAddress(payeeAddress), 5, ""));
+    previewPayment(pendingId, 6).requireFailure("different content");
+    assertThat(previewPayment(pendingId, 5).requireSuccess().output()).doesNotContain("repeat");
+    assertThat(cluster.getBalance(payee)).isEqualTo("6000");
+  }
+
+  private CommandRun previewPayment(UUID id, long amount) throws Exception {
+    return cluster.runWallet(
+        "pay", payer, "--to", payeeAddress, "--amount", amount, "--id", id, "--dry-run");
+  }
+
+  @Test
+  void depositInFlightAppliesOnceAlthoughItsRepeatNamesAReplacedKey() throws Exception {
+    Object oldAccount = new AccountAddress(KeyFiles.readPublicPart(payer).publicKey());
+    Path second = recoverWallet("second.key");
+    cluster.runWallet("withdraw", second, "--amount", 100).requireSuccess();
+    UUID id = UUID.randomUUID();
+    DelayingTransport transport = new DelayingTransport();
+    try (NetworkClient delayed = transport.openClient(cluster)) {
+      Wallet wallet = delayed.loadWallet(second);
+      CompletableFuture<?> first = wallet.depositFunds(id, wallet.getSigner(), 100);
+      transport.delayedTransaction.join();
+      cluster
+          .runWallet("withdraw", second, "--amount", 100, "--account", oldAccount)
+          .requireSuccess();
+      cluster
+          .runWallet("deposit", second, "--amount", 100, "--id", id, "--account-key", payer)
+          .requireSuccess();
+      transport.isDelaying = false;
+      first.join();
+    }
+    String balance = cluster.getBalance(second);
+    expectFailure(
+        "deposit-in-flight-from-another-account",
+        () -> assertThat(balance).isEqualTo("" + (OPENING_BALANCE - 100)));
   }
 
   @Test

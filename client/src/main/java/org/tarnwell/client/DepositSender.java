@@ -1,5 +1,7 @@
 package org.tarnwell.client;
 
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -33,29 +35,15 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
       WalletView latest = history.readLatest(wallet, deadlineNs);
       AccountOrder.Deposit deposit = new AccountOrder.Deposit(wallet.address(), amount);
       PublicKey key = account.getPublicKey();
-      PublicKey signingKey = latest.state().getKeys().signingKey();
       AppliedOrder earlier = null;
       ChainClient chain = client.getChain();
-      if (!signingKey.equals(wallet.address().key())
-          && !isNewId
+      if (!isNewId
           && chain.retryQuery(() -> chain.getOrderStatus(key, id), deadlineNs).appliedAt() == 0) {
         // Each page has its own timeout, or no repeat could finish in a long history.
         long scanStartNs = System.nanoTime();
-        Map<PublicKey, Long> otherKeys = FormerKeys.readReplacementHeights(client, wallet);
+        SigningKeyHistory keyHistory = SigningKeyHistory.readHistory(client, wallet);
         deadlineNs += System.nanoTime() - scanStartNs;
-        otherKeys.put(signingKey, Long.MIN_VALUE);
-        // Only the orders of earlier keys are awaited. The signing key can sign at any time, and a
-        // later key may be a thief's, who could empty this account during the wait.
-        boolean isLaterKey = false;
-        for (var other : otherKeys.entrySet()) {
-          isLaterKey |= other.getKey().equals(key);
-          if (isLaterKey) {
-            other.setValue(Long.MIN_VALUE);
-          }
-        }
-        if (otherKeys.remove(key) != null) {
-          earlier = findFormerOrder(id, otherKeys, deposit, deadlineNs);
-        }
+        earlier = findFormerOrder(id, computeLastExpiries(keyHistory, key), deposit, deadlineNs);
       }
       AppliedOrder order =
           earlier != null
@@ -81,18 +69,42 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
   }
 
   /**
+   * Maps each other account that shares its ids with account to the height through which its order
+   * is awaited. That is -1 for a key that never preceded account: it may be a thief's, who could
+   * empty account during the wait.
+   */
+  private static Map<PublicKey, Long> computeLastExpiries(
+      SigningKeyHistory history, PublicKey account) {
+    List<PublicKey> keys = history.getKeys();
+    int accountIndex = keys.lastIndexOf(account);
+    if (accountIndex < 0) {
+      return Map.of();
+    }
+    Map<PublicKey, Long> lastExpiries = new LinkedHashMap<>();
+    for (int index = 0; index < keys.size(); index++) {
+      long lastExpiry =
+          index < accountIndex
+              ? history.getReplacementHeight(index) + LEDGER_LAG_BLOCKS + Limits.MAX_EXPIRY_BLOCKS
+              : -1;
+      lastExpiries.merge(keys.get(index), lastExpiry, Math::max);
+    }
+    lastExpiries.remove(account);
+    return lastExpiries;
+  }
+
+  /**
    * The chain applies an id once per account, and a rotation changes the wallet's own account.
    * Returns the deposit with id from the account of another of its keys, or null once none can
    * apply.
    */
   private @Nullable AppliedOrder findFormerOrder(
-      UUID id, Map<PublicKey, Long> formerKeys, AccountOrder.Deposit deposit, long deadlineNs)
+      UUID id, Map<PublicKey, Long> lastExpiries, AccountOrder.Deposit deposit, long deadlineNs)
       throws InterruptedException {
     ChainClient chain = client.getChain();
-    for (var former : formerKeys.entrySet()) {
-      PublicKey key = former.getKey();
-      long lastExpiry = former.getValue() + LEDGER_LAG_BLOCKS + Limits.MAX_EXPIRY_BLOCKS;
-      while (true) {
+    while (true) {
+      PublicKey awaitedKey = null;
+      for (var other : lastExpiries.entrySet()) {
+        PublicKey key = other.getKey();
         // Read first: an order that applies between the two queries then shows in the second.
         long balance = chain.retryQuery(() -> chain.getAccount(key), deadlineNs).balance();
         ChainFact.OrderStatus status =
@@ -108,17 +120,19 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
           }
           return new AppliedOrder(key, status.appliedAt());
         }
-        if (status.appliedAt() > 0
-            || balance < deposit.amount()
-            || status.chainHeight() > lastExpiry) {
-          break;
+        if (status.appliedAt() == 0
+            && balance >= deposit.amount()
+            && status.chainHeight() <= other.getValue()) {
+          awaitedKey = key;
         }
-        chain.sleepBeforeRetry(
-            deadlineNs,
-            "an order with this id from the account of the replaced key %s can apply until height=%d"
-                .formatted(key, lastExpiry));
       }
+      if (awaitedKey == null) {
+        return null;
+      }
+      chain.sleepBeforeRetry(
+          deadlineNs,
+          "an order with this id from the account of the replaced key %s can apply until height=%d"
+              .formatted(awaitedKey, lastExpiries.get(awaitedKey)));
     }
-    return null;
   }
 }

@@ -7,8 +7,6 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
-import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.WalletKeys;
 
@@ -48,19 +46,17 @@ record KeyChanger(
       }
       requireRecoveryKey(keys, publicKey, expectedRecoveryKey);
       try {
-        if (!keys.signingKey().equals(reader.address().key())
-            && FormerKeys.readReplacementHeights(client, reader).containsKey(publicKey)) {
-          throw new ClientException(
-              ProblemCode.CONFLICT,
-              "no key was revoked: key %s has been replaced, and may have been stolen. Rotate to a new key"
-                  .formatted(publicKey));
+        if (SigningKeyHistory.readHistory(client, reader).getKeys().contains(publicKey)) {
+          throw createReplacedKeyError(publicKey);
         }
         result = sendChange(new Action.SetSigningKey(publicKey));
       } catch (ClientException exception) {
-        if (exception.getCode() != ProblemCode.UNAUTHORIZED) {
+        // An earlier call's request may have installed the key since the first read.
+        if ((exception.getCode() != ProblemCode.UNAUTHORIZED
+                && exception.getCode() != ProblemCode.CONFLICT)
+            || !readKeys(reader, newReader).signingKey().equals(publicKey)) {
           throw exception;
         }
-        // If no earlier call's request has installed the new key, this read fails in the same way.
         return confirmEarlierRotation(newReader, publicKey, expectedRecoveryKey);
       }
       if (result.status() == Status.COMPLETED) {
@@ -79,22 +75,24 @@ record KeyChanger(
     }
   }
 
+  static ClientException createReplacedKeyError(PublicKey key) {
+    return new ClientException(
+        ProblemCode.CONFLICT,
+        "no key was revoked: key %s has been replaced, and may have been stolen. Rotate to a new key"
+            .formatted(key));
+  }
+
   /**
-   * Returns the result of the rotation to newKey, if that is the wallet's newest applied request. A
-   * key that has signed since may have been stolen, and may have added view keys.
+   * Returns the result of the first rotation to newKey, if that is the wallet's newest applied
+   * request. A key that has signed since may have been stolen, and may have added view keys.
    */
   private RequestResult confirmEarlierRotation(
       WalletReader newReader, PublicKey newKey, @Nullable PublicKey expectedRecoveryKey)
       throws InterruptedException {
-    HistoryReader history = client.getHistoryReader();
-    WalletView latest = history.readLatest(newReader, client.computeDeadlineNs());
-    requireRecoveryKey(latest.state().getKeys(), newKey, expectedRecoveryKey);
+    requireRecoveryKey(readKeys(newReader), newKey, expectedRecoveryKey);
     Result.WalletEntry newest =
-        history.findNewestEntry(
-            newReader, latest, client::computeDeadlineNs, entry -> entry.type().isRequestOutcome());
-    if (newest == null
-        || newest.type() != EntryType.SIGNING_KEY_SET
-        || !new Address(reader.address().ledger(), newKey).equals(newest.counterparty())) {
+        SigningKeyHistory.readHistory(client, newReader).findUnusedInstallation(newKey);
+    if (newest == null) {
       throw new ClientException(
           ProblemCode.CONFLICT,
           "no key was revoked: key %s is the signing key already, and has been in use. To replace it, rotate to a new key"

@@ -1,6 +1,7 @@
 package org.tarnwell.client;
 
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -88,28 +89,33 @@ final class RequestSender {
         .exceptionally(failure -> RequestTracker.createUnknown(newId, null, failure));
   }
 
-  private RequestResult sendInFreeSlot(IntFunction<UUID> deriveId, Action action, long deadlineNs)
+  private RequestResult sendInFreeSlot(
+      IntFunction<UUID> deriveId, Action.KeyChange change, long deadlineNs)
       throws InterruptedException {
     for (int slot = 0; ; slot++) {
       UUID id = deriveId.apply(slot);
       long expiry =
           Scheduler.awaitResult(client.chooseExpiry(wallet.address().ledger(), deadlineNs));
-      if (tracker
-          .findCurrentOutcome(wallet, id, expiry - Limits.MAX_EXPIRY_BLOCKS, deadlineNs)
-          .isEmpty()) {
-        SignedRequest signed =
-            Scheduler.awaitResult(signer.signRequest(createRequest(id, expiry, action)));
+      Request request = createRequest(id, expiry, change);
+      Optional<Answer.Outcome> outcome =
+          tracker.findCurrentOutcome(wallet, id, expiry - Limits.MAX_EXPIRY_BLOCKS, deadlineNs);
+      if (outcome.isEmpty()) {
+        SignedRequest signed = Scheduler.awaitResult(signer.signRequest(request));
         try {
           return Scheduler.awaitResult(tracker.sendRequest(wallet, signed, false, deadlineNs));
         } catch (ConflictException _) {
-          // The other change may be the later one, which only a revocation can safely override.
-          if (!(action instanceof Action.RemoveViewKey)) {
-            throw new ClientException(
-                ProblemCode.CONFLICT,
-                "another key change has taken id=%s, so this one did not apply. Check the wallet's keys, and repeat it if it is still needed"
-                    .formatted(id));
-          }
+          // The other change may be the later one.
+          throw new ClientException(
+              ProblemCode.CONFLICT,
+              "another key change has taken id=%s, so this one did not apply. Check the wallet's keys, and repeat it if it is still needed"
+                  .formatted(id));
         }
+      }
+      // This slot may be newer than the history in which the caller has searched for the key.
+      if (change instanceof Action.SetSigningKey
+          && outcome.get().proof().result() instanceof Result.Posting entry
+          && OutcomeChecks.hasSameContent(request, entry)) {
+        throw KeyChanger.createReplacedKeyError(change.key());
       }
     }
   }
@@ -163,8 +169,44 @@ final class RequestSender {
         .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 
+  /** Returns or throws what {@link #sendOnce} would, or nothing if that would send payment. */
+  Optional<RequestResult> findRepeat(UUID id, Action.Transfer payment, long deadlineNs)
+      throws InterruptedException {
+    Request request = createRequest(id, 0, payment);
+    Optional<Answer.Outcome> outcome = tracker.findCurrentOutcome(wallet, id, deadlineNs);
+    if (outcome.isPresent()) {
+      return Optional.of(
+          Scheduler.awaitResult(tracker.finishRequest(wallet, request, outcome.get(), deadlineNs)));
+    }
+    requireUnreservedId(id, deadlineNs);
+    SignedRequest stored = pending == null ? null : findOwnRequest(pending, id);
+    if (stored != null && !hasSameContent(request, stored)) {
+      throw createPendingConflict(id);
+    }
+    return Optional.empty();
+  }
+
+  /** The ledger refuses the signature of a key that has been replaced. */
+  private @Nullable SignedRequest findOwnRequest(PendingRequests store, UUID id) {
+    SignedRequest signed = store.findRequest(id);
+    return signed != null && signed.getSigner().equals(publicKey) ? signed : null;
+  }
+
+  private static boolean hasSameContent(Request request, SignedRequest stored) {
+    return OutcomeChecks.hasSameContent(
+        request, new Result.Rejection(stored.request(), Reason.EXPIRED));
+  }
+
+  private static ClientException createPendingConflict(UUID id) {
+    return new ClientException(
+        ProblemCode.CONFLICT,
+        "id="
+            + id
+            + " has a pending request with different content, which may still apply; get its status before you pay under another id");
+  }
+
   /** Throws {@link ReservedIdException} if {@link #sendOnce} would refuse a payment under id. */
-  void checkPaymentId(UUID id, long deadlineNs) throws InterruptedException {
+  private void checkPaymentId(UUID id, long deadlineNs) throws InterruptedException {
     // The id of a batch's row or of a refund may have any form.
     if (mayBeReserved(id) && tracker.findCurrentOutcome(wallet, id, deadlineNs).isEmpty()) {
       requireUnreservedId(id, deadlineNs);
@@ -261,9 +303,8 @@ final class RequestSender {
   private RequestResult sendStored(
       PendingRequests store, boolean isAlone, UUID id, Action action, long deadlineNs)
       throws InterruptedException {
-    SignedRequest signed = store.findRequest(id);
-    // The ledger refuses the signature of a key that has been replaced.
-    if (signed == null || !signed.getSigner().equals(publicKey)) {
+    SignedRequest signed = findOwnRequest(store, id);
+    if (signed == null) {
       return Scheduler.awaitResult(
           signIfAbsent(
               id,
@@ -275,8 +316,7 @@ final class RequestSender {
                       .runBlocking(() -> storeAndSend(store, isAlone, created, deadlineNs))));
     }
     Request request = createRequest(id, 0, action);
-    if (OutcomeChecks.hasSameContent(
-        request, new Result.Rejection(signed.request(), Reason.EXPIRED))) {
+    if (hasSameContent(request, signed)) {
       return awaitStored(
           store,
           id,
@@ -287,13 +327,7 @@ final class RequestSender {
     // The stored request may be the mistaken repeat, and this one the original.
     Answer.Outcome outcome =
         Scheduler.awaitResult(wallet.outcomes().findOutcome(id, 0, deadlineNs))
-            .orElseThrow(
-                () ->
-                    new ClientException(
-                        ProblemCode.CONFLICT,
-                        "id="
-                            + id
-                            + " has a pending request with different content, which may still apply; get its status before you pay under another id"));
+            .orElseThrow(() -> createPendingConflict(id));
     store.deleteRequest(id);
     return Scheduler.awaitResult(tracker.finishRequest(wallet, request, outcome, deadlineNs));
   }

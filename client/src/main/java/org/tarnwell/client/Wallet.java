@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -158,16 +159,15 @@ public final class Wallet {
     return sender.sendOpening(client.computeDeadlineNs());
   }
 
-  /** Fails with {@link ReservedIdException} if a payment under id would. Sends nothing. */
-  public CompletableFuture<UUID> checkPaymentId(UUID id) {
+  /**
+   * Returns the result that payment under id would repeat, or nothing if id has no outcome. Fails
+   * with CONFLICT or {@link ReservedIdException} if the payment would. Sends nothing.
+   */
+  public CompletableFuture<Optional<RequestResult>> checkPaymentId(UUID id, Payment payment) {
     long deadlineNs = client.computeDeadlineNs();
-    return client
-        .getScheduler()
-        .runBlocking(
-            () -> {
-              sender.checkPaymentId(id, deadlineNs);
-              return id;
-            });
+    Action.Transfer transfer =
+        new Action.Transfer(payment.recipient(), payment.amount(), 0, payment.memo());
+    return client.getScheduler().runBlocking(() -> sender.findRepeat(id, transfer, deadlineNs));
   }
 
   /** Pays under a new id. */
@@ -590,7 +590,7 @@ public final class Wallet {
   /** Follows the outcome of id if it withdrew amount to a replaced key, or else throws conflict. */
   private RequestResult repeatFormerWithdrawal(UUID id, long amount, ConflictException conflict)
       throws InterruptedException {
-    for (PublicKey key : FormerKeys.readReplacementHeights(client, reader).keySet()) {
+    for (PublicKey key : SigningKeyHistory.readHistory(client, reader).getKeys()) {
       Action earlier = new Action.Withdraw(key, amount);
       if (OutcomeChecks.hasSameContent(
           new Request(getAddress(), id, 0, earlier), conflict.getProof().result())) {

@@ -1,6 +1,8 @@
 package org.tarnwell.cli.wallet;
 
 import java.io.IOException;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +64,7 @@ final class PaymentCommands {
         description = "Print the recipient, amount and fee, and send nothing.")
     private boolean dryRun;
 
-    record Preview(Address to, long amount, long fee, String memo) {}
+    record Preview(Address to, long amount, long fee, String memo, @Nullable Boolean repeat) {}
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -122,6 +124,19 @@ final class PaymentCommands {
       }
     }
 
+    private int previewRepeat(Payment payment, long fee, RequestResult earlier) {
+      String status = earlier.status().name().toLowerCase(Locale.ROOT);
+      if (earlier.status() != RequestResult.Status.COMPLETED
+          && earlier.status() != RequestResult.Status.UNKNOWN) {
+        throw new CommandException(
+            "id=%s is used up: its payment ended as %s. To pay, give a new --id."
+                .formatted(earlier.id(), status));
+      }
+      return printResult(
+          new Preview(payment.recipient(), payment.amount(), fee, payment.memo(), true),
+          "Would pay nothing: this payment was sent already, and its status is " + status + ".");
+    }
+
     private int sendPayment(NetworkClient client, Wallet wallet) {
       Payment payment = getPayment();
       long fee = wallet.getFee().join();
@@ -132,7 +147,10 @@ final class PaymentCommands {
         if (request != null) {
           refuseFinishedRequest(wallet, request, view.header().timeMillis());
         } else if (id.isChosen()) {
-          wallet.checkPaymentId(id.getId()).join();
+          Optional<RequestResult> earlier = wallet.checkPaymentId(id.getId(), payment).join();
+          if (earlier.isPresent()) {
+            return previewRepeat(payment, fee, earlier.get());
+          }
         }
         long balance = view.getBalance();
         if (payment.amount() > balance - fee) {
@@ -145,7 +163,7 @@ final class PaymentCommands {
               "the recipient's wallet is not open; check the address with its owner");
         }
         return printResult(
-            new Preview(payment.recipient(), payment.amount(), fee, payment.memo()),
+            new Preview(payment.recipient(), payment.amount(), fee, payment.memo(), null),
             "Would pay " + terms);
       }
       // Refuses an unusual fee.

@@ -1,0 +1,60 @@
+package org.tarnwell.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.EntryType;
+
+/**
+ * The signing keys that a wallet has had. The ledger allows a rotation to any earlier key, so the
+ * current key implies nothing about them.
+ */
+final class SigningKeyHistory {
+  private final List<PublicKey> keys = new ArrayList<>();
+  private final List<Long> replacementHeights = new ArrayList<>();
+  private Result.@Nullable WalletEntry newestRequest;
+
+  private SigningKeyHistory(PublicKey firstKey) {
+    keys.add(firstKey);
+  }
+
+  /** Reads the whole history, as of one linearizable read. Each page has its own timeout. */
+  static SigningKeyHistory readHistory(NetworkClient client, WalletReader wallet)
+      throws InterruptedException {
+    SigningKeyHistory history = new SigningKeyHistory(wallet.address().key());
+    client.readHistory(wallet, null, null, history::addEntry);
+    return history;
+  }
+
+  private void addEntry(Result.WalletEntry entry) {
+    if (entry.type() == EntryType.SIGNING_KEY_SET) {
+      keys.add(Objects.requireNonNull(entry.counterparty()).key());
+      replacementHeights.add(entry.chainHeight());
+    }
+    if (entry.type().isRequestOutcome()) {
+      newestRequest = entry;
+    }
+  }
+
+  /** Returns the address's key and then that of each rotation, with duplicates. */
+  List<PublicKey> getKeys() {
+    return List.copyOf(keys);
+  }
+
+  /** Returns the chain height of the rotation that replaced the key at keyIndex. */
+  long getReplacementHeight(int keyIndex) {
+    return replacementHeights.get(keyIndex);
+  }
+
+  /** Returns the wallet's newest applied request if that first installed key, or else null. */
+  Result.@Nullable WalletEntry findUnusedInstallation(PublicKey key) {
+    return newestRequest != null
+            && newestRequest.type() == EntryType.SIGNING_KEY_SET
+            && keys.indexOf(key) == keys.size() - 1
+        ? newestRequest
+        : null;
+  }
+}
