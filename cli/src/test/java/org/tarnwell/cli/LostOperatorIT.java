@@ -43,6 +43,8 @@ class LostOperatorIT {
             assertThat(run.getString("status")).isEqualTo("unknown");
             return isAwaitingOperator(wiped, 1);
           });
+      CommandRun.runMain("operator", "status", "--dir", wiped.getFiles().directory())
+          .requireFailure("ledger=0 is stalled");
 
       for (ManagedProcess process : List.of(wiped, cluster.processes.getChain())) {
         process.stopProcess();

@@ -122,7 +122,9 @@ class OutageIT {
   @Test
   void documentedJobsRunWhileTheOperatorIsDeadAndItsStakeIsSeized() throws Exception {
     int operator = (Integer) cluster.runCluster("status").getValue("ledgers", 1, "operator");
-    assertThat(runOperator(operator, "status").requireSuccess().getString("stakes", 0, "status"))
+    assertThat(
+            TestCluster.waitUntil(() -> runOperator(operator, "status"), run -> run.exitCode() == 0)
+                .getString("stakes", 0, "status"))
         .isEqualTo("posted");
     cluster.createFundedWallet(directory.resolve("alice.key"), 1, 10_000);
     String address = cluster.createWallet(directory.resolve("bob.key"), 3);

@@ -386,6 +386,20 @@ class NodeServerTest {
   }
 
   @Test
+  void lostStateIsAProblemAndFailsReadiness() throws Exception {
+    fixture.startNode();
+    fixture.startChain();
+    waitUntil("a block arrives", () -> !fixture.node.blocks.isEmpty());
+    fixture.node.phase = NodeStatus.Phase.AMNESIA;
+    assertThat(ServerFixture.readPath(fixture.apiPort, "/ready"))
+        .contains("503", "lost its state of ledger=7");
+    fixture.node.isReadingChain = true;
+    waitForProblem("until it has read the chain");
+    assertThat(ServerFixture.readMetrics(fixture.apiPort))
+        .contains("tarnwell_node_problem{kind=\"reading_chain\"} 1");
+  }
+
+  @Test
   void forkFailsReadinessUntilTheChainContinuesTheNodesBlocks() throws Exception {
     fixture.startNode();
     fixture.startChain();

@@ -2,7 +2,9 @@ package org.tarnwell.cli.operator;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.tarnwell.cli.common.ChainQueries;
+import org.tarnwell.cli.common.Errors;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Signer;
@@ -31,6 +33,16 @@ final class ResignCommand extends NetworkSubcommand {
             timeout,
             "the handover ends",
             current -> !current.operatorKey().equals(signer.getPublicKey()));
+    try {
+      RetainedSeats.listProblems(
+              client.getChain(),
+              client.getChain().getAccount(signer.getPublicKey()).join().operator())
+          .forEach(problem -> printDiagnostic("tarnwell: " + problem));
+    } catch (CompletionException unreachable) {
+      printDiagnostic(
+          "The ledger has passed, but the remaining seats could not be read: "
+              + Errors.describeError(unreachable));
+    }
     return printResult(
         new Resigned(ledger, epoch.epoch(), epoch.operator(), epoch.listMembers()),
         "Operator %d now runs ledger %d, in epoch %d. Stop the node only once operator status lists no replica."

@@ -1,7 +1,9 @@
 package org.tarnwell.cli.operator;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -24,6 +26,8 @@ import org.tarnwell.protocol.encoding.JsonNumber;
 import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.server.admin.AdminStatus;
+import org.tarnwell.server.storage.DirectoryLock;
+import org.tarnwell.server.storage.QuarantinedStores;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -55,7 +59,10 @@ final class StatusCommand extends NetworkSubcommand {
     AdminClient admin = AdminClient.findClient(operator.getDataDirectory());
     AdminStatus node = admin == null ? null : admin.getStatus();
     List<String> problems =
-        new ArrayList<>(node == null ? List.of(operator.describeDownNode()) : listProblems(node));
+        new ArrayList<>(
+            node == null
+                ? List.of(operator.describeDownNode())
+                : listProblems(node, hasQuarantinedStore(operator)));
     PublicKey key = signer.getPublicKey();
     if (Files.exists(operator.resolvePath(OperatorDirectory.REGISTRATION_FILE))) {
       key = Objects.requireNonNullElse(operator.readRegistration().account(), key);
@@ -64,6 +71,7 @@ final class StatusCommand extends NetworkSubcommand {
     try {
       status = readStatus(client, key, node);
       problems.addAll(listFormationProblems(client, status.stakes()));
+      problems.addAll(RetainedSeats.listProblems(client.getChain(), status.registration()));
     } catch (CompletionException unreachable) {
       problems.add(Errors.describeError(unreachable));
       status = new Status(null, null, null, List.of(), node);
@@ -109,13 +117,38 @@ final class StatusCommand extends NetworkSubcommand {
         .toList();
   }
 
-  private static List<String> listProblems(AdminStatus node) {
+  private static boolean hasQuarantinedStore(OperatorDirectory operator) throws IOException {
+    try (DirectoryStream<Path> stores =
+        Files.newDirectoryStream(
+            operator.getDataDirectory(),
+            DirectoryLock.STORE_DIRECTORY + QuarantinedStores.NAME_INFIX + "*")) {
+      return stores.iterator().hasNext();
+    }
+  }
+
+  /** A newcomer's sync and backfill are routine, so they are no problem by themselves. */
+  static List<String> listProblems(AdminStatus node, boolean hasQuarantinedStore) {
     List<String> problems = new ArrayList<>(node.problems());
     for (NodeStatus.ReplicaStatus replica : node.replicas()) {
-      if (replica.role() == NodeStatus.Role.OPERATOR && replica.health() == Health.STALLED) {
+      if (replica.health() == Health.STALLED) {
         problems.add(
-            "ledger=%d is stalled with %d voting members"
+            "ledger=%d is stalled with %d voting members; start its participants, and any operators that the log event recovery_waiting names"
                 .formatted(replica.ledger(), replica.votingMemberCount()));
+      }
+      if (replica.phase() == NodeStatus.Phase.AMNESIA) {
+        problems.add(
+            "this node lost its state of ledger=%d, and signs nothing in epoch=%d; keep it running"
+                .formatted(replica.ledger(), replica.epoch()));
+      } else if (replica.phase() == NodeStatus.Phase.SYNCING
+          && replica.role() != NodeStatus.Role.NEWCOMER) {
+        problems.add(
+            "this node is syncing ledger=%d, and signs nothing yet; keep it running"
+                .formatted(replica.ledger()));
+      }
+      if (hasQuarantinedStore && replica.backfillHeight() > 0) {
+        problems.add(
+            "keep store-corrupt-*: it may hold the last copy of ledger=%d up to height=%d"
+                .formatted(replica.ledger(), replica.backfillHeight()));
       }
       if (replica.missingLiquidity() > 0) {
         problems.add(

@@ -4,8 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tarnwell.client.KeyFile;
+import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.server.admin.AdminStatus;
 
 class StatusCommandTest {
   private static List<String> listProblems(boolean isConvicted) {
@@ -13,6 +19,47 @@ class StatusCommandTest {
         new OperatorRecord(
             3, KeyFile.generateKey(null).getPublicKey(), "a:1", "http://a", isConvicted, 0, 0);
     return StatusCommand.listChainProblems(new StatusCommand.Status("", 0L, row, List.of(), null));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MEMBER, AMNESIA, 0, false, lost its state",
+    "MEMBER, SYNCING, 0, false, is syncing",
+    "MEMBER, SERVING, 9, true, keep store-corrupt",
+    "MEMBER, SERVING, 9, false,",
+    "MEMBER, SERVING, 0, true,",
+    "NEWCOMER, SYNCING, 9, false,"
+  })
+  void replicaIsAProblemIfItCannotSignOrNeedsAQuarantinedStore(
+      NodeStatus.Role role,
+      NodeStatus.Phase phase,
+      long backfillHeight,
+      boolean hasQuarantinedStore,
+      String expectedText) {
+    NodeStatus.ReplicaStatus replica =
+        new NodeStatus.ReplicaStatus(
+            0,
+            1,
+            role,
+            phase,
+            9,
+            9,
+            0,
+            0,
+            new Totals(0, 0, 0, 0, 0, 0, 0),
+            0,
+            0,
+            backfillHeight,
+            Health.DEGRADED,
+            0,
+            0,
+            4,
+            0);
+    assertThat(
+            StatusCommand.listProblems(
+                new AdminStatus(3, 1, List.of(replica), List.of()), hasQuarantinedStore))
+        .hasSize(expectedText == null ? 0 : 1)
+        .allMatch(problem -> problem.contains(expectedText));
   }
 
   @Test

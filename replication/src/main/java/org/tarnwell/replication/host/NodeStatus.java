@@ -41,7 +41,8 @@ public record NodeStatus(
    *
    * @param lagUpdates how far the head is behind the highest height that peers report
    * @param channelBacklog the most unacknowledged messages on one outbound channel
-   * @param backfillHeight the highest update whose history is still missing, or 0
+   * @param backfillHeight the highest update whose history may still be missing, or 0. It is
+   *     positive for a replica that has no state or has yet to catch up.
    * @param health null for role FORMER, which observes no commits
    * @param leader the operator id of the participant that orders updates, or -1 while there is none
    * @param missingLiquidity what the ledger lacks and this node, as its operator, cannot top up

@@ -2,6 +2,7 @@ package org.tarnwell.replication.log;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.UpdateId;
@@ -11,9 +12,16 @@ public final class CertificatesAhead {
   private static final int MAX_COUNT = 64;
 
   private final NavigableMap<Long, Certificate> byHeight = new TreeMap<>();
+  private final Consumer<Certificate> listener;
+
+  /** listener receives each added certificate. */
+  CertificatesAhead(Consumer<Certificate> listener) {
+    this.listener = listener;
+  }
 
   /** Past the limit, it keeps the lowest certificate and the highest ones. */
   public void addCertificate(Certificate certificate) {
+    listener.accept(certificate);
     byHeight.put(certificate.header().height(), certificate);
     if (byHeight.size() > MAX_COUNT) {
       byHeight.remove(byHeight.higherKey(byHeight.firstKey()));

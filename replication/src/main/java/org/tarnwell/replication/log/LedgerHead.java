@@ -45,7 +45,7 @@ public final class LedgerHead implements LogView {
   private final int ledgerId;
   private final LedgerEpochs epochs;
   private final UncheckedSignatures unchecked;
-  private final CertificatesAhead certificatesAhead = new CertificatesAhead();
+  private final CertificatesAhead certificatesAhead = new CertificatesAhead(this::recordCommit);
   private final LedgerLog log;
   private final DamagedUpdates damagedUpdates;
   private final SnapshotStore snapshots;
@@ -58,6 +58,12 @@ public final class LedgerHead implements LogView {
   private boolean isMaintenanceScheduled;
   private boolean isClosed;
 
+  /** The epoch of the last new certificate, or 0 if none has arrived since the log was opened. */
+  private int lastCommitEpoch;
+
+  /** When that certificate arrived, or else when the log was opened. */
+  private long lastCommitMicros;
+
   public LedgerHead(NodeContext context, int ledgerId) {
     this.context = context;
     this.ledgerId = ledgerId;
@@ -66,6 +72,7 @@ public final class LedgerHead implements LogView {
     this.log = new LedgerLog(context.store(), ledgerId, createIndexSeed(context));
     this.damagedUpdates = new DamagedUpdates(context.store(), log, ledgerId);
     this.snapshots = new SnapshotStore(context.store(), ledgerId);
+    this.lastCommitMicros = context.getTimeMicros();
   }
 
   /** Peers learn the incarnation, but never this signature of it. */
@@ -161,6 +168,7 @@ public final class LedgerHead implements LogView {
     long height = next.header().height();
     List<Execution> executions =
         List.copyOf(recent.subMap(getCertifiedHeight(), false, height, true).values());
+    recordCommit(next);
     log.addCertificate(next);
     unchecked.discardThrough(height);
     certificatesAhead.discardThrough(height);
@@ -169,6 +177,24 @@ public final class LedgerHead implements LogView {
       executions.forEach(this::cacheResults);
     }
     return executions;
+  }
+
+  /** Must precede the storing of next. */
+  private void recordCommit(Certificate next) {
+    if (next.header().height() > getProvenHeight()) {
+      lastCommitEpoch = next.header().epoch();
+      lastCommitMicros = context.getTimeMicros();
+    }
+  }
+
+  /** Returns whether no new certificate has arrived for longer than on an idle ledger. */
+  public boolean isCertificateOverdue() {
+    return context.getTimeMicros() - lastCommitMicros >= context.getTimeouts().getActivityMicros();
+  }
+
+  /** Returns whether the last new certificate is of epoch, and the next one is not overdue. */
+  public boolean isCommitting(int epoch) {
+    return lastCommitEpoch == epoch && !isCertificateOverdue();
   }
 
   private void cacheResults(Execution execution) {

@@ -7,9 +7,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.LedgerLog;
 
@@ -26,15 +29,36 @@ public final class FormerReplicas {
   /** For each listed ledger, the peers whose last answer showed the whole history. */
   private final Map<Integer, Set<Integer>> holdersByLedger = new TreeMap<>();
 
+  /** For each ledger in a store that was moved aside, its highest update there. */
+  private final Map<Integer, Long> quarantinedHeights = new TreeMap<>();
+
   private int tickCount;
 
   public FormerReplicas(NodeContext context) {
     this.context = context;
+    for (Store store : context.store().listQuarantinedStores()) {
+      for (LedgerRecord ledger : context.chain().listLedgers()) {
+        long height = readQuarantinedHeight(store, ledger.id());
+        if (height > 0) {
+          quarantinedHeights.merge(ledger.id(), height, Math::max);
+        }
+      }
+    }
   }
 
-  /** Lists ledger if the store holds any of its updates. */
+  /** A log whose state cannot be decoded serves no update, and must not stop the node's start. */
+  private static long readQuarantinedHeight(Store store, int ledger) {
+    try {
+      return new LedgerLog(store, ledger).getState().headHeight();
+    } catch (MalformedException _) {
+      return 0;
+    }
+  }
+
+  /** Lists ledger if the store, or one that was moved aside, holds any of its updates. */
   public void addLedger(int ledger) {
-    if (new LedgerLog(context.store(), ledger).getState().headHeight() > 0) {
+    if (quarantinedHeights.containsKey(ledger)
+        || new LedgerLog(context.store(), ledger).getState().headHeight() > 0) {
       holdersByLedger.put(ledger, new HashSet<>());
     }
   }
@@ -81,7 +105,9 @@ public final class FormerReplicas {
         .map(
             ledger ->
                 StatusReader.createFormerStatus(
-                    getEpoch(ledger), new LedgerLog(context.store(), ledger).getState()))
+                    getEpoch(ledger),
+                    new LedgerLog(context.store(), ledger).getState(),
+                    quarantinedHeights.getOrDefault(ledger, 0L)))
         .toList();
   }
 }

@@ -6,6 +6,7 @@ import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeStatus;
@@ -30,7 +31,7 @@ final class StatusReader {
     Ledger ledger = log.findLedger();
     EpochRecord record = session.rules.getRecord();
     if (hasLeft(context.self(), log, session)) {
-      return createFormerStatus(record, log.getStorage().getState());
+      return createFormerStatus(record, log.getStorage().getState(), 0);
     }
     NodeStatus.Role role = NodeStatus.Role.MEMBER;
     if (record.operator() == context.self()) {
@@ -38,7 +39,9 @@ final class StatusReader {
     } else if (record.state() == EpochRecord.State.REGISTERED) {
       role = NodeStatus.Role.NEWCOMER;
     }
-    int votingCount = countVotingMembers(context.self(), session);
+    // The members of a pending epoch may all be ready, but cannot vote until it begins.
+    int votingCount =
+        isPredecessorStalled(log, session) ? 0 : countVotingMembers(context.self(), session);
     return new NodeStatus.ReplicaStatus(
         log.getLedgerId(),
         record.epoch(),
@@ -51,7 +54,7 @@ final class StatusReader {
         ledger == null ? new Totals(0, 0, 0, 0, 0, 0, 0) : ledger.getTotals(),
         ledger == null ? 0 : ledger.getMaxChannelBacklog(),
         session.takeover.countAccusers(),
-        log.getStorage().getState().backfillHeight(),
+        getMissingHeight(log, session),
         getHealth(log, session, votingCount),
         leader,
         session.rules.getView().view(),
@@ -69,7 +72,32 @@ final class StatusReader {
     return next != null && !LedgerEpochs.isParticipant(next, self);
   }
 
-  static NodeStatus.ReplicaStatus createFormerStatus(EpochRecord epoch, LedgerLog.State stored) {
+  private static EpochRecord getCurrentEpoch(LedgerHead log) {
+    LedgerEpochs epochs = log.getEpochs();
+    return Objects.requireNonNull(epochs.findEpoch(epochs.getRecord().currentEpoch()));
+  }
+
+  /**
+   * Returns the highest update that the log is not known to hold, or 0. A log without a gap may
+   * still lack its end, and an empty one has no gap.
+   */
+  private static long getMissingHeight(LedgerHead log, EpochSession session) {
+    long gapHeight = log.getStorage().getState().backfillHeight();
+    UpdateId start = getCurrentEpoch(log).start();
+    long startHeight = start == null ? 0 : start.height();
+    long knownHeight = Math.max(1, Math.max(startHeight, log.getProvenHeight()));
+    boolean hasLostState = session.rules.getState().hasLostState();
+    long requiredHeight = hasLostState || !session.hasBegun() ? knownHeight : startHeight;
+    boolean isCaughtUp =
+        log.findLedger() != null
+            && log.getHeight() >= requiredHeight
+            && (!hasLostState || session.recovery.hasRecovered());
+    return gapHeight > 0 || isCaughtUp ? gapHeight : knownHeight;
+  }
+
+  /** quarantinedHeight is the highest update in a store that was moved aside, or 0. */
+  static NodeStatus.ReplicaStatus createFormerStatus(
+      EpochRecord epoch, LedgerLog.State stored, long quarantinedHeight) {
     return new NodeStatus.ReplicaStatus(
         epoch.ledger(),
         epoch.epoch(),
@@ -82,7 +110,7 @@ final class StatusReader {
         new Totals(0, 0, 0, 0, 0, 0, 0),
         0,
         0,
-        stored.backfillHeight(),
+        quarantinedHeight > stored.headHeight() ? quarantinedHeight : stored.backfillHeight(),
         null,
         Leadership.NO_LEADER,
         0,
@@ -96,17 +124,30 @@ final class StatusReader {
             .filter(
                 member -> {
                   PeerMessage.Status status = session.peers.findLiveStatus(member);
-                  return (member == self
-                          ? session.rules.canAttest()
-                          : status != null && status.ready())
+                  return (member == self ? session.isReady() : status != null && status.ready())
                       && session.peers.getVotedHeight(member)
                           >= session.member.getExpectedVoteHeight();
                 })
             .count();
   }
 
+  /** A pending epoch's session neither freezes nor times the commits of the current epoch. */
+  private static boolean isPredecessorStalled(LedgerHead log, EpochSession session) {
+    return !session.hasBegun()
+        && (getCurrentEpoch(log).state() == EpochRecord.State.FROZEN || log.isCertificateOverdue());
+  }
+
   private static Health getHealth(LedgerHead log, EpochSession session, int votingCount) {
-    if (session.rules.isFrozen() || session.detector.isCommitOverdue()) {
+    // Covers the time until an epoch's first commit, or the first after a restart, is overdue.
+    boolean lacksVotes =
+        session.hasBegun()
+            && !session.rules.hasHandedOver()
+            && !log.isCommitting(session.epoch)
+            && votingCount < session.rules.getRecord().getThresholds().voteThreshold();
+    if (session.rules.isFrozen()
+        || session.detector.isCommitOverdue()
+        || lacksVotes
+        || isPredecessorStalled(log, session)) {
       return Health.STALLED;
     }
     boolean isHistoryHeld =

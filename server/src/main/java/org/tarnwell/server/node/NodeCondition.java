@@ -29,8 +29,12 @@ final class NodeCondition {
     PEER_UNREACHABLE,
     ISOLATED,
     DISK_STALLED,
-    CERTIFICATE_EXPIRY
+    CERTIFICATE_EXPIRY,
+    READING_CHAIN
   }
+
+  private static final String READING_CHAIN_TEXT =
+      "this node has a new or restored store, and runs no ledger until it has read the chain";
 
   private static final Duration MAX_WRITE_DELAY = Duration.ofSeconds(5);
 
@@ -98,6 +102,9 @@ final class NodeCondition {
           "the certificate of api_tls is valid until %s; renew it and restart the node"
               .formatted(certificateExpiry));
     }
+    if (node.getStatus().isReadingChain()) {
+      problems.put(Problem.READING_CHAIN, READING_CHAIN_TEXT);
+    }
     return problems;
   }
 
@@ -125,7 +132,7 @@ final class NodeCondition {
       return follower.findFork();
     }
     if (status.isReadingChain()) {
-      return "this node has a new or restored store, and runs no ledger until it has read the chain";
+      return READING_CHAIN_TEXT;
     }
     String diskStall = findDiskStall();
     if (diskStall != null) {
@@ -143,6 +150,10 @@ final class NodeCondition {
         }
         if (replica.phase() == NodeStatus.Phase.SYNCING) {
           return "this node is syncing ledger=" + replica.ledger();
+        }
+        if (replica.phase() == NodeStatus.Phase.AMNESIA) {
+          return "this node lost its state of ledger=%d, and waits for the next epoch"
+              .formatted(replica.ledger());
         }
       }
     }
