@@ -8,6 +8,7 @@ import org.tarnwell.cli.cluster.ClusterCommand;
 import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.Errors;
 import org.tarnwell.cli.common.Subcommands;
+import org.tarnwell.cli.common.UsageException;
 import org.tarnwell.cli.demo.DemoCommand;
 import org.tarnwell.cli.genesis.GenesisCommand;
 import org.tarnwell.cli.operator.OperatorCommand;
@@ -90,7 +91,7 @@ public final class Main {
           if (System.getenv("TARNWELL_DEBUG") != null) {
             exception.printStackTrace(errors);
           }
-          return EXIT_FAILURE;
+          return exception instanceof UsageException ? EXIT_USAGE : EXIT_FAILURE;
         });
     int exitCode = commandLine.execute(arguments);
     output.flush();

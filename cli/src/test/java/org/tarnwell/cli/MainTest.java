@@ -6,6 +6,7 @@ import static org.tarnwell.cli.CommandRun.runMain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,13 +125,34 @@ class MainTest {
     "0.0.0.0:7400, http://node.invalid, wildcard",
     "[::]:7400, http://node.invalid, wildcard",
     "node.invalid:7400, http://0.0.0.0:7401, wildcard",
+    "node.invalid:7400, https://node.invalid, go together",
     "node.invalid, http://node.invalid, HOST:PORT",
     "node.invalid:7400, http://node.invalid/path, HOST[:PORT]"
   })
   void initRefusesAddressThatNobodyCanReach(
       String peerAddress, String apiUrl, String expectedMessage) throws IOException {
-    runInit(peerAddress, apiUrl).requireFailure(expectedMessage);
+    assertThat(runInit(peerAddress, apiUrl).requireFailure(expectedMessage).exitCode())
+        .isEqualTo(2);
     assertThat(directory.resolve("operator")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "operator address --api-url=node.invalid | HOST[:PORT]",
+        "operator join --liquidity=1 --peer-address=0.0.0.0:1 | wildcard",
+        "cluster up --quorum-size=4 | 3, 5 or 7",
+        "genesis --chain-host=c.invalid --operator-hosts=a.invalid | must be within",
+        "genesis --chain-host=c.invalid --operator-hosts=a.invalid,a.invalid | shares a port",
+        "genesis --chain-host=c_1.invalid --operator-hosts=a.invalid | underscore"
+      })
+  void invalidOperatorArgumentsExitWithTheUsageCode(String command, String expectedMessage) {
+    CommandRun run =
+        runMain(
+            Stream.concat(Stream.of(command.split(" ")), Stream.of("--dir", directory)).toArray());
+    assertThat(run.requireFailure(expectedMessage).exitCode()).isEqualTo(2);
+    assertThat(directory).isEmptyDirectory();
   }
 
   @Test

@@ -13,12 +13,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.cluster.FileTrees;
 import org.tarnwell.cli.cluster.ManagedProcess;
 import org.tarnwell.cli.cluster.PortReservations;
+import org.tarnwell.cli.cluster.ProcessFiles;
 import org.tarnwell.cli.common.AdminClient;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.OrderRequest;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.server.runtime.ConfigFiles;
 
@@ -120,6 +125,39 @@ class OperatorRepeatIT {
   }
 
   @Test
+  void addressOverridesTheQueuedOrderOfAnInterruptedCommand() throws Exception {
+    try (NetworkClient client = cluster.openClient()) {
+      Signer account = ConfigFiles.readSigner(getNodeKey(1), client.getNetwork().networkId());
+      OperatorRecord published =
+          client.getChain().getAccount(account.getPublicKey()).join().operator();
+      AccountOrder.Instruction mistyped =
+          new AccountOrder.RegisterOperator(
+              published.peerAddress(), cluster.processes.getNode(0).getUrl());
+      UUID id = queueOrder(client, account, mistyped);
+
+      runOperator(1, "address", "--api-url", published.apiUrl()).requireSuccess();
+
+      client.getChain().sendOrder(id, account, mistyped, TestCluster.TIMEOUT).join();
+      assertThat(client.getChain().getAccount(account.getPublicKey()).join().operator().apiUrl())
+          .isEqualTo(published.apiUrl());
+    }
+  }
+
+  /** Submits an order just after a block, and returns its id without waiting for the next. */
+  private static UUID queueOrder(
+      NetworkClient client, Signer account, AccountOrder.Instruction instruction) {
+    long height = client.getChain().getAccount(account.getPublicKey()).join().chainHeight();
+    client.getChain().getBlocks(height + 1, true).join();
+    OrderRequest order =
+        new OrderRequest(account.getPublicKey(), UUID.randomUUID(), height + 30, instruction);
+    client
+        .getChain()
+        .submitTransaction(new Transaction.SubmitOrder(order, account.signRecord(order)))
+        .join();
+    return order.id();
+  }
+
+  @Test
   void clusterUpFollowsAChangedListener() throws Exception {
     ManagedProcess node = cluster.processes.getNode(3);
     String address = "127.0.0.1:" + PortReservations.reservePorts(directory, 1).getFirst();
@@ -135,6 +173,70 @@ class OperatorRepeatIT {
                 .requireSuccess()
                 .getString("operators", 3, "url"))
         .isEqualTo("http://" + address);
+  }
+
+  @Test
+  void joinRefusesAnInvalidQuorumSizeWithTheUsageCode() throws Exception {
+    assertThat(
+            runOperator(1, "join", "--liquidity", 1, "--quorum-size", 4)
+                .requireFailure("3, 5 or 7")
+                .exitCode())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void separateKeySucceedsAfterTheQueuedOrderOfAnInterruptedRun(@TempDir Path parent)
+      throws Exception {
+    try (TestCluster separated = startCluster(parent);
+        NetworkClient client = separated.openClient()) {
+      ProcessFiles files = separated.processes.getNode(0).getFiles();
+      Path accountKey = parent.resolve("account.key");
+      List<Object> separation =
+          List.of(
+              "operator", "separate-key", "--dir", files.directory(), "--account-key", accountKey);
+      separated.runJoined(separation).requireSuccess();
+      Signer node = ConfigFiles.readSigner(files.getKeyFile(), client.getNetwork().networkId());
+      Signer account = ConfigFiles.readSigner(accountKey, client.getNetwork().networkId());
+      client
+          .getChain()
+          .sendOrder(account, new AccountOrder.Pay(node.getPublicKey(), 500), TestCluster.TIMEOUT)
+          .join();
+      queueOrder(client, node, new AccountOrder.Pay(account.getPublicKey(), 500));
+
+      separated.runJoined(separation).requireSuccess();
+
+      assertThat(client.getChain().getAccount(node.getPublicKey()).join().balance()).isZero();
+    }
+  }
+
+  @Test
+  void importRefusesAnEditedBalanceAfterSeparateKey(@TempDir Path parent) throws Exception {
+    try (TestCluster separated = startCluster(parent)) {
+      Path operator = separated.processes.getNode(0).getFiles().directory();
+      Path accountKey = operator.resolve("account.key");
+      String rowPrefix = "address,balance\n" + KeyFile.generateKey(0).getAddress();
+      Path customers = Files.writeString(parent.resolve("customers.csv"), rowPrefix + ",30\n");
+      List<Object> command = List.of("operator", "import", "--json", "--dir", operator, customers);
+      separated.runJoined(command).requireSuccess();
+      separated
+          .runJoined(
+              List.of("operator", "separate-key", "--dir", operator, "--account-key", accountKey))
+          .requireSuccess();
+      separated.runWallet("deposit", accountKey, "--ledger", 0, "--amount", 100).requireSuccess();
+      // The account's wallet imports from the next epoch on, which a member's lost disk causes.
+      ManagedProcess member = separated.processes.getNode(1);
+      member.stopProcess();
+      FileTrees.deleteTree(member.getFiles().getDataDirectory());
+      member.startProcess();
+      assertThat(
+              TestCluster.waitUntil(() -> separated.runJoined(command), run -> run.exitCode() == 0)
+                  .getValue("already_imported"))
+          .isEqualTo(1);
+
+      Files.writeString(customers, rowPrefix + ",31\n");
+
+      separated.runJoined(command).requireFailure("imported with balance=30, not 31");
+    }
   }
 
   @Test

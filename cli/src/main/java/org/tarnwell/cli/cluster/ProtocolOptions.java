@@ -3,7 +3,7 @@ package org.tarnwell.cli.cluster;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.UsageException;
 import org.tarnwell.settlement.SeatDraw;
 import picocli.CommandLine.Option;
 
@@ -43,19 +43,19 @@ public final class ProtocolOptions {
         Objects.requireNonNullElse(
             blockInterval, Duration.ofMillis(ClusterSpec.DEFAULT_BLOCK_INTERVAL_MS));
     if (!SeatDraw.isValidQuorumSize(memberCount)) {
-      throw new CommandException("--quorum-size " + memberCount + " must be 3, 5 or 7");
+      throw new UsageException("--quorum-size " + memberCount + " must be 3, 5 or 7");
     }
     if (operatorCount <= memberCount || operatorCount > MAX_OPERATORS) {
-      throw new CommandException(
+      throw new UsageException(
           "%s %d must be within %d..%d: each ledger needs its operator and --quorum-size %d others"
               .formatted(
                   operatorOption, operatorCount, memberCount + 1, MAX_OPERATORS, memberCount));
     }
     if (interval.compareTo(MIN_BLOCK_INTERVAL) < 0 || interval.compareTo(MAX_BLOCK_INTERVAL) > 0) {
-      throw new CommandException("--block-interval must be within 100ms..1h");
+      throw new UsageException("--block-interval must be within 100ms..1h");
     }
     if (silenceBlocks != null && silenceBlocks < 1) {
-      throw new CommandException("--silence-blocks " + silenceBlocks + " must be at least 1");
+      throw new UsageException("--silence-blocks " + silenceBlocks + " must be at least 1");
     }
     ClusterSpec spec =
         ClusterSpec.createSpec(operatorCount, memberCount)

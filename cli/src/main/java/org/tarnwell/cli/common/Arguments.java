@@ -8,10 +8,12 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.tarnwell.client.PaymentRequest;
+import org.tarnwell.protocol.chain.OperatorAddresses;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.wallet.AccountAddress;
@@ -42,6 +44,22 @@ public final class Arguments {
     @Override
     public Long convert(String text) throws Exception {
       return reportErrors(value -> parseAmount(value, 0)).convert(text);
+    }
+  }
+
+  /** Accepts a peer address that the registry can publish. */
+  public static final class PeerAddress implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) throws Exception {
+      return checkText(text, OperatorAddresses::checkPeerAddress);
+    }
+  }
+
+  /** Accepts an API URL that the registry can publish. */
+  public static final class ApiUrl implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) throws Exception {
+      return checkText(text, OperatorAddresses::checkApiUrl);
     }
   }
 
@@ -149,6 +167,15 @@ public final class Arguments {
               .formatted(text));
     }
     return UUID.fromString(text);
+  }
+
+  private static String checkText(String text, Consumer<String> check) throws Exception {
+    return reportErrors(
+            value -> {
+              check.accept(value);
+              return value;
+            })
+        .convert(text);
   }
 
   private static <T> ITypeConverter<T> reportErrors(Function<String, T> parser) {

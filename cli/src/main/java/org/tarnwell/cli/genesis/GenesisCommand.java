@@ -17,6 +17,7 @@ import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.cli.common.TextTable;
+import org.tarnwell.cli.common.UsageException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -137,7 +138,7 @@ public final class GenesisCommand extends BaseCommand {
                   .reduce(0, Math::addExact),
               spec.getOperatorCount());
     } catch (ArithmeticException overflow) {
-      throw new CommandException(
+      throw new UsageException(
           "the total supply exceeds "
               + Long.MAX_VALUE
               + ". Lower --stake, --operator-balance or --liquidity.",
@@ -162,7 +163,7 @@ public final class GenesisCommand extends BaseCommand {
     Set<Host> used = new HashSet<>(Set.of(chain));
     for (Host host : operators) {
       if (!used.add(host) || !used.add(host.getNextPort())) {
-        throw new CommandException(
+        throw new UsageException(
             "%s shares a port with another process. An operator needs PORT and PORT + 1."
                 .formatted(host.getAddress()));
       }

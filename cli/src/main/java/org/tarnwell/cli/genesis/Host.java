@@ -2,13 +2,14 @@ package org.tarnwell.cli.genesis;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.tarnwell.cli.common.UsageException;
 import org.tarnwell.protocol.chain.OperatorAddresses;
 
 /** A machine's public name, and the first port that a process uses on it. */
 record Host(String name, int port) {
   private static final Pattern WITH_PORT = Pattern.compile("(.*):([0-9]{1,5})");
 
-  /** Parses HOST or HOST:PORT, or throws {@link IllegalArgumentException}. */
+  /** Parses HOST or HOST:PORT, or throws {@link UsageException}. */
   static Host parseHost(String text, int defaultPort) {
     Matcher matcher = WITH_PORT.matcher(text);
     Host host =
@@ -18,11 +19,11 @@ record Host(String name, int port) {
     try {
       OperatorAddresses.checkAddresses(host.getAddress(), host.getNextPort().getUrl());
     } catch (IllegalArgumentException invalid) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           "'" + text + "' is not HOST[:PORT] with a host that others can reach", invalid);
     }
     if (host.name.contains("_")) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           "host=" + host.name + " has an underscore, which a TLS certificate cannot name");
     }
     return host;

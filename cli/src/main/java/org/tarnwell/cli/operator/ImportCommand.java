@@ -11,6 +11,7 @@ import org.tarnwell.cli.common.CsvTable;
 import org.tarnwell.cli.operator.CustomerFile.Customer;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.wallet.Address;
 import picocli.CommandLine.Command;
@@ -75,7 +76,11 @@ final class ImportCommand extends NetworkSubcommand {
     }
     CustomerImport importer =
         new CustomerImport(client, wallet, file.toString(), this::printDiagnostic);
-    List<CustomerImport.Enrollment> missing = importer.listMissing(customers);
+    List<CustomerImport.Enrollment> missing =
+        importer.listMissing(
+            expected.key().equals(signer.getPublicKey())
+                ? customers
+                : excludeImported(client, client.getWallet(ledger, signer), customers));
 
     BigInteger total =
         missing.stream()
@@ -104,5 +109,25 @@ final class ImportCommand extends NetworkSubcommand {
                 amount,
                 ledger,
                 skippedCount));
+  }
+
+  /** Before separate-key, the imports came from nodeWallet, which holds their outcomes. */
+  private List<Customer> excludeImported(
+      NetworkClient client, Wallet nodeWallet, List<Customer> customers) {
+    try {
+      nodeWallet.getBalance().join();
+    } catch (CompletionException failure) {
+      // The wallet was never opened, or its key has been rotated.
+      if (ChainQueries.hasProblemCode(failure, ProblemCode.NOT_FOUND)
+          || ChainQueries.hasProblemCode(failure, ProblemCode.UNAUTHORIZED)) {
+        return customers;
+      }
+      throw failure;
+    }
+    CustomerImport importer =
+        new CustomerImport(client, nodeWallet, file.toString(), this::printDiagnostic);
+    return importer.listMissing(customers).stream()
+        .map(CustomerImport.Enrollment::customer)
+        .toList();
   }
 }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.ProcessFiles;
+import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.JsonFiles;
 import org.tarnwell.cli.common.Passphrases;
@@ -36,6 +37,7 @@ final class InitCommand extends OperatorSubcommand {
       names = "--peer-address",
       required = true,
       paramLabel = "HOST:PORT",
+      converter = Arguments.PeerAddress.class,
       description = "Where other operators reach the node.")
   private String peerAddress;
 
@@ -43,6 +45,7 @@ final class InitCommand extends OperatorSubcommand {
       names = "--api-url",
       required = true,
       paramLabel = "URL",
+      converter = Arguments.ApiUrl.class,
       description = "Where wallets reach the node.")
   private String apiUrl;
 
@@ -152,7 +155,7 @@ final class InitCommand extends OperatorSubcommand {
   private NodeConfig createConfig() throws IOException {
     boolean secure = apiUrl.startsWith("https:");
     if (secure != (tls != null)) {
-      throw new CommandException(
+      throw createUsageError(
           "an https --api-url and --tls-certificate with --tls-key go together. Behind a TLS proxy, use the"
               + " node's own http URL here, and register the proxy's with: tarnwell operator join --api-url URL");
     }

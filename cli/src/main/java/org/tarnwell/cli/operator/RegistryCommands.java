@@ -45,10 +45,15 @@ final class RegistryCommands {
     @Option(
         names = "--peer-address",
         paramLabel = "HOST:PORT",
+        converter = Arguments.PeerAddress.class,
         description = "Where other operators reach the node.")
     private @Nullable String peerAddress;
 
-    @Option(names = "--api-url", paramLabel = "URL", description = "Where wallets reach the node.")
+    @Option(
+        names = "--api-url",
+        paramLabel = "URL",
+        converter = Arguments.ApiUrl.class,
+        description = "Where wallets reach the node.")
     private @Nullable String apiUrl;
 
     /** Makes the chain show the addresses, and returns the registry row. */
@@ -73,7 +78,8 @@ final class RegistryCommands {
               Objects.requireNonNullElse(peerAddress, current.peerAddress()),
               Objects.requireNonNullElse(apiUrl, current.apiUrl()),
               isSeparate ? account.getPublicKey() : null);
-      if (row == null || !next.equals(current)) {
+      // An interrupted command may have left an order queued, which only a later order overrides.
+      if (row == null || peerAddress != null || apiUrl != null || !next.equals(current)) {
         chain
             .sendOrder(
                 account,
@@ -191,12 +197,25 @@ final class RegistryCommands {
           chain.sendOrder(node, new AccountOrder.Pay(account, balance), timeout).join();
         }
       } catch (CompletionException failure) {
+        // The queued order of an interrupted run may have moved it first.
+        if (isEmptyAccount(chain, node.getPublicKey())) {
+          return 0;
+        }
         throw new CommandException(
             "the account is registered, but balance=%d may not have moved to it (%s). Repeat the command."
                 .formatted(balance, Errors.describeError(failure)),
             failure);
       }
       return balance;
+    }
+
+    /** Returns false if the chain does not answer. */
+    private static boolean isEmptyAccount(ChainClient chain, PublicKey key) {
+      return chain
+          .getAccount(key)
+          .thenApply(account -> account.balance() == 0)
+          .exceptionally(_ -> false)
+          .join();
     }
   }
 
@@ -239,7 +258,7 @@ final class RegistryCommands {
     int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
         throws IOException, InterruptedException {
       if (!SeatDraw.isValidQuorumSize(quorumSize) || minimumHeadroom > liquidity) {
-        throw new CommandException(
+        throw createUsageError(
             "--quorum-size must be 3, 5 or 7, and --minimum-headroom at most --liquidity");
       }
       Signer account = accountKey.loadSigner(operator, client, signer);

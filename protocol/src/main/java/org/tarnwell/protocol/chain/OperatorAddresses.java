@@ -16,7 +16,15 @@ public final class OperatorAddresses {
 
   /** Throws IllegalArgumentException unless both have their form and name a specific host. */
   public static void checkAddresses(String peerAddress, String apiUrl) {
+    checkPeerAddress(peerAddress);
+    checkApiUrl(apiUrl);
+  }
+
+  public static void checkPeerAddress(String peerAddress) {
     checkAddress("peerAddress", peerAddress, PEER_ADDRESS, "HOST:PORT");
+  }
+
+  public static void checkApiUrl(String apiUrl) {
     checkAddress("apiUrl", apiUrl, API_URL, "http(s)://HOST[:PORT]");
   }
 
