@@ -6,11 +6,15 @@
 
 **How it showed.** A payer sent a request's amount under the id of its first attempt, without `terms`. Paying the request then gave `completed`, but the shop's request stayed open.
 
-**Cause.** A debit does not show `terms`, and only the recipient may read the proof that its request is paid.
+**Cause.** A debit does not show `terms`, and only the recipient could read the proof that its request is paid.
 
-**Fix.** Both SDKs refuse a caller's unused id if it has the form of a first attempt, or of a later one whose first attempt has an outcome. Detecting it afterwards would change the entry's format or who may read a result.
-A payer that signs such a transfer by hand, or takes a later attempt's id before the first attempt fails, can still mislead itself; the shop then has the money.
+**Fix.** Both SDKs refuse a caller's unused id if it has the form of a first attempt, or of a later one whose first attempt has an outcome.
+That alone left the wrong answer after a plain payment by an SDK of 0.3.0 or through the HTTP API. So a transfer's payment credential now also opens the `RequestPayment` that names its credit.
+Paying a request, and its status for the payer, are `completed` only with that proof, and otherwise `unknown` with the reason. They are no conflict, because the payer gets no proof of absence.
+`sendRequest` of a signed attempt, with which the web wallet resumes one, still reports only that id's debit and credit.
 
-**Test.** `ReservedIdTest.plainPaymentCannotTakeTheIdOfAnAttempt`, and `sdk-typescript/test/repeats.test.ts`. The first failed before the fix.
+**Tests.** `ReservedIdTest`: `plainPaymentCannotTakeTheIdOfAnAttempt` and `plainPaymentOfAnotherClientDoesNotPassForAnAttempt`; `ReadAuthorizationTest.paymentOfARequestNeedsTheCredentialOfItsCredit`. They failed before their fixes.
+`sdk-typescript/test/repeats.test.ts` has the first two for TypeScript.
 
-**Cost.** One in 65,536 version 8 ids that a program makes itself is refused.
+**Cost.** One in 65,536 version 8 ids that a program makes itself is refused. A request's payment takes one more call to the recipient's ledger.
+It stays `unknown` while that ledger's nodes run 0.3.0, or if the recipient hides the proof by signing a request under the lookup id.

@@ -47,7 +47,8 @@ export async function sendRequestPayment(
       const result =
         saved?.result ??
         (await sender.submitOnce({ id, action, isNewId: false, onSigned }, signal));
-      if (!result.isRepeat || isLastAttempt(result)) return { ...result, id: request.id };
+      if (!result.isRepeat || isLastAttempt(result))
+        return await outcomes.confirmAttempt(request.id, result, signal);
     } catch (cause) {
       return convertToUnknown(request.id, cause, signal);
     }

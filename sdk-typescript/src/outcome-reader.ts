@@ -2,7 +2,7 @@
 import { AbsenceProver } from "./absence-prover.js";
 import { formatAddress, parseAddress } from "./address.js";
 import { createPaymentCredential } from "./credentials.js";
-import { ConflictError, hasProblemCode, requireProof } from "./errors.js";
+import { ConflictError, hasProblemCode, ProblemError, requireProof } from "./errors.js";
 import { hashRecord, redactResult } from "./hashing.js";
 import type { HistoryReader } from "./history-reader.js";
 import type { NetworkClient } from "./network-client.js";
@@ -250,6 +250,59 @@ export class OutcomeReader {
       };
     await this.#waitForRefund(getDebit(proof), signal);
     return { id, status: "refunded", reason: credit.result.reason };
+  }
+
+  /**
+   * Returns the result of this wallet's attempt under requestId. A debit does not show its terms,
+   * so the status completed needs the recipient ledger's proof that it has paid the request.
+   */
+  async confirmAttempt(
+    requestId: string,
+    attempt: RequestResult,
+    signal: AbortSignal,
+  ): Promise<RequestResult> {
+    if (attempt.status !== "completed") return { ...attempt, id: requestId };
+    const debit = attempt.receipt && getDebit(attempt.receipt.debit);
+    try {
+      if (debit) {
+        await this.#fetchRequestPayment(requestId, debit, signal);
+        return { ...attempt, id: requestId };
+      }
+    } catch (cause) {
+      if (!hasProblemCode(cause, "not_found")) return { id: requestId, status: "unknown", cause };
+    }
+    const cause = new ProblemError(
+      "not_found",
+      `id=${attempt.id} has completed, but the recipient's ledger does not show it as the payment of this request: ask the recipient before you pay in another way`,
+    );
+    return { id: requestId, status: "unknown", cause };
+  }
+
+  #fetchRequestPayment(requestId: string, debit: ReturnType<typeof getDebit>, signal: AbortSignal) {
+    const { ledger, key: wallet } = parseAddress(debit.counterparty);
+    const credential = createPaymentCredential(this.#ledger, debit);
+    return this.client.dispatcher.sendUntilVerified(
+      {
+        ledger,
+        call: { kind: "get_outcome", wallet, id: getLookupId(requestId) },
+        answerKind: "outcome",
+        getCredential: () => credential,
+        finalCodes: ["not_found"],
+        verifyAnswer: async ({ proof }) => {
+          const { result } = proof;
+          requireProof(
+            result.kind === "request_payment" &&
+              result.wallet === wallet &&
+              result.requestId === requestId &&
+              result.payer === this.address &&
+              result.paymentId === debit.id,
+            `result is not the payment of request id=${requestId} by id=${debit.id}`,
+          );
+          await this.client.verifier.verifyResult(ledger, proof);
+        },
+      },
+      signal,
+    );
   }
 
   /** `credit` must be a verified credit of this wallet. */

@@ -278,7 +278,7 @@ export class WalletReader {
       const outcome = await this.outcomes.findOutcome(id, "current", signal);
       if (!outcome) break;
       const result = await this.outcomes.completeOutcome(id, outcome, signal);
-      if (isLastAttempt(result)) return { ...result, id: requestId };
+      if (isLastAttempt(result)) return this.outcomes.confirmAttempt(requestId, result, signal);
     }
     return undefined;
   }

@@ -124,6 +124,30 @@ test("sendPayment does not take the id of a request's next attempt", async () =>
   assert.equal((await treasury.getRequestStatus(request)).status, "completed");
 });
 
+for (const shopLedger of [0, 1]) {
+  test(`another client's plain payment does not pass for an attempt, with shopLedger=${shopLedger}`, async () => {
+    const [{ wallet: customer, key }, { wallet: shop }] = await Promise.all([
+      createFundedWallet(0),
+      createFundedWallet(shopLedger),
+    ]);
+    const request = createPaymentRequest({ to: shop.address, amount: 100n });
+    const plainPayment = { id: getAttemptId(request.id, 0), to: shop.address, amount: 100n };
+    assert.equal((await sendRawTransfer(client, key, plainPayment)).status, "completed");
+    for (const isPaidByOther of [false, true]) {
+      if (isPaidByOther) assert.equal((await treasury.payRequest(request)).status, "completed");
+      for (const result of [
+        await customer.payRequest(request),
+        await customer.getStatus(request.id),
+        await customer.getRequestStatus(request),
+      ]) {
+        assert.ok(result.status === "unknown");
+        assert.match(`${result.cause}`, /does not show it as the payment/);
+      }
+    }
+    assert.equal(await shop.getBalance(), 1200n);
+  });
+}
+
 test("the repeat of a withdrawal to the default account completes after each key rotation", async () => {
   let { wallet } = await createFundedWallet(2);
   const named = { id: createRequestId(), amount: 100n };

@@ -44,14 +44,14 @@ final class AttemptSender {
       UUID id = RequestIds.deriveAttemptId(requestId, attempt);
       RequestResult earlier = findResult(id, deadlineNs);
       if (earlier == null) {
-        return Scheduler.awaitResult(sender.sendIfAbsent(id, transfer, deadlineNs))
-            .withId(requestId);
+        RequestResult result = Scheduler.awaitResult(sender.sendIfAbsent(id, transfer, deadlineNs));
+        return confirmAttempt(requestId, result, deadlineNs);
       }
       if (!allowsNextAttempt(earlier)) {
         RequestTracker.requireSameContent(
             new Request(wallet.address(), id, 0, transfer),
             Objects.requireNonNull(earlier.outcome()));
-        return earlier.withId(requestId).markAsRepeat();
+        return confirmAttempt(requestId, earlier, deadlineNs).markAsRepeat();
       }
     }
     throw new ClientException(
@@ -92,7 +92,7 @@ final class AttemptSender {
         break;
       }
       if (!allowsNextAttempt(result)) {
-        return result.withId(requestId);
+        return confirmAttempt(requestId, result, deadlineNs);
       }
       failed = result;
     }
@@ -106,6 +106,12 @@ final class AttemptSender {
             ? "this wallet has not paid the payment request or been paid for it; only its recipient, with its URI, can prove an expiry"
             : "the last attempt ended with %s, and no later one has an outcome"
                 .formatted(Objects.requireNonNullElse(failed.getReason(), failed.status())));
+  }
+
+  private RequestResult confirmAttempt(UUID requestId, RequestResult attempt, long deadlineNs)
+      throws InterruptedException {
+    return Scheduler.awaitResult(
+        tracker.confirmAttempt(wallet.address(), requestId, attempt, deadlineNs));
   }
 
   private static boolean allowsNextAttempt(RequestResult result) {

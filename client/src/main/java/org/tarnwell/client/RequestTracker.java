@@ -1,5 +1,6 @@
 package org.tarnwell.client;
 
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -18,10 +19,12 @@ import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.OutcomeChecks;
+import org.tarnwell.protocol.verification.VerificationException;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestTerms;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** Drives signed requests to a final, verified status. A timeout gives the status UNKNOWN. */
@@ -254,6 +257,50 @@ final class RequestTracker {
                     : CompletableFuture.completedFuture(
                         new RequestResult(id, Status.COMPLETED, proof, decision, "")))
         .exceptionally(failure -> createUnknown(id, proof, failure));
+  }
+
+  /**
+   * Returns the result of payer's attempt under requestId. A debit does not show its terms, so
+   * COMPLETED needs the recipient ledger's proof that it has paid the request.
+   */
+  CompletableFuture<RequestResult> confirmAttempt(
+      Address payer, UUID requestId, RequestResult attempt, long deadlineNs) {
+    if (attempt.status() != Status.COMPLETED) {
+      return CompletableFuture.completedFuture(attempt.withId(requestId));
+    }
+    Result.Posting debit = Objects.requireNonNull(attempt.getEntry());
+    RequestResult unconfirmed =
+        new RequestResult(
+            requestId,
+            Status.UNKNOWN,
+            attempt.outcome(),
+            null,
+            "id=%s has completed, but the recipient's ledger does not show it as the payment of this request; ask the recipient before you pay in another way"
+                .formatted(debit.id()));
+    if (debit.type() != EntryType.DEBIT) {
+      return CompletableFuture.completedFuture(unconfirmed);
+    }
+    Address recipient = OutcomeChecks.getRecipient(debit);
+    Credential token = Credential.Payment.findCredential(payer.ledger(), debit);
+    AnswerHandler<RequestResult> handler =
+        answer -> {
+          ResultProof proof = AnswerHandler.requireType(Answer.Outcome.class, answer).proof();
+          VerificationException.requireEqual(
+              "result",
+              new Result.RequestPayment(recipient.key(), requestId, payer, debit.id()),
+              proof.result());
+          caller.getProofs().verifyResult(recipient.ledger(), proof);
+          return attempt.withId(requestId);
+        };
+    return mapNotFound(
+            caller.startCall(
+                recipient.ledger(),
+                new Call.GetOutcome(recipient.key(), RequestTerms.computeLookupId(requestId)),
+                (_, _) -> token,
+                deadlineNs,
+                handler.withDisposition(Disposition.FAIL_IF_CONFIRMED, ProblemCode.NOT_FOUND)))
+        .thenApply(confirmed -> confirmed.orElse(unconfirmed))
+        .exceptionally(failure -> createUnknown(requestId, attempt.outcome(), failure));
   }
 
   /**

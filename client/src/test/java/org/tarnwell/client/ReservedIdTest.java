@@ -52,6 +52,27 @@ class ReservedIdTest extends NetworkFixture {
     assertThat(source.outcomes).hasSize(2);
   }
 
+  @Test
+  void plainPaymentOfAnotherClientDoesNotPassForAnAttempt() {
+    PaymentRequest request = network.createRequest(RECIPIENT, 100);
+    Action plain = new Action.Transfer(RECIPIENT, 100, 1, "order 17");
+    UUID attemptId = RequestIds.deriveAttemptId(request.id(), 0);
+    assertThat(client.sendRequest(wallet.signRequest(attemptId, 130, plain)).join().status())
+        .isEqualTo(Status.COMPLETED);
+    assertThat(
+            List.of(
+                wallet.payRequest(request),
+                wallet.getStatus(request),
+                wallet.getStatus(request.id())))
+        .extracting(CompletableFuture::join)
+        .allSatisfy(
+            result -> {
+              assertThat(result.status()).isEqualTo(Status.UNKNOWN);
+              assertThat(result.detail()).contains("does not show it as the payment");
+            });
+    assertThat(source.outcomes).hasSize(1);
+  }
+
   private void payUnderAttemptId(PaymentRequest request, int attempt) {
     wallet
         .sendPayment(RequestIds.deriveAttemptId(request.id(), attempt), RECIPIENT, 100, "order 17")

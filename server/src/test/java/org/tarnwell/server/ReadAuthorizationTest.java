@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -267,6 +268,32 @@ class ReadAuthorizationTest {
         (_, reply) -> reply.accept(Answer.Problem.createProblem(ProblemCode.NOT_FOUND, "no id"));
     assertThat(findCode(mismatch)).isEqualTo(ProblemCode.NOT_FOUND);
     assertThat(sendCall(new Call.GetOutcome(WALLET, ID), token)).isEqualTo(mismatch);
+  }
+
+  @Test
+  void paymentOfARequestNeedsTheCredentialOfItsCredit() throws Exception {
+    Address payer = new Address(3, STRANGER.getPublicKey());
+    Result credit = createEntry(EntryType.CREDIT, WALLET, payer, 5);
+    Answer payment = createOutcome(new Result.RequestPayment(WALLET, new UUID(5, 6), payer, ID));
+    Call paidId = new Call.GetOutcome(WALLET, new UUID(7, 8));
+    Call unpaidId = new Call.GetOutcome(WALLET, new UUID(3, 4));
+    Map<Call, Answer> answers =
+        Map.of(
+            paidId,
+            payment,
+            new Call.GetIncoming(WALLET, ID, EntryType.CREDIT, payer),
+            createOutcome(credit));
+    Credential otherToken =
+        Credential.Payment.findCredential(LEDGER, createEntry(EntryType.CREDIT, WALLET, payer, 6));
+    for (ProblemCode code : List.of(ProblemCode.NOT_FOUND, ProblemCode.NOT_OPERATOR)) {
+      Answer problem = Answer.Problem.createProblem(code, "");
+      fixture.node.callHandler =
+          (call, reply) -> reply.accept(answers.getOrDefault(call.call(), problem));
+      assertThat(sendCall(paidId, Credential.Payment.findCredential(LEDGER, credit)))
+          .isEqualTo(payment);
+      assertThat(findCode(sendCall(paidId, otherToken))).isEqualTo(code);
+      assertThat(sendCall(paidId, otherToken)).isEqualTo(sendCall(unpaidId, otherToken));
+    }
   }
 
   /** Any replica serves a committed outcome, but only a leader with the history says NOT_FOUND. */

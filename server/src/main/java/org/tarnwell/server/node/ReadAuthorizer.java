@@ -11,6 +11,7 @@ import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeQueries.ReadAccess;
 
@@ -57,23 +58,43 @@ final class ReadAuthorizer {
     }
   }
 
-  /**
-   * Another outcome gets the answer of an unused id, which depends on the node's role and history.
-   * Any fixed answer would tell a caller without the credential that the id is used.
-   */
+  /** The credential of a credit also opens the RequestPayment that names that credit. */
   private void readPayment(LedgerCall call, PublicKey wallet, Consumer<Answer> reply) {
     node.onCall(
         call,
         answer -> {
-          if (answer instanceof Answer.Outcome && !isOwnPayment(call, answer)) {
-            Call unusedId = new Call.GetOutcome(wallet, UUID.randomUUID());
-            node.onCall(
-                new LedgerCall(call.ledger(), call.escalate(), unusedId),
-                substitute -> reply.accept(filterPayment(call, substitute)));
-          } else {
+          if (!(answer instanceof Answer.Outcome outcome)) {
             reply.accept(filterPayment(call, answer));
+            return;
+          }
+          Consumer<Answer> checkTransfer =
+              transfer -> {
+                if (isOwnPayment(call, transfer)) {
+                  reply.accept(answer);
+                } else {
+                  answerAsUnused(call, wallet, reply);
+                }
+              };
+          if (outcome.proof().result() instanceof Result.RequestPayment payment) {
+            Call getCredit =
+                new Call.GetIncoming(
+                    wallet, payment.paymentId(), EntryType.CREDIT, payment.payer());
+            node.onCall(new LedgerCall(call.ledger(), call.escalate(), getCredit), checkTransfer);
+          } else {
+            checkTransfer.accept(answer);
           }
         });
+  }
+
+  /**
+   * Gives the answer of an unused id, which depends on the node's role and history. Any fixed
+   * answer would tell a caller without the credential that the id is used.
+   */
+  private void answerAsUnused(LedgerCall call, PublicKey wallet, Consumer<Answer> reply) {
+    Call unusedId = new Call.GetOutcome(wallet, UUID.randomUUID());
+    node.onCall(
+        new LedgerCall(call.ledger(), call.escalate(), unusedId),
+        substitute -> reply.accept(filterPayment(call, substitute)));
   }
 
   private static Answer filterPayment(LedgerCall call, Answer answer) {
