@@ -1,17 +1,17 @@
-# A resigned operator is not told that its seats need a successor
+# A resigned operator cannot leave the smallest network
 
-**Status:** fixed.
+**Status:** open.
 
 **How it showed.** An independent tester of the operator tools resigned one of 6 operators with quorums of 5. After 90 blocks its node still sat on 5 quorums, and `operator status` exited 0 without a reason.
 The manual said to wait until no replica is listed.
 
 **Cause.** A quorum of 5 needs 6 operators, so the seats stay with their holder until another one joins. Neither the commands nor the manual said so.
 
-**Fix.** `operator resign` and `operator status` name the ledgers whose seat has no candidate, and say that another operator must join. The status exits 1. The manual states the condition.
+**Mitigation.** `operator resign` and `operator status` name the ledgers whose seat has no candidate, and say that another operator must join. The status exits 1. The manual states the condition.
 
-**What remains.** The wait itself: 5 operators cannot give each other 5 members. Seating a ledger's own operator, or shrinking the quorum to 3,
+**Why it stays open.** 5 operators cannot give each other 5 members. Seating a ledger's own operator, or shrinking the quorum to 3,
 would let the node go, but would lower the faults that every ledger tolerates without its operator's consent. Neither was attempted.
 
-**Test.** `OperatorStatusIT.resignationNamesTheSeatsThatNoOperatorCanTake`.
+**Test.** `FormerReplicaTest.resignedOperatorLeavesTheSmallestNetwork` is the expected failure. For the messages: `OperatorStatusIT.resignationNamesTheSeatsThatNoOperatorCanTake`.
 
 **Cost.** For an operator with seats and no stake, both commands read every route.

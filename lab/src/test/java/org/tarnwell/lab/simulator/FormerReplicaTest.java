@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.Objects;
@@ -8,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.protocol.api.Health;
+import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -67,6 +69,19 @@ class FormerReplicaTest {
         .map(NodeStatus.ReplicaStatus::ledger)
         .containsExactly(0);
     scenario.finishScenario();
+  }
+
+  @Test
+  void resignedOperatorLeavesTheSmallestNetwork() {
+    Scenario scenario = new Scenario(Topology.createTopology(6, 5), 1);
+    List<StakeEvent> returnedStakes = scenario.recordStakeEvents(StakeEvent.Kind.RETURNED);
+    scenario.faults.resignLedger(0);
+    scenario.simulation.runUntil("a returned stake", 45, () -> !returnedStakes.isEmpty());
+    scenario.simulation.runBlocks(10);
+
+    List<NodeStatus.ReplicaStatus> replicas = getStatus(scenario, 0).replicas();
+    expectFailure(
+        "resignation-never-ends-in-smallest-network", () -> assertThat(replicas).isEmpty());
   }
 
   @Test
