@@ -11,8 +11,9 @@ Its stake was seized at block +39 and forfeited at +69. A new operator lost its 
 and `join` checked only that the node's process ran.
 
 **Fix.** `StartupRedeemer` polls until the node first holds the chain's newest block. That includes the restart after `store_corrupt`.
+`join` registers and posts nothing until the node has reached the height that the chain had when the command began to wait.
 
-**Tests.** `StartupRedeemerTest.startedNodeRedeemsASeizedStakeBeforeItHasReadTheChain` failed before the fix.
+**Tests.** `StartupRedeemerTest.startedNodeRedeemsASeizedStakeBeforeItHasReadTheChain` and `JoinBehindChainIT` both failed before the fix.
 
-**Cost.** One more request to the chain per block during the read.
+**Cost.** One more request to the chain per block during the read. `join` waits for the node, and fails after `--timeout` with both heights.
 An existing operator [still loses its ledger](bug-chain-replay-loses-ledger.md).

@@ -68,6 +68,24 @@ record OperatorDirectory(ProcessFiles files, NodeConfig config) {
     }
   }
 
+  /** Throws unless the node has read the chain through chainHeight within timeout. */
+  static void waitForChainHeight(AdminClient node, long chainHeight, Duration timeout)
+      throws IOException, InterruptedException {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      long nodeHeight = node.getStatus().chainHeight();
+      if (nodeHeight >= chainHeight) {
+        return;
+      }
+      if (System.nanoTime() - deadlineNs > 0) {
+        throw new CommandException(
+            "the node has read the chain to height=%d of %d. Watch it with operator status, and then repeat the command."
+                .formatted(nodeHeight, chainHeight));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
   String describeDownNode() {
     return "the node is down. Start it with: tarnwell node --config " + files.getConfigFile();
   }

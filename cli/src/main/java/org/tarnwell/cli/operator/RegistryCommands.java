@@ -11,6 +11,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.LedgerSpec;
+import org.tarnwell.cli.common.AdminClient;
 import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.ChainQueries;
 import org.tarnwell.cli.common.CommandException;
@@ -262,13 +263,16 @@ final class RegistryCommands {
             "--quorum-size must be 3, 5 or 7, and --minimum-headroom at most --liquidity");
       }
       Signer account = accountKey.loadSigner(operator, client, signer);
-      // A ledger whose node stays down is reassigned, and its stake seized.
-      operator.waitForNode();
+      // A ledger whose node is down or reads old blocks is reassigned, and its stake seized.
+      AdminClient node = operator.waitForNode();
       // In this order: an opening that applies between the two reads shows as a ledger.
       UUID openingId = findOpeningId(client.getChain(), account.getPublicKey());
       List<Integer> ledgers = listOperatedLedgers(client, signer);
       if (ledgers.isEmpty()) {
         requireFunds(client.getChain(), account.getPublicKey());
+        printDiagnostic("Waiting until the node has read the chain.");
+        OperatorDirectory.waitForChainHeight(
+            node, client.getChain().getSummary().join().chainHeight(), timeout);
         printDiagnostic("Registering the operator on the chain.");
         addresses.registerAddresses(operator, client, signer, account, timeout);
         printDiagnostic("Posting the stake and the liquidity.");
