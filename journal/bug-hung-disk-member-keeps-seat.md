@@ -14,7 +14,7 @@ Nothing reported a sync before it returned.
 
 ## Fix
 
-- A node submits `ProvePresence`, `AcceptSeats` and `Succeed` only after a sync. Redemptions, reveals and evidence do not wait, so a hung disk costs no stake.
+- A node submits `ProvePresence`, `AcceptSeats` and `Succeed` only after a sync. Redemptions, reveals and evidence do not wait, so a hung disk costs no stake. Under load that needed [a second fix](bug-hung-disk-forfeits-stake.md).
 - A write that is pending for 5 s is the problem `disk_stalled`, and makes `/ready` 503.
 
 Halting the process was rejected: a disk that responds again needs no restart, and a process that is blocked in the kernel cannot exit.

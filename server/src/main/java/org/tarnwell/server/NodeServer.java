@@ -140,7 +140,7 @@ public final class NodeServer {
       List<Update> genesis = store.isEmpty() ? GenesisFiles.readUpdates(dataDirectory) : List.of();
       new IndexMigration(store, store::syncBlocking).migrateStore(new SecureRandom().nextLong());
       try {
-        runtime.startNode(genesis, redeemer::stopPolling);
+        runtime.startNode(genesis, () -> redeemer.monitorLoop(loop));
       } catch (InvalidUpdateException exception) {
         if (genesis.isEmpty()) {
           throw exception;

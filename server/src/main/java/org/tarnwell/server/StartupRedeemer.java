@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.WireFormat;
 import org.tarnwell.client.transport.JdkTransport;
@@ -22,12 +23,13 @@ import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.server.http.HttpClientConnection;
+import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.Log;
 
 /**
  * Redeems the operator's seized stakes until the node has read the chain to its tip. That read,
  * like the conversion of a large store, can outlast both silence_blocks and the period for a
- * redemption.
+ * redemption. It resumes whenever the core loop is blocked, as by a hung disk.
  */
 final class StartupRedeemer implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -35,7 +37,9 @@ final class StartupRedeemer implements AutoCloseable {
 
   private final NetworkDescriptor network;
   private final Signer signer;
+  private final AtomicBoolean isProbePending = new AtomicBoolean();
   private final Thread thread;
+  private volatile @Nullable CoreLoop monitoredLoop;
 
   /** Its first request follows after one block interval, so a short start sends none. */
   StartupRedeemer(NetworkDescriptor network, Signer signer) {
@@ -46,16 +50,30 @@ final class StartupRedeemer implements AutoCloseable {
 
   private void pollChain() {
     try {
-      Thread.sleep(network.blockIntervalMs());
-      try (Transport transport = new JdkTransport(createClient())) {
-        while (true) {
-          redeemStakes(transport);
-          Thread.sleep(network.blockIntervalMs());
+      while (true) {
+        Thread.sleep(network.blockIntervalMs());
+        if (!probeLoop()) {
+          try (Transport transport = new JdkTransport(createClient())) {
+            do {
+              redeemStakes(transport);
+              Thread.sleep(network.blockIntervalMs());
+            } while (!probeLoop());
+          }
         }
       }
     } catch (InterruptedException _) {
-      // The node has read the chain, and redeems by itself from now on.
+      // The node has stopped.
     }
+  }
+
+  /** Returns whether the node has read the chain, and its loop has run the previous probe. */
+  private boolean probeLoop() {
+    CoreLoop loop = monitoredLoop;
+    if (loop == null || isProbePending.getAndSet(true)) {
+      return false;
+    }
+    loop.postEvent(() -> isProbePending.set(false));
+    return true;
   }
 
   /** Like the node's own connections to the chain, it uses no proxy. */
@@ -129,12 +147,13 @@ final class StartupRedeemer implements AutoCloseable {
     }
   }
 
-  void stopPolling() {
-    thread.interrupt();
+  /** From now on the node redeems by itself while loop runs. */
+  void monitorLoop(CoreLoop loop) {
+    monitoredLoop = loop;
   }
 
   @Override
   public void close() {
-    stopPolling();
+    thread.interrupt();
   }
 }

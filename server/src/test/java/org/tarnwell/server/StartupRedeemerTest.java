@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.server.testing.Polling.waitUntil;
 
 import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +77,29 @@ class StartupRedeemerTest {
     }
   }
 
+  /** The event blocks the loop, as a full write buffer does while the disk hangs. */
+  @Test
+  void nodeRedeemsASeizedStakeWhileItsLoopIsBlocked(@TempDir Path directory) throws Exception {
+    try (ServerFixture fixture = new ServerFixture(directory, 1000)) {
+      startChain(fixture, directory);
+      fixture.startNode();
+      waitUntil("the node has read the chain", () -> fixture.node.blocks.size() > 1);
+      Semaphore disk = new Semaphore(0);
+      fixture.node.callHandler = (_, _) -> disk.acquireUninterruptibly();
+      try (Socket socket = ServerFixture.openSocket(fixture.apiPort)) {
+        socket
+            .getOutputStream()
+            .write("GET /v1/ledgers/7/head HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+        waitUntil("the loop is blocked", disk::hasQueuedThreads);
+
+        waitUntil(
+            "the stake is redeemed", () -> accuseOperator(fixture) == StakeRecord.Status.REDEEMED);
+      } finally {
+        disk.release();
+      }
+    }
+  }
+
   /** Only a new JVM reads a hosts file. The chain listens on 127.0.0.1. */
   @ParameterizedTest
   @ValueSource(strings = {"tarnwell_chain", "two-addresses"})
@@ -124,8 +150,8 @@ class StartupRedeemerTest {
     }
   }
 
-  /** Starts the chain with the node's key as that of operator 0, and accuses that operator. */
-  private static void seizeStake(ServerFixture fixture, Path directory) throws Exception {
+  /** Starts the chain with the node's key as that of operator 0. */
+  private static void startChain(ServerFixture fixture, Path directory) throws Exception {
     Path genesisFile = directory.resolve("genesis.json");
     Files.writeString(
         genesisFile,
@@ -134,6 +160,10 @@ class StartupRedeemerTest {
                 createSigner(0).getPublicKey().toString(),
                 fixture.accountSigner.getPublicKey().toString()));
     fixture.startChain();
+  }
+
+  private static void seizeStake(ServerFixture fixture, Path directory) throws Exception {
+    startChain(fixture, directory);
     waitUntil(
         "the stake is seized",
         () ->
