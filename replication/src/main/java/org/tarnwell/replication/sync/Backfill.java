@@ -42,6 +42,8 @@ public final class Backfill {
   private final LedgerHead log;
   private final LogWriter writer;
   private final UpdateRepair repair;
+  private final TimeoutScale scale = new TimeoutScale();
+  private int holderCount;
   private int attemptCount;
   private int peer = -1;
   private long requestedAtMicros;
@@ -57,9 +59,14 @@ public final class Backfill {
 
   public void onTick() {
     repair.onTick();
-    if (context.getTimeMicros() - requestedAtMicros >= 2 * context.getTickMicros()
-        || peer < 0
-        || ++turnTickCount >= TURN_TICKS) {
+    boolean hasTimedOut =
+        peer >= 0
+            && context.getTimeMicros() - requestedAtMicros
+                >= 2 * context.getTickMicros() * scale.getFactor();
+    if (hasTimedOut) {
+      scale.recordTimeout(holderCount);
+    }
+    if (hasTimedOut || peer < 0 || ++turnTickCount >= TURN_TICKS * scale.getFactor()) {
       endTurn();
       requestPage();
     }
@@ -75,13 +82,15 @@ public final class Backfill {
   private void requestPage() {
     long height = log.getStorage().getState().backfillHeight();
     if (height == 0 || log.isClosed()) {
+      scale.resetFactor();
       return;
     }
     if (peer < 0) {
       // After a quick series of epochs, only the members of that time may hold an old update.
       Header child = log.findHeader(Math.min(height + 1, log.getHeight()));
       List<Integer> holders = log.getEpochs().listHolders(child == null ? 1 : child.epoch());
-      peer = holders.get(Math.floorMod(attemptCount, holders.size()));
+      holderCount = holders.size();
+      peer = holders.get(Math.floorMod(attemptCount, holderCount));
     }
     requestedAtMicros = context.getTimeMicros();
     context.sendMessage(peer, new PeerMessage.FetchHistory(log.getLedgerId(), height));
@@ -93,6 +102,7 @@ public final class Backfill {
     }
     repair.onHistory(history);
     if (sender != peer) {
+      scale.recordLateResponse();
       return;
     }
     long startMicros = context.getTimeMicros();
@@ -130,6 +140,7 @@ public final class Backfill {
       endTurn();
     }
     if (progressed) {
+      scale.startRound();
       requestedAtMicros = context.getTimeMicros();
       long pauseMicros =
           Math.max(MIN_PAUSE_MICROS, PAUSE_FACTOR * (requestedAtMicros - startMicros));

@@ -47,6 +47,7 @@ public final class SnapshotDownload {
   private final IntFunction<Synchronizer.@Nullable CertifiedHead> findCertifiedHead;
   private final CatchUpPolicy policy = new CatchUpPolicy();
   private final RotationDelay rotationDelay;
+  private final TimeoutScale scale = new TimeoutScale();
   private @Nullable Transfer transfer;
   private int peer = -1;
   private int peerIndex;
@@ -146,15 +147,20 @@ public final class SnapshotDownload {
       stopDownload();
       attemptCount = 0;
       chunkLimit = INITIAL_CHUNK_LIMIT;
+      scale.resetFactor();
     } else if (peer < 0) {
       if (!deferStart()) {
         switchPeer();
       }
-    } else if (++idleTickCount >= (transfer == null ? 2 : ATTEMPTS_PER_PEER)
-        || ++peerTickCount
-            > chunkLimit / MIN_CHUNKS_PER_TICK + restoreMicros / context.getTickMicros()) {
+    } else if (++idleTickCount >= (transfer == null ? 2 : ATTEMPTS_PER_PEER) * scale.getFactor()) {
+      scale.recordTimeout(log.getEpochs().listHolders().size());
       switchPeer();
-    } else {
+    } else if (++peerTickCount
+        > chunkLimit / MIN_CHUNKS_PER_TICK * (long) scale.getFactor()
+            + restoreMicros / context.getTickMicros()) {
+      switchPeer();
+    } else if (scale.getFactor() == 1) {
+      // On a slow link, the answer to a repeated request would delay the next chunk.
       requestChunk();
     }
   }
@@ -195,6 +201,9 @@ public final class SnapshotDownload {
   }
 
   public void onChunk(int sender, PeerMessage.SnapshotChunk chunk) {
+    if (sender != peer) {
+      scale.recordLateResponse();
+    }
     SnapshotManifest manifest = chunk.manifest();
     if (sender != peer
         || chunk.chunkIndex() != getNextChunkIndex()
