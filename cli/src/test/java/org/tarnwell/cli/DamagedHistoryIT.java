@@ -1,7 +1,9 @@
 package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -63,6 +65,47 @@ class DamagedHistoryIT {
               "operator", "backup", "--dir", damaged, "--output", directory.resolve("0.zip"))
           .requireFailure("fails its checksum");
     }
+  }
+
+  /** The archives' sizes stand in for a disk quota, which a test cannot set without privileges. */
+  @Test
+  void recoveryFitsADiskThatWasThreeQuartersFull() throws Exception {
+    try (TestCluster cluster =
+            TestCluster.startCluster(
+                directory, ClusterSpec.createSpec(4, 3).withBlockIntervalMs(2000));
+        NetworkClient client = cluster.openClient()) {
+      Wallet payer = cluster.openWallet(client, 0, 10_000);
+      Wallet payee = cluster.openWallet(client, 0, 0);
+      for (int count = 0; count < PAYMENT_COUNT; count++) {
+        assertThat(payer.sendPayment(payee.getAddress(), 1, "").join().status())
+            .isEqualTo(RequestResult.Status.COMPLETED);
+      }
+      ManagedProcess node = cluster.processes.getNode(3);
+      Path data = node.getFiles().getDataDirectory();
+      long capacityBytes = measureArchiveBytes(data) * 4 / 3;
+      assertThat(capacityBytes).isPositive();
+      node.stopProcess();
+      Files.delete(data.resolve("store/CURRENT"));
+      node.startProcess();
+      TestCluster.waitUntil(() -> cluster.runCluster("status"), _ -> hasWholeHistory(node));
+      assertThat(hasLoggedDamage(node)).isTrue();
+
+      long usedBytes = measureArchiveBytes(data);
+      expectFailure(
+          "recovery-fills-disk", () -> assertThat(usedBytes).isLessThanOrEqualTo(capacityBytes));
+    }
+  }
+
+  private static long measureArchiveBytes(Path dataDirectory) throws Exception {
+    // A checkpoint moves the updates from the log to the archive.
+    AdminClient.findClient(dataDirectory).createCheckpoint(dataDirectory);
+    long byteCount = 0;
+    for (File store : dataDirectory.toFile().listFiles((_, name) -> name.startsWith("store"))) {
+      for (File archive : store.listFiles((_, name) -> name.endsWith(".archive"))) {
+        byteCount += archive.length();
+      }
+    }
+    return byteCount;
   }
 
   enum Query {
