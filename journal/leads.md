@@ -17,6 +17,9 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | Credits miss the 3 blocks without a stall | See [late-credit-reports.md](late-credit-reports.md). |
 | A recovering member ignores a peer's higher lock | No loss in `tools/check_recovery.py`. |
 | A freeze that blames nobody after a rotation (J39) | 24 simulator seeds. |
+| Deposits from operators' accounts stay `unknown` | The chain refuses them with 422 and `balance=0`, and the load discarded that answer: 9 of 48, and 0 of 41 without its large payments. Top-ups had emptied the accounts: [J21](bug-j21-payments-lock-operator-funds.md), and [a fixed case](bug-refund-empties-operator-account.md). |
+| A backfilling operator under heavy load never yields the lead | Wiped after 125,000 payments, with 2,000 in flight. It yielded as soon as its new epoch began, and all 163,745 payments completed. One run. |
+| A backfilling leader of 0.3.0 stalls upgraded members | It proposed a repeated id, and they refused it and changed the leader. The id paid once, and payments paused for 4.2 s. One run. |
 
 ## Only read
 
@@ -29,16 +32,8 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 
 ## Not tried
 
-- A member that is paused just after its start may take a late block's time, and refuse updates until the next block.
-- With the skip file present at its start, the chain may skip running nodes that miss its 2 s timeout.
-- An edit of the genesis file just before a restored chain recovers a change of parameters is ignored with a warning, a revocation too.
-- A backfilling operator under heavy load may never yield the lead.
-- Without spare candidates, the overview listed a lottery's winner among its own ledger's members.
-- A second tab of the web wallet may retry a failed row that the first still shows as unpaid.
-- `pay --dry-run --id` accepts an id that was used with other content.
-- A running revocation of a view key may override a later, completed addition.
-- By the code, a deposit that is in flight from one account applies again if its repeat names an earlier key's account. Both credit the owner's wallet.
-- Reads with a wrong key take members' escalation slots.
-- In recorded runs, 15 deposits from operators' accounts stayed `unknown`, perhaps because of [J21](bug-j21-payments-lock-operator-funds.md).
-- During a rolling upgrade, a relayed redemption makes peers of 0.3.0 reset the connection, and a backfilling leader of 0.3.0 may propose an id that new members refuse.
-- The rejections that a batch stores may fail when a ledger's quota is exhausted.
+- The repair of a damaged update and the fetching of recent updates repeat their requests at fixed intervals, which may fill a slow link.
+- Of several replaced or damaged stores, a node serves the first that has a height, so an uncommitted fork in one may hide the committed update in another.
+- Two chain restores on the chain's own host, the second ending with its last block, may take the first one's genesis file for an edit.
+- Seen once: during a rolling upgrade, a resigned node listed a ledger as `former` for over 90 blocks.
+- Seen once: a quorum of 3 froze again with the same dead member, apparently for lack of a staked candidate.
