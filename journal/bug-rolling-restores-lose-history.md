@@ -23,3 +23,4 @@ The directory stays on the disk until the backfill ends. A replaced store of for
 ## Test
 
 `DamagedRowsTest.storeThatARestoreReplacedStaysReadable` failed before.
+With the fix, three real nodes were restored while the fourth still lacked about 5,000 updates. Every backfill ended, and `wallet history` exited with 0.

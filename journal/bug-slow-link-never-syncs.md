@@ -30,3 +30,6 @@ The repair of a damaged update and the fetching of recent updates keep their fix
 ## Test
 
 The three cases of `SlowLinkTest` failed before.
+
+One observation after the fix is unexplained. With 200,000 wallets, 2 s blocks and 40 Mbit/s for all links, a restored node had begun no backfill after 60 s, while another node backfilled.
+That run was not repeated.
