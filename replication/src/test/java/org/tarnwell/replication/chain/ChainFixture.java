@@ -103,6 +103,9 @@ public final class ChainFixture {
                 NodeHost.class.getClassLoader(),
                 new Class<?>[] {NodeHost.class},
                 (_, method, arguments) -> {
+                  if (method.getName().equals("getTimeMicros")) {
+                    return 0L;
+                  }
                   if (method.getName().equals("syncStore")) {
                     ((Runnable) arguments[0]).run();
                   } else if (arguments[0] instanceof Transaction transaction) {
