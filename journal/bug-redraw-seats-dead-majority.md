@@ -28,3 +28,4 @@ waited; its nodes execute no blocks. A majority that dies after its presence sti
 ## Test
 
 `SeatTest.freezeResumesWithARunningMajority`, `wholeRedrawReplacesOnlyTheDrawnOperatorsThatAreDown` and `replaysABlockThatRedrawsAndResumesAtOnce`.
+`RedrawWaitTest` replays two such chains that release 0.3.0 wrote. It also bounds the wait: a silent operator adds at most 3 blocks to a freeze, once, and unseats no honest newcomer.

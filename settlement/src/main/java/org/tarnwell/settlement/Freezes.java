@@ -122,13 +122,19 @@ final class Freezes {
     }
     UpdateId base = ledger.outcome == null ? selection.getBase() : ledger.outcome.base();
     Verdict verdict = decideVerdict(epoch, ledger.reports);
+    // A contestedAt within this freeze marks its redraw, after which the stall must not count
+    // again.
+    boolean hasRedrawn = ledger.contestedAt != 0 && ledger.contestedAt >= ledger.timerStartedAt;
+    if (hasRedrawn) {
+      ledger.contestedAt = 0;
+    }
     if (verdict != Verdict.BLAMELESS) {
       vacancies.vacateLedger(
           ledger, verdict == Verdict.FRAUD ? Vacancy.Cause.FRAUD : Vacancy.Cause.SILENCE);
-    } else if (isContested(ledger)) {
+    } else if (!hasRedrawn && isContested(ledger)) {
       recordContestedStall(ledger);
-      // A redraw resets contestedAt, so the call after this wait does not redraw again.
       if (awaitPresentMajority(ledger)) {
+        ledger.contestedAt = state.getNextHeight();
         return;
       }
     }

@@ -48,6 +48,7 @@ class ReportWindowTest {
                 network.beginReport(0, 2).signReport())));
     network.createBlocks(29);
     network.commitTransactions(new Transaction.AddCertificate(network.certifyHeader(saved)));
+    assertThat(network.getLedger(0).removals()).hasSizeGreaterThanOrEqualTo(2);
     assertThat(network.commitPresences(0).outcomes()).hasSize(1);
     assertThat(network.getOutcome(0).base()).isEqualTo(saved.computeId());
   }

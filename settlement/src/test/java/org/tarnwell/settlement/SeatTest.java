@@ -135,7 +135,10 @@ class SeatTest {
         new Transaction.Freeze(
             network.createReports(
                 0, 4, report -> report.withVotes(report.getMember() == 1 ? votes : List.of()))));
-    network.createBlocks(30);
+    network.createBlocks(29);
+    assertThat(listChallengedMembers(network)).isEmpty();
+    network.createBlock();
+    assertThat(listChallengedMembers(network)).hasSizeGreaterThanOrEqualTo(3);
     assertThat(network.commitPresences(0).outcomes()).hasSize(1);
     assertThat(network.listMembers(0)).filteredOn(member -> member <= 5).hasSizeLessThan(3);
   }

@@ -13,6 +13,7 @@ import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
@@ -110,7 +111,7 @@ public final class HonestNodeSafety implements SimulationObserver {
     for (OperatorRecord operator : block.operators()) {
       if (operator.convicted()
           && !model.isByzantine(operator.id())
-          && !(model.isExposed(operator.id()) && hasCapturedVerdict(block))) {
+          && !(model.isExposed(operator.id()) && hasCapturedVerdict(block, operator.id()))) {
         throw new InvariantViolation(
             "HonestNodesAreNeverConvicted", "operator=%d is convicted", operator.id());
       }
@@ -153,14 +154,29 @@ public final class HonestNodeSafety implements SimulationObserver {
   }
 
   /** Returns whether block holds evidence that only a quorum's majority vouches for. */
-  private boolean hasCapturedVerdict(Block block) {
+  private boolean hasCapturedVerdict(Block block, int convicted) {
     return block.transactions().stream()
         .anyMatch(
             transaction ->
                 transaction instanceof Transaction.InvalidUpdate
                     || transaction instanceof Transaction.AddCertificate
                     || (transaction instanceof Transaction.Freeze freeze
-                        && model.isCaptured(freeze.reports().getFirst().report().ledger())));
+                        && mayConvictByFreeze(
+                            block, freeze.reports().getFirst().report(), convicted)));
+  }
+
+  /**
+   * Returns whether report is of a captured epoch in which convicted took part, and block closes
+   * its window or leaves it open for the newcomers' presence.
+   */
+  private boolean mayConvictByFreeze(Block block, Report report, int convicted) {
+    int ledger = report.ledger();
+    EpochRecord epoch = world.getChain().getEpoch(ledger, report.epoch());
+    return model.isCaptured(ledger)
+        && epoch.listParticipants().contains(convicted)
+        && (block.outcomes().stream().anyMatch(outcome -> outcome.base().ledger() == ledger)
+            || world.getChain().getLedger(ledger).removals().stream()
+                .anyMatch(removal -> epoch.findSeat(removal.member()) == null));
   }
 
   private void checkHandshake(int signer, UpdateId id) {

@@ -22,6 +22,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Report;
+import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vacancy;
@@ -53,6 +54,9 @@ public final class SeatRetention implements SimulationObserver {
 
     /** The epochs whose verdict or certificate convicted a participant. */
     private final Set<Integer> convictionEpochs = new HashSet<>();
+
+    /** By epoch and member, the verdict of the member's first report on the chain. */
+    private final Map<Integer, Map<Integer, Verdict>> verdicts = new TreeMap<>();
 
     private int newestEpoch;
     private long stalledAt = -CONTESTED_PERIOD_BLOCKS - 1;
@@ -88,6 +92,7 @@ public final class SeatRetention implements SimulationObserver {
     }
     block.operators().forEach(operator -> checkAbsence(operator, block.height()));
     recordConvictions(block);
+    recordVerdicts(block);
     block.outcomes().stream()
         .filter(outcome -> outcome.verdict() == Verdict.BLAMELESS)
         .forEach(outcome -> recordStall(getSeats(outcome.base().ledger()), block.height()));
@@ -170,16 +175,39 @@ public final class SeatRetention implements SimulationObserver {
    */
   private void recordPendingRedraw(LedgerRecord ledger, long height) {
     LedgerSeats seats = getSeats(ledger.id());
-    int operator = world.getChain().getCurrentEpoch(ledger.id()).operator();
     seats.isRedrawDue |=
         ledger.takeover() != null
             && height <= seats.stalledAt + CONTESTED_PERIOD_BLOCKS
-            && !world.getChain().getOperator(operator).convicted()
+            && isBlameless(world.getChain().getCurrentEpoch(ledger.id()))
             && ledger.removals().stream()
                 .anyMatch(
                     removal ->
                         removal.requestedAt() == height
                             && !seats.members.contains(removal.member()));
+  }
+
+  private void recordVerdicts(Block block) {
+    for (Transaction transaction : block.transactions()) {
+      if (transaction instanceof Transaction.Freeze freeze) {
+        for (SignedReport signed : freeze.reports()) {
+          Report report = signed.report();
+          getSeats(report.ledger())
+              .verdicts
+              .computeIfAbsent(report.epoch(), _ -> new TreeMap<>())
+              .putIfAbsent(report.member(), report.verdict());
+        }
+      }
+    }
+  }
+
+  /** Returns whether an outcome of the frozen epoch in this block would be blameless. */
+  private boolean isBlameless(EpochRecord epoch) {
+    long blamingCount =
+        getSeats(epoch.ledger()).verdicts.getOrDefault(epoch.epoch(), Map.of()).values().stream()
+            .filter(verdict -> verdict != Verdict.BLAMELESS)
+            .count();
+    return blamingCount < epoch.getThresholds().majority()
+        && !world.getChain().getOperator(epoch.operator()).convicted();
   }
 
   private static void recordStall(LedgerSeats seats, long height) {
