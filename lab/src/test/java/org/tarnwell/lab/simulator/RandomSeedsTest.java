@@ -35,6 +35,15 @@ class RandomSeedsTest {
     assertThatNoException().isThrownBy(() -> Simulation.createSimulation(seed).runRandomFaults());
   }
 
+  /**
+   * Seed 1151 sends prevotes past the leader. In seed 1647, a lottery winner exits at each start.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1151, 1647})
+  void regressionSeedKeepsEveryPromise(long seed) {
+    assertThatNoException().isThrownBy(() -> Simulation.createSimulation(seed).runRandomFaults());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 5, 7})
   void networkWithoutFaultsKeepsEveryEpoch(int quorumSize) {

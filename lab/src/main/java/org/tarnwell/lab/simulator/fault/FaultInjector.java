@@ -34,6 +34,12 @@ public final class FaultInjector implements SimulationObserver {
   public record DiskImage(
       int node, long timeMicros, SimulatedDisk disk, Map<Integer, Long> headHeights) {}
 
+  /**
+   * Bounds the rate of a crash loop, in which each start sends its handshakes. The systemd units
+   * wait ten times as long.
+   */
+  private static final long CRASH_RESTART_MICROS = 100_000;
+
   private final World world;
   private final FaultModel model;
   private final Set<Runnable> activeUndos = new LinkedHashSet<>();
@@ -52,7 +58,9 @@ public final class FaultInjector implements SimulationObserver {
     downCounts = new int[world.getNodes().size()];
     for (SimulatedNode node : world.getNodes()) {
       node.setExitListener(
-          () -> restartAfterExit(node.getId(), world.getRandom().nextDouble(0.5, 4)));
+          () ->
+              restartAfterExit(
+                  node.getId(), world.getRandom().nextDouble(0.5, 4), CRASH_RESTART_MICROS));
     }
   }
 
@@ -101,7 +109,7 @@ public final class FaultInjector implements SimulationObserver {
               () -> {
                 // A process that has prepared to stop never leads again, so it must end.
                 world.getNode(node).killNode();
-                restartAfterExit(node, blocks);
+                restartAfterExit(node, blocks, 0);
               });
     }
   }
@@ -389,11 +397,12 @@ public final class FaultInjector implements SimulationObserver {
     }
   }
 
-  private void restartAfterExit(int node, double blocks) {
+  /** Restarts node after blocks, or after minDelayMicros if the fault model allows no downtime. */
+  private void restartAfterExit(int node, double blocks, long minDelayMicros) {
     world.logEvent("exit", "node=" + node);
     crashNode(node, blocks);
     if (downCounts[node] == 0) {
-      world.getLoop().scheduleTask(0, () -> addDowntime(node, 0));
+      world.getLoop().scheduleTask(minDelayMicros, () -> addDowntime(node, 0));
     }
   }
 

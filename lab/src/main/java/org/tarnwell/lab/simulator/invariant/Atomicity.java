@@ -1,6 +1,5 @@
 package org.tarnwell.lab.simulator.invariant;
 
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.replication.message.PeerMessage;
 
 /**
  * P2. Each cross-ledger debit gets exactly one decision from its destination, a refund follows only
@@ -42,7 +42,10 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
   private final FaultModel model;
   private final BooleanSupplier linksHealthy;
   private final Map<Position, OpenTransfer> openTransfers = new LinkedHashMap<>();
-  private final BitSet committingLedgers = new BitSet();
+  private final WithheldPrevotes withheldPrevotes;
+
+  /** Per ledger, the height of the first update that it committed in this block interval. */
+  private final Map<Integer, Long> firstCommittedHeights = new HashMap<>();
 
   /** Per ledger, the number of consecutive block intervals in which it committed an update. */
   private final Map<Integer, Integer> liveIntervalCounts = new HashMap<>();
@@ -55,6 +58,7 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
     this.world = world;
     this.model = model;
     this.linksHealthy = linksHealthy;
+    withheldPrevotes = new WithheldPrevotes(world, model);
   }
 
   /** Describes a transfer that has neither its credit nor its refund, or returns null. */
@@ -85,7 +89,7 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
   @Override
   public void onCommitted(Update update, List<Result> results) {
     int ledger = update.header().ledger();
-    committingLedgers.set(ledger);
+    firstCommittedHeights.putIfAbsent(ledger, update.header().height());
     for (int index = 0; index < results.size(); index++) {
       switch (results.get(index)) {
         case Result.Refusal refusal when !model.isCaptured(refusal.source()) -> {
@@ -108,18 +112,26 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
   }
 
   @Override
+  public void onSend(int sender, int recipient, PeerMessage message) {
+    withheldPrevotes.recordMessage(sender, recipient, message);
+  }
+
+  @Override
   public void onBlock(Block block) {
     boolean healthy = linksHealthy.getAsBoolean();
     for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
+      Long firstHeight = firstCommittedHeights.get(ledger);
       boolean live =
           healthy
-              && committingLedgers.get(ledger)
+              && firstHeight != null
+              && !withheldPrevotes.isStalledBelow(ledger, firstHeight)
               && world.getChain().getLedger(ledger).takeover() == null;
       liveIntervalCounts.put(ledger, live ? liveIntervalCounts.getOrDefault(ledger, 0) + 1 : 0);
     }
     // A takeover in one transaction is never visible as frozen, yet it interrupted the ledger.
     block.outcomes().forEach(outcome -> liveIntervalCounts.remove(outcome.base().ledger()));
-    committingLedgers.clear();
+    firstCommittedHeights.clear();
+    withheldPrevotes.startInterval();
     openTransfers
         .keySet()
         .removeIf(
