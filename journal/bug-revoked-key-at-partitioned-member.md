@@ -1,22 +1,21 @@
 # A member that is cut off still accepts a revoked key
 
-**Status:** open. Among honest nodes a partition now shows it only for seconds.
+**Status:** open.
 
 ## How it shows
 
-The developer of [the fix for restored members](bug-lagging-members-deny-valid-key.md) tried it in the simulator. A member that had kept its disk, but had
-not received a revocation, granted the revoked key for as long as it was cut off. It answers only from its own log, so the key reads nothing that was committed after
+The developer of [the fix for restored members](bug-lagging-members-deny-valid-key.md) tried it in the simulator. A member that has kept its disk, but has
+not received a revocation, grants the revoked key until it catches up. It answers only from its own log, so the key reads nothing that was committed after
 the revocation, only what it could have read before.
 
-## What is fixed
+## Failed attempt
 
-A node grants a key only while it has heard a majority of the members within the activity timeout, 7 s by default. After a restart it grants none until it has.
+A node granted a key only while it had heard a majority of the members within the activity timeout, 7 s by default. The revoked key was still granted during that timeout, while a connected
+member caught up, and by one that heard only a dishonest minority. An independent tester of the clients then showed that the rule refused valid keys:
+[on a ledger that commits](bug-members-without-links-refuse-lookups.md), which blocked the recovery of a stolen key, and [on a stalled one](bug-stalled-ledger-hides-completed-payment.md), which hid completed payments.
+Both are worse than this bug, so the rule was reverted.
 
-The cost: a node that hears no majority gives valid keys a retryable answer too. A sender still gets a committed outcome from it, with the `payment` credential.
-
-## Why the rest stays open
-
-The key is still granted during that timeout, while a connected member catches up, and by one that hears only a dishonest minority, with which it is a majority.
+## Why it stays open
 
 | option | verdict |
 | --- | --- |
@@ -24,6 +23,6 @@ The key is still granted during that timeout, while a connected member catches u
 | Confirm a revocation only after every member's lease has ended | Its certificate is the confirmation. It would have to wait for every silent member, which halts the ledger, and any wallet could cause that. |
 | Grant no key while a certificate is ahead of the log | That is normal for the slowest member under load, so it has the first option's cost. A member that is cut off sees no certificate. |
 
-## Tests
+## Test
 
-`RevokedKeyTest.partitionedMemberGrantsNoKeyAfterTheActivityTimeout` shows the fix. `partitionedMemberGrantsNoRevokedKey` is marked as expected to fail.
+`RevokedKeyTest.partitionedMemberGrantsNoRevokedKey` is marked as expected to fail.

@@ -29,15 +29,11 @@ class RevokedKeyTest {
   }
 
   private void completeAction(Action action) {
-    commitAction(action);
-    scenario.simulation.runBlocks(0.5);
-  }
-
-  private void commitAction(Action action) {
     assertThat(
             scenario.awaitOutcome(
                 scenario.wallets.submitRequest(scenario.wallets.signRequest(wallet, action, 5)), 2))
         .isEqualTo(State.COMPLETED);
+    scenario.simulation.runBlocks(0.5);
   }
 
   private ReadAccess getReadAccess(int node) {
@@ -71,25 +67,32 @@ class RevokedKeyTest {
   }
 
   @Test
-  void partitionedMemberGrantsNoKeyAfterTheActivityTimeout() {
-    isolateMember();
-    completeAction(new Action.RemoveViewKey(viewKey));
-    scenario.simulation.runBlocks(0.3);
-    assertThat(getReadAccess(MEMBER)).isEqualTo(ReadAccess.UNKNOWN);
-
-    scenario.faults.killNode(MEMBER, 0.1);
-    scenario.simulation.runBlocks(0.3);
-    assertThat(getReadAccess(MEMBER)).isEqualTo(ReadAccess.UNKNOWN);
-
-    scenario.world.getNetwork().getDropFilters().clear();
+  void membersThatHearOnlyTheLeaderGrantAValidKey() {
+    scenario.dropMessages((sender, recipient, _) -> sender != 0 && recipient != 0);
     scenario.simulation.runBlocks(1);
-    assertThat(getReadAccess(MEMBER)).isEqualTo(ReadAccess.DENIED);
+    completeAction(new Action.AddViewKey(scenario.wallets.getAddress(0, 2).key()));
+
+    for (int member = 1; member <= 5; member++) {
+      assertThat(getReadAccess(member)).isEqualTo(ReadAccess.GRANTED);
+    }
+  }
+
+  @Test
+  void stalledLedgerGrantsAValidKey() {
+    for (int member = 3; member <= 5; member++) {
+      scenario.faults.killNode(member, 20);
+    }
+    scenario.simulation.runBlocks(1.5);
+
+    for (int node = 0; node <= 2; node++) {
+      assertThat(getReadAccess(node)).isEqualTo(ReadAccess.GRANTED);
+    }
   }
 
   @Test
   void partitionedMemberGrantsNoRevokedKey() {
     isolateMember();
-    commitAction(new Action.RemoveViewKey(viewKey));
+    completeAction(new Action.RemoveViewKey(viewKey));
     assertThat(getReadAccess(0)).isEqualTo(ReadAccess.DENIED);
     ReadAccess access = getReadAccess(MEMBER);
 

@@ -256,9 +256,8 @@ public final class Replica {
   }
 
   /**
-   * Returns the state whose keys decide who may read. It is null after a loss of the disk, while no
-   * majority is heard, and while the log ends before the current epoch, because a revocation may be
-   * missing then.
+   * Returns the state whose keys decide who may read. It is null after a loss of the disk, and
+   * while the log ends before the current epoch, because a revocation may be missing then.
    */
   public @Nullable Ledger findReadableLedger() {
     EpochSession live = sessions.findLiveSession();
@@ -266,7 +265,6 @@ public final class Replica {
     UpdateId start = current == null ? null : current.start();
     return live == null
             || live.rules.getState().hasLostState()
-            || !live.peers.isConnected()
             || (start != null && log.getHeight() < start.height())
         ? null
         : log.findLedger();
