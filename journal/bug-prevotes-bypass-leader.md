@@ -18,13 +18,8 @@ Members also counted prevotes once an update was overdue. Seed 1151 and 2,000 ot
 `LivenessScenariosTest.membersThatReleaseOneVotePerBlockStallTheLedgerAndAreRedrawn` failed. The late certificates kept the stall timer from expiring: in 6 of 12 seeds
 the slow minority met no freeze in 12 blocks, against 2 blocks in all 12 before. A member that sends no prevote at all would still have stalled the ledger. The change was undone.
 
-## The checker
-
-`Atomicity` stops its deadline while a ledger [commits nothing](checker-exemptions.md). It took these prevotes for commits, although the ledger formed no certificate for
-over 8 blocks. It now also stops in an interval in which a dishonest member kept all its prevotes from an honest leader, and no node certified any of the interval's updates.
-That is no fix.
+An exemption in `Atomicity` for such intervals was added and removed again, because it only hid the bug. Seed 1151 still fails.
 
 ## Test
 
-`WithheldPrevoteTest.transferEndsInTimeWhenAPrevoteBypassesTheLeader` is marked as expected to fail. It checks the deadline without the exemption, and that the transfer
-completes after the redraw. `checkerKeepsTheDeadlineWhileTheLedgerFormsCertificates` shows that such a member alone does not stop the deadline.
+`WithheldPrevoteTest.transferEndsInTimeWhenAPrevoteBypassesTheLeader` is marked as expected to fail.

@@ -12,7 +12,7 @@ An exemption may stay if the brief does not promise its case. Otherwise it must 
 | A terminated member and other faulty ones are a majority. | **Narrowed** from all checks to the deadlines. | No honest majority runs. Seed 1163 waited for a dead member behind a convicted one, which is the cost of [J7's fix](bug-j7-restored-members-late-operator.md) until `lost_operators` lists it. |
 | All faults end if a report window is at risk. | **Narrowed** to quorums with a Byzantine member. | Lost disks among honest members are safe since J7's fix. The rest is [open](bug-liars-with-late-members.md). |
 | `Atomicity` stops its deadline during any fault. | **Narrowed** to faults of links. | A crash, pause or slow disk now excuses only the blocks in which a ledger commits nothing. Links are [J23](bug-j23-deadline-across-partition.md). This is still wider than J23, because a fault of any link counts; the black-box checker is exact there. |
-| `Atomicity` starts at the debit, and needs a commit in each block. | Stays. | The wait before the debit is [J25](bug-j25-backlog-beyond-capacity.md) and [J29](bug-j29-full-escalation-slots.md), and a ledger that pauses under a live operator is [J27](bug-j27-disputed-freeze.md) and [J28](bug-j28-minority-pauses-ledger.md). [Prevotes that bypass an honest leader](bug-prevotes-bypass-leader.md) and form no certificate count as such a pause. |
+| `Atomicity` starts at the debit, and needs a commit in each block. | Stays. | The wait before the debit is [J25](bug-j25-backlog-beyond-capacity.md) and [J29](bug-j29-full-escalation-slots.md), and a ledger that pauses under a live operator is [J27](bug-j27-disputed-freeze.md) and [J28](bug-j28-minority-pauses-ledger.md). |
 | `Atomicity` counts whole intervals, so it allows just under 4 blocks. | Stays. | It fails at the first block after three whole ones. `checkOutcomeDeadline` allows exactly 3 intervals. |
 | A "stalled" ledger need not progress, and each blocked redraw adds 36 blocks. | Stays; **it had no test.** | An honest majority is promised its balances. Now an [open bug](bug-minority-stalls-every-redraw.md). Safety is still checked. |
 | An undetectable rollback makes its node Byzantine. | Stays; **it had no test.** | It applies only once the node signs twice, and only if no answering peer held the first signature. [Fixed for proposals](bug-undetected-rollback.md), and [open for votes](bug-undetected-member-rollback.md). |

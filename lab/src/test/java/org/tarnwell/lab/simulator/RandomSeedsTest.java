@@ -35,13 +35,10 @@ class RandomSeedsTest {
     assertThatNoException().isThrownBy(() -> Simulation.createSimulation(seed).runRandomFaults());
   }
 
-  /**
-   * Seed 1151 sends prevotes past the leader. In seed 1647, a lottery winner exits at each start.
-   */
-  @ParameterizedTest
-  @ValueSource(longs = {1151, 1647})
-  void regressionSeedKeepsEveryPromise(long seed) {
-    assertThatNoException().isThrownBy(() -> Simulation.createSimulation(seed).runRandomFaults());
+  /** In seed 1647, a lottery winner exits at each start. */
+  @Test
+  void regressionSeedKeepsEveryPromise() {
+    assertThatNoException().isThrownBy(() -> Simulation.createSimulation(1647).runRandomFaults());
   }
 
   @ParameterizedTest

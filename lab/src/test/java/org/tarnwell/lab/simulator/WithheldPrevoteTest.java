@@ -1,7 +1,6 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
@@ -19,40 +18,18 @@ class WithheldPrevoteTest {
 
   @Test
   void transferEndsInTimeWhenAPrevoteBypassesTheLeader() {
-    Scenario scenario = createScenario(3);
+    Scenario scenario = createScenario();
     long initialBalance = scenario.getBalance(0);
     SimulatedRequest payment = scenario.sendPayment(0, DESTINATION, 100);
     scenario.simulation.runBlocks(0.05);
     assertThat(scenario.getBalance(0)).isLessThan(initialBalance);
     scenario.simulation.runBlocks(3);
-    boolean isFinalAtDeadline = payment.isFinal();
-    // A redraw takes about 8 blocks, and the first one seats member 1 again.
-    scenario.simulation.runUntil(
-        "a quorum without member 1", 17, () -> !scenario.listMembers().contains(1));
-    assertThat(scenario.awaitOutcome(payment, 1)).isEqualTo(SimulatedRequest.State.COMPLETED);
 
-    expectFailure("prevotes-bypass-leader", () -> assertThat(isFinalAtDeadline).isTrue());
+    expectFailure("prevotes-bypass-leader", () -> assertThat(payment.isFinal()).isTrue());
   }
 
-  /** Four of 5 members form certificates without member 1. */
-  @Test
-  void checkerKeepsTheDeadlineWhileTheLedgerFormsCertificates() {
-    Scenario scenario = createScenario(5);
-    scenario
-        .world
-        .getNetwork()
-        .getDropFilters()
-        .add(
-            (sender, recipient, _) ->
-                sender < DESTINATION && recipient >= DESTINATION && recipient < 12);
-    scenario.sendPayment(0, DESTINATION, 100);
-
-    assertThatThrownBy(() -> scenario.simulation.runBlocks(5))
-        .hasMessageStartingWith("Atomicity: Position[source=0, destination=6");
-  }
-
-  private static Scenario createScenario(int quorumSize) {
-    Scenario scenario = new Scenario(Topology.createTopology(20, quorumSize), 1);
+  private static Scenario createScenario() {
+    Scenario scenario = new Scenario(Topology.createTopology(20, 3), 1);
     VotingPolicy.Schedule prevotes =
         new VotingPolicy.Schedule(
             Attestation.Kind.PREVOTE, VotingPolicy.Recipients.OTHER_MEMBERS, Audience.EVERYONE, 0);

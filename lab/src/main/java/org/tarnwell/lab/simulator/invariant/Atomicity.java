@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator.invariant;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +16,6 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.wallet.EntryType;
-import org.tarnwell.replication.message.PeerMessage;
 
 /**
  * P2. Each cross-ledger debit gets exactly one decision from its destination, a refund follows only
@@ -42,10 +42,7 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
   private final FaultModel model;
   private final BooleanSupplier linksHealthy;
   private final Map<Position, OpenTransfer> openTransfers = new LinkedHashMap<>();
-  private final WithheldPrevotes withheldPrevotes;
-
-  /** Per ledger, the height of the first update that it committed in this block interval. */
-  private final Map<Integer, Long> firstCommittedHeights = new HashMap<>();
+  private final BitSet committingLedgers = new BitSet();
 
   /** Per ledger, the number of consecutive block intervals in which it committed an update. */
   private final Map<Integer, Integer> liveIntervalCounts = new HashMap<>();
@@ -58,7 +55,6 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
     this.world = world;
     this.model = model;
     this.linksHealthy = linksHealthy;
-    withheldPrevotes = new WithheldPrevotes(world, model);
   }
 
   /** Describes a transfer that has neither its credit nor its refund, or returns null. */
@@ -89,7 +85,7 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
   @Override
   public void onCommitted(Update update, List<Result> results) {
     int ledger = update.header().ledger();
-    firstCommittedHeights.putIfAbsent(ledger, update.header().height());
+    committingLedgers.set(ledger);
     for (int index = 0; index < results.size(); index++) {
       switch (results.get(index)) {
         case Result.Refusal refusal when !model.isCaptured(refusal.source()) -> {
@@ -112,26 +108,18 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
   }
 
   @Override
-  public void onSend(int sender, int recipient, PeerMessage message) {
-    withheldPrevotes.recordMessage(sender, recipient, message);
-  }
-
-  @Override
   public void onBlock(Block block) {
     boolean healthy = linksHealthy.getAsBoolean();
     for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
-      Long firstHeight = firstCommittedHeights.get(ledger);
       boolean live =
           healthy
-              && firstHeight != null
-              && !withheldPrevotes.isStalledBelow(ledger, firstHeight)
+              && committingLedgers.get(ledger)
               && world.getChain().getLedger(ledger).takeover() == null;
       liveIntervalCounts.put(ledger, live ? liveIntervalCounts.getOrDefault(ledger, 0) + 1 : 0);
     }
     // A takeover in one transaction is never visible as frozen, yet it interrupted the ledger.
     block.outcomes().forEach(outcome -> liveIntervalCounts.remove(outcome.base().ledger()));
-    firstCommittedHeights.clear();
-    withheldPrevotes.startInterval();
+    committingLedgers.clear();
     openTransfers
         .keySet()
         .removeIf(
