@@ -19,4 +19,4 @@ A rotation that was reported as `unknown` can still apply until it expires. Only
 **Tests.** `KeySequenceIT` and `sdk-typescript/test/key-sequences.test.ts` check seeded sequences of rotations, rotations back, recoveries, delayed requests and repeats against a model.
 They failed before the fix, as did "a recovery does not sign a key" in `repeats.test.ts`.
 
-**Cost.** A wallet's first rotation or recovery, and every repeat, also reads the whole history, and waits while a part of it is unavailable. The stolen key works until that read ends.
+**Cost.** A wallet's first rotation or recovery, and every repeat, also reads the whole history, and waits while a part of it is unavailable. The stolen key works until that read ends. A key that was just generated is [exempt](bug-gap-blocks-first-rotation.md).

@@ -74,6 +74,8 @@ export interface OpenOptions extends CallOptions {
 export interface RotationOptions extends CallOptions {
   /** The recovery key that the caller holds. Needed if the wallet has one that does not sign this call. */
   expectedRecoveryKey?: WalletKey | KeyInfo;
+  /** Skips the search of the history for the key. Only for the first call with a key that the caller has just generated. */
+  isNewKey?: boolean;
 }
 
 export interface Refund {
@@ -325,7 +327,7 @@ export class Wallet extends WalletReader {
    */
   async rotateKey(
     key: WalletKey | KeyInfo,
-    { expectedRecoveryKey, ...options }: RotationOptions = {},
+    { expectedRecoveryKey, isNewKey, ...options }: RotationOptions = {},
   ): Promise<RequestResult> {
     this.#requireRole("signing", "recovery");
     const publicKey = this.#parseWalletKey(key, "signing");
@@ -355,7 +357,7 @@ export class Wallet extends WalletReader {
     const hadRecoveryKey = earlierKeys.recoveryKey !== undefined;
     let result: RequestResult;
     try {
-      if (await hasBeenSigningKey(reader, publicKey, options))
+      if (!isNewKey && (await hasBeenSigningKey(reader, publicKey, options)))
         throw createReplacedKeyError(publicKey);
       if (!hadRecoveryKey && !nextReader) {
         throw new FormatError(

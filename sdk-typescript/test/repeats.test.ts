@@ -461,3 +461,18 @@ test("an id without a payer names a credit only if that predates format 3", asyn
   assert.equal(formatResult(repeat), "completed repeat");
   assert.equal(await customer.getBalance(), 900n);
 });
+
+test("a rotation with isNewKey completes although the wallet's first entry is unavailable", async () => {
+  const { wallet, key } = await createFundedWallet(3);
+  const gapClient = cluster.createClient({
+    fetch: (url, init) =>
+      /"after":"0","limit":[1-9]/.test(`${init?.body}`)
+        ? Promise.reject(new TypeError("history gap"))
+        : fetch(url, init),
+  });
+  const owner = new Wallet(gapClient, key);
+  await assert.rejects(owner.getHistory({ after: 0n, timeoutMs: 1000 }));
+  const nextKey = createKeyForWallet(wallet.address, "signing");
+  assert.equal((await owner.rotateKey(nextKey, { isNewKey: true })).status, "completed");
+  assert.equal(await new Wallet(client, nextKey).getBalance(), 1000n);
+});

@@ -216,3 +216,29 @@ test("stored batch: a delayed tab does not retry a row that the first tab shows 
   assert.equal(await payee.getBalance(), 20n);
   await page.context().close();
 });
+
+test("stored batch: Do not continue also stops the run of another tab", async () => {
+  const [{ page }, payee] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
+  const panel = page.locator("#batch");
+  await reviewFile(panel, `${HEADER}${payee.address},700,\n`);
+  await waitForText(panel, "1 to pay");
+  await page.clock.install();
+  await blockCalls(page, '"kind"');
+  await confirmPayment(panel);
+  await advanceClockUntil(panel.getByText("This batch is unfinished"));
+  await page.clock.setSystemTime(Date.now());
+  const otherTab = await openTab(page.context(), page.url(), errors);
+  const otherPanel = otherTab.locator("#batch");
+  await blockCalls(otherTab, '"kind":"get_absence"');
+  await unlockWallet(otherTab);
+  await waitForText(otherPanel, "0 of 1");
+  await clickButton(panel, "Do not continue");
+  await otherPanel.locator(".batch-run").waitFor({ state: "detached" });
+  await otherTab.unrouteAll({ behavior: "ignoreErrors" });
+  // A run that had continued would pay, or conflict with this batch.
+  await reviewFile(otherPanel, `${HEADER}${payee.address},5,\n`);
+  await confirmPayment(otherPanel);
+  await waitForText(otherPanel, /^1 paid/);
+  assert.equal(await payee.getBalance(), 5n);
+  await page.context().close();
+});

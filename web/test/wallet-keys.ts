@@ -12,6 +12,8 @@ import {
 } from "@tarnwell/sdk";
 import { readKeyFile } from "@tarnwell/sdk/node";
 import type { Page } from "playwright-core";
+import { waitUntil } from "../../sdk-typescript/test/cluster.js";
+import { isUnauthorized } from "../src/messages.js";
 import { advanceClockUntil, checkNarrowLayout, saveScreenshot } from "./browser.js";
 import {
   chooseKeyFile,
@@ -183,5 +185,19 @@ test("a recovery key from elsewhere is a warning, and blocks a rotation until it
   await clickButton(replacePanel, "Replace key");
   await page.getByText("Wallet key replaced").waitFor();
   assert.equal(await page.locator("#unknown-recovery-key").count(), 0);
+  await page.context().close();
+});
+
+test("a key is replaced although the wallet's first entry is unavailable", async () => {
+  const { page, wallet } = await openFundedWallet(5n);
+  await page.route("**/v1/batch", (route) =>
+    /"after":"0","limit":[1-9]/.test(`${route.request().postData()}`)
+      ? route.abort()
+      : route.continue(),
+  );
+  const replacePanel = await expandPanel(page, "#replace-key");
+  await replacePanel.getByLabel("Passphrase").fill(PASSPHRASE);
+  await clickButton(replacePanel, "Replace key");
+  await waitUntil(() => wallet.getBalance().then(() => false, isUnauthorized));
   await page.context().close();
 });

@@ -97,12 +97,24 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
   const storageVersion = useStorageVersion(storage);
   const [runs, setRuns] = useState<BatchRun[]>([]);
   const startedIds = useMemo(() => new Set<string>(), []);
+  const abortControllers = useMemo(() => new Map<string, AbortController>(), []);
+  // Carries the ids of abandoned batches. A removed record could also mean a finished batch.
+  const abandonChannel = useMemo(
+    () => new BroadcastChannel(`tarnwell/abandon/${wallet.address}`),
+    [],
+  );
   const getRecordKey = (id: string) => `${wallet.address}/${id}`;
   const dismissFinishedRuns = () =>
     setRuns((current) => current.filter(({ id }) => startedIds.has(id)));
 
   function abandonRun({ id }: BatchRun) {
     storage.removeRecord("batch", getRecordKey(id));
+    abandonChannel.postMessage(id);
+    abortRun(id);
+  }
+
+  function abortRun(id: string) {
+    abortControllers.get(id)?.abort();
     startedIds.delete(id);
     setRuns((current) => current.filter((run) => run.id !== id));
   }
@@ -110,7 +122,11 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
   async function runBatch(batch: PendingBatch, text: string, isResumed: boolean) {
     const { id, rows, maxFee, allowsSimilarRows, reviewedSequence, reviewedHeight } = batch;
     const run: BatchRun = { ...batch, isResumed, finishedCount: 0 };
+    const controller = new AbortController();
+    abortControllers.set(id, controller);
+    const runSignal = AbortSignal.any([signal, controller.signal]);
     const updateRun = (change: Partial<BatchRun>) => {
+      if (controller.signal.aborted) return;
       const updatedRun = { ...Object.assign(run, change) };
       setRuns((current) => [updatedRun, ...current.filter((other) => other.id !== id)]);
     };
@@ -127,7 +143,7 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
           rows: rows.map(({ payment }) => ({ ...payment, maxFee })),
         },
         {
-          signal,
+          signal: runSignal,
           onResult: () => updateRun({ finishedCount: run.finishedCount + 1 }),
         },
       );
@@ -135,11 +151,19 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
     } catch (error) {
       updateRun({ error });
     }
-    if (signal.aborted || isInterrupted(run)) return;
+    if (runSignal.aborted || isInterrupted(run)) return;
     if (storage.loadRecord("batch", getRecordKey(id)) === text)
       storage.removeRecord("batch", getRecordKey(id));
     startedIds.delete(id);
   }
+
+  useEffect(() => {
+    // A run that has finished here keeps its results.
+    abandonChannel.onmessage = ({ data: id }) => {
+      if (startedIds.has(id)) abortRun(id);
+    };
+    return () => abandonChannel.close();
+  }, []);
 
   useEffect(() => {
     for (const [id, text] of loadPendingBatches(storage, wallet.address))

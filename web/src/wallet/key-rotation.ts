@@ -38,6 +38,7 @@ export async function finishRotation(
   { client, storage, keyFile }: { client: NetworkClient; storage: WalletStorage; keyFile: string },
   nextKeyFile: string,
   passphrase: string,
+  isNewKey = false,
 ): Promise<UnlockedKey> {
   const wallet = new Wallet(client, await decryptKeyFile(keyFile, passphrase));
   const nextKey = await decryptKeyFile(nextKeyFile, passphrase);
@@ -53,7 +54,11 @@ export async function finishRotation(
     // The SDK refuses a repeat if the new key's file has been used elsewhere since.
     if (keys.signingKey !== getKeyInfo(nextKey).publicKey) {
       requireCompleted(
-        await wallet.rotateKey(nextKey, { expectedRecoveryKey, timeoutMs: FORM_TIMEOUT_MS }),
+        await wallet.rotateKey(nextKey, {
+          expectedRecoveryKey,
+          isNewKey,
+          timeoutMs: FORM_TIMEOUT_MS,
+        }),
       );
     }
   } catch (error) {

@@ -153,9 +153,10 @@ export function KeysPanel({ session, keys, onKey }: Props) {
   const { storage } = session;
 
   async function replaceKey(passphrase: string) {
-    if (storage.loadKeyFile("next-key") === undefined) await startRotation(session, passphrase);
+    const isNewKey = storage.loadKeyFile("next-key") === undefined;
+    if (isNewKey) await startRotation(session, passphrase);
     const nextKeyFile = storage.loadKeyFile("next-key") as string;
-    onKey(await finishRotation(session, nextKeyFile, passphrase));
+    onKey(await finishRotation(session, nextKeyFile, passphrase, isNewKey));
   }
 
   return (

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -22,10 +23,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.wallet.WalletCommandRunner;
 import org.tarnwell.client.ClientOptions;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RequestIds;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.client.Wallet;
@@ -72,6 +75,40 @@ class WalletRepeatIT {
       } else {
         network.sendExchange(exchange, handler);
       }
+    }
+
+    @Override
+    public void close() {
+      network.close();
+    }
+  }
+
+  /** Fails the calls that no node answers during a gap: absences, and a wallet's first entry. */
+  private static final class HistoryGapTransport implements Transport {
+    private final Transport network = new JdkTransport();
+    private final CompletableFuture<Boolean> refusal = new CompletableFuture<>();
+
+    @Override
+    public void sendExchange(Exchange exchange, ResponseHandler handler) {
+      if (exchange.uri().getPath().equals("/v1/batch")
+          && Encoding.decodeValue(Batch.class, exchange.body()).calls().stream()
+              .anyMatch(
+                  call ->
+                      call.call() instanceof Call.GetAbsence
+                          || (call.call() instanceof Call.Read read
+                              && read.after() == 0
+                              && read.limit() > 0))) {
+        refusal.complete(true);
+        handler.onFailure(new IOException("history gap"));
+      } else {
+        network.sendExchange(exchange, handler);
+      }
+    }
+
+    NetworkClient openClient() throws IOException {
+      return NetworkClient.openNetwork(
+          cluster.processes.getNetworkFile(),
+          ClientOptions.DEFAULTS.withTransport(this).withTimeout(Duration.ofSeconds(15)));
     }
 
     @Override
@@ -572,6 +609,88 @@ class WalletRepeatIT {
     previewPayment(pendingId, 6).requireFailure("different content");
     assertThat(previewPayment(pendingId, 5).requireSuccess().output()).doesNotContain("repeat");
     assertThat(cluster.getBalance(payee)).isEqualTo("6000");
+  }
+
+  @Test
+  void dryRunRefusesAFeeAboveTheLimit() throws Exception {
+    cluster
+        .runWallet("pay", payer, "--to", payeeAddress, "--amount", 5, "--max-fee", 1, "--dry-run")
+        .requireSuccess();
+    Path rows =
+        Files.writeString(
+            directory.resolve("rows.csv"), "address,amount,memo\n" + payeeAddress + ",5,\n");
+    cluster
+        .runWallet("pay-batch", payer, rows, "--id", "January", "--max-fee", 0, "--dry-run")
+        .requireFailure("--max-fee");
+    cluster
+        .runWallet("pay", payer, "--to", payeeAddress, "--amount", 5, "--max-fee", 0, "--dry-run")
+        .requireFailure("--max-fee");
+    assertThat(cluster.getBalance(payer)).isEqualTo("" + OPENING_BALANCE);
+  }
+
+  @Test
+  void withdrawalWithoutAnIdCompletesDuringAGap() throws Exception {
+    try (NetworkClient client = new HistoryGapTransport().openClient()) {
+      assertThat(
+              WalletCommandRunner.runWithdrawal(
+                  client,
+                  "--network=" + cluster.processes.getNetworkFile(),
+                  "--key=" + payer,
+                  "--amount=100"))
+          .isZero();
+      assertThat(
+              client
+                  .getChain()
+                  .getAccount(KeyFiles.readPublicPart(payer).publicKey())
+                  .join()
+                  .balance())
+          .isEqualTo(100);
+    }
+  }
+
+  @Test
+  void rotationToANewFileCompletesDuringAGap() throws Exception {
+    extendHistory();
+    Path output = directory.resolve("second.key");
+    try (NetworkClient client = new HistoryGapTransport().openClient()) {
+      assertThat(
+              WalletCommandRunner.runRotation(
+                  client,
+                  "--network=" + cluster.processes.getNetworkFile(),
+                  "--key=" + payer,
+                  "--output=" + output))
+          .isZero();
+    }
+    assertThat(cluster.getBalance(output)).isEqualTo("" + OPENING_BALANCE);
+    cluster.runWallet("balance", payer).requireFailure("replaced or revoked");
+  }
+
+  @Test
+  void depositWithAChosenIdCompletesDuringAGap() throws Exception {
+    extendHistory();
+    cluster.runWallet("withdraw", payer, "--amount", 200).requireSuccess();
+    HistoryGapTransport transport = new HistoryGapTransport();
+    try (NetworkClient client = transport.openClient()) {
+      Wallet wallet = client.loadWallet(payer);
+      wallet.depositFunds(wallet.getSigner(), 100).join();
+      assertThat(transport.refusal).isNotDone();
+      CompletableFuture<?> deposit =
+          wallet.depositFunds(RequestIds.createId(), wallet.getSigner(), 100);
+      CompletableFuture.anyOf(deposit, transport.refusal).join();
+      expectFailure("gap-blocks-deposit-with-id", () -> assertThat(deposit).isCompleted());
+    }
+  }
+
+  /** Moves the payer's first entry out of the newest page, and keeps its balance. */
+  private void extendHistory() throws Exception {
+    cluster.runCluster("fund", "--to", payerAddress, "--amount", 140).requireSuccess();
+    try (NetworkClient client = cluster.openClient()) {
+      Wallet wallet = client.loadWallet(payer);
+      Stream.generate(() -> wallet.sendPayment(Address.parseAddress(payeeAddress), 1, ""))
+          .limit(70)
+          .toList()
+          .forEach(payment -> assertThat(payment.join().status()).isEqualTo(Status.COMPLETED));
+    }
   }
 
   private CommandRun previewPayment(UUID id, long amount) throws Exception {

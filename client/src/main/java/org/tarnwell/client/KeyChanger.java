@@ -29,7 +29,7 @@ record KeyChanger(
     return sendChange(new Action.SetRecoveryKey(recoveryKey));
   }
 
-  RequestResult rotateKey(KeyFile newKey, @Nullable PublicKey expectedRecoveryKey)
+  RequestResult rotateKey(KeyFile newKey, boolean isNewKey, @Nullable PublicKey expectedRecoveryKey)
       throws InterruptedException {
     WalletReader newReader =
         new WalletReader(
@@ -46,7 +46,8 @@ record KeyChanger(
       }
       requireRecoveryKey(keys, publicKey, expectedRecoveryKey);
       try {
-        if (SigningKeyHistory.readHistory(client, reader).getKeys().contains(publicKey)) {
+        if (!isNewKey
+            && SigningKeyHistory.readHistory(client, reader).getKeys().contains(publicKey)) {
           throw createReplacedKeyError(publicKey);
         }
         result = sendChange(new Action.SetSigningKey(publicKey));

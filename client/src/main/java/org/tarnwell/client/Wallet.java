@@ -415,7 +415,18 @@ public final class Wallet {
       KeyFile newKey, @Nullable PublicKey expectedRecoveryKey) {
     return client
         .getScheduler()
-        .runBlocking(() -> createKeyChanger().rotateKey(newKey, expectedRecoveryKey));
+        .runBlocking(() -> createKeyChanger().rotateKey(newKey, false, expectedRecoveryKey));
+  }
+
+  /**
+   * As {@link #rotateKey(KeyFile, PublicKey)}, for the first call with a key that the caller has
+   * just generated. It does not search the history for newKey, so use rotateKey for any repeat.
+   */
+  public CompletableFuture<RequestResult> rotateToNewKey(
+      KeyFile newKey, @Nullable PublicKey expectedRecoveryKey) {
+    return client
+        .getScheduler()
+        .runBlocking(() -> createKeyChanger().rotateKey(newKey, true, expectedRecoveryKey));
   }
 
   private KeyChanger createKeyChanger() {

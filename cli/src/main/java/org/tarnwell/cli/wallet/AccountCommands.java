@@ -16,10 +16,12 @@ import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.JsonNumber;
 import org.tarnwell.protocol.wallet.AccountAddress;
+import org.tarnwell.protocol.wallet.Action;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -107,17 +109,24 @@ final class AccountCommands {
 
     @Override
     int runCommand(NetworkClient client, Wallet wallet) {
-      if (account == null) {
+      if (account == null && id.isChosen()) {
         return printRequestResult(
             waitForRequest(id.getId(), wallet.withdrawFunds(id.getId(), amount.getAmount())));
       }
-      PublicKey recipient = account.getKey();
-      if (account.isRaw() && !recipient.equals(wallet.getSigner().getPublicKey())) {
+      PublicKey ownKey = wallet.getSigner().getPublicKey();
+      PublicKey recipient = account == null ? ownKey : account.getKey();
+      if (account != null && account.isRaw() && !recipient.equals(ownKey)) {
         requireFundedAccount(client, wallet, recipient);
       }
       return printRequestResult(
           waitForRequest(
-              id.getId(), wallet.withdrawFunds(id.getId(), recipient, amount.getAmount())));
+              id.getId(),
+              id.isChosen()
+                  ? wallet.withdrawFunds(id.getId(), recipient, amount.getAmount())
+                  : wallet.submitAction(
+                      id.getId(),
+                      new Action.Withdraw(
+                          Ed25519.requireValidKey(recipient), amount.getAmount()))));
     }
 
     /** A mistyped key names an empty account. A repeat may find its own account emptied. */

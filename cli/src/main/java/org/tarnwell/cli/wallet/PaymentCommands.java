@@ -137,12 +137,26 @@ final class PaymentCommands {
           "Would pay nothing: this payment was sent already, and its status is " + status + ".");
     }
 
+    /** Refuses a fee above the limit of wallet. Sends nothing. */
+    private static Action createTransfer(Wallet wallet, Payment payment) {
+      return wallet
+          .preparePayment(
+              RequestIds.createId(), payment.recipient(), payment.amount(), payment.memo())
+          .join()
+          .request()
+          .action();
+    }
+
     private int sendPayment(NetworkClient client, Wallet wallet) {
       Payment payment = getPayment();
       long fee = wallet.getFee().join();
       String terms =
           payment.amount() + " to " + payment.recipient() + ", plus a fee of " + fee + ".";
       if (dryRun) {
+        // Without --max-fee, a dry run shows even an unusual fee.
+        if (hasOption("--max-fee")) {
+          var _ = createTransfer(wallet, payment);
+        }
         WalletView view = wallet.getBalance().join();
         if (request != null) {
           refuseFinishedRequest(wallet, request, view.header().timeMillis());
@@ -166,14 +180,7 @@ final class PaymentCommands {
             new Preview(payment.recipient(), payment.amount(), fee, payment.memo(), null),
             "Would pay " + terms);
       }
-      // Refuses an unusual fee.
-      Action transfer =
-          wallet
-              .preparePayment(
-                  RequestIds.createId(), payment.recipient(), payment.amount(), payment.memo())
-              .join()
-              .request()
-              .action();
+      Action transfer = createTransfer(wallet, payment);
       // A user who interrupts the command needs the id.
       printDiagnostic(
           "Paying " + terms + (request == null ? " Its id is " + id.getId() + "." : ""));

@@ -71,10 +71,14 @@ final class RotateCommand extends KeyCommands.NewKeyCommand {
             ? recoveryPublicKey
             : recoveryKey.findPublicKey(key.getFile(), wallet.getAddress());
     // Once written, output is never deleted: a delayed or concurrent run may install its key.
-    KeyFile newKey = Files.exists(output) ? readEarlierKey(wallet) : writeKey(wallet, expectedKey);
+    boolean isRepeat = Files.exists(output);
+    KeyFile newKey = isRepeat ? readEarlierKey(wallet) : writeKey(wallet, expectedKey);
     RequestResult result;
     try {
-      result = wallet.rotateKey(newKey, expectedKey).join();
+      result =
+          isRepeat
+              ? wallet.rotateKey(newKey, expectedKey).join()
+              : wallet.rotateToNewKey(newKey, expectedKey).join();
     } catch (CompletionException failure) {
       if (failure.getCause() instanceof UnexpectedRecoveryKeyException unexpected) {
         throw describeUnexpectedKey(unexpected);
