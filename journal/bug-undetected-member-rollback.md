@@ -4,6 +4,7 @@
 
 **How it shows.** A member leads, and its proposal reaches only member 5, which goes down. Its disk is rolled back without `operator restore`. It restarts and votes for the next leader's update at that height.
 Whoever holds both signatures can convict it. In the simulator no honest node paired them, so the test submits them. No committed payment is lost.
+During a chain outage it [may also propose](bug-restarts-beside-dead-member-leave-no-leader.md) at that height.
 
 **What was tried.** A restarted node that signs nothing until every member has answered. With one member dead, each restart of another then cost a freeze, and during a chain outage it stopped the ledger.
 That breaks the promises that a dead member adds no wait and that payments need no chain, on ordinary faults.

@@ -18,7 +18,7 @@ Others lead meanwhile, and it votes as before. During start-up, members wait for
 | Another member restarts | 2.2 s | 2.2 s | 15 s, and a freeze |
 | The same while the chain is down | 2.2 s | 2.2 s | until the chain returns |
 | All others restart | 2.0 s | 35 s, and a freeze | 35 s, and a freeze |
-| The same while the chain is down | 3.6 s | until the chain or the member returns | not run |
+| The same while the chain is down | 3.6 s | [about 3 blocks](bug-restarts-beside-dead-member-leave-no-leader.md) | not run |
 
 **Cost.** The last two rows. A network's first start also waits for each ledger's last member, or for that freeze.
 

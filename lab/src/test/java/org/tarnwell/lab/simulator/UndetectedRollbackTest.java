@@ -75,6 +75,31 @@ class UndetectedRollbackTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 7})
+  void simultaneousRestartWithADeadMemberNeedsNoChain(int memberCount) {
+    Scenario restarted = new Scenario(memberCount, 1);
+    restarted.faults.crashChain(UNTIL_HEALED);
+    restarted.faults.killNode(memberCount, UNTIL_HEALED);
+    // The second restart finds a member in the lead.
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      IntStream.range(0, memberCount).forEach(node -> restarted.faults.killNode(node, 0.2));
+      assertThat(restarted.awaitOutcome(restarted.payLocally(), 5)).isEqualTo(COMPLETED);
+    }
+  }
+
+  @Test
+  void operatorIsNotConvictedAfterARestartOfAllParticipantsWithoutTheChain() {
+    rollBackProposal(0, 0.3, 8);
+    scenario.faults.crashChain(8);
+    IntStream.range(1, 5).forEach(member -> scenario.faults.crashNode(member, 0.3));
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 5)).isEqualTo(COMPLETED);
+    scenario.simulation.runBlocks(12);
+
+    assertThat(scenario.isConvicted(0)).isFalse();
+    scenario.finishScenario();
+  }
+
   /** Member 1 votes at the height of its lost proposal, and member 5 submits both signatures. */
   @Test
   void memberOnAnUndetectedOldDiskIsNotConvicted() {

@@ -113,12 +113,18 @@ final class Heartbeats {
    * A member that has not answered may hold the only copy of a proposal that a rolled-back disk
    * lacks. A vote threshold includes a holder of every committed update, so its heads bound the
    * height of that proposal.
+   *
+   * <p>If every participant has a floor, only a freeze resumes the ledger. So without the chain,
+   * the members drop theirs. They vote at those heights in any case.
    */
   private void updateProposalFloor() {
     Thresholds thresholds = rules.getRecord().getThresholds();
     int answerCount = peers.countAnswers();
     if (answerCount == thresholds.memberCount()
-        || context.chain().isRegisteredSinceStart(rules.getRecord())) {
+        || context.chain().isRegisteredSinceStart(rules.getRecord())
+        || (hasSetProposalFloor
+            && rules.getRecord().operator() != context.self()
+            && parts.timers.isChainUnavailable())) {
       rules.setProposalFloor(0);
     } else if (!hasSetProposalFloor && answerCount >= thresholds.voteThreshold()) {
       hasSetProposalFloor = true;

@@ -109,6 +109,11 @@ final class ReplicaTimers {
         context.clock().isSynchronized() ? context.clock().getEpochMillis() : 0);
   }
 
+  /** Returns whether no block has arrived for the absence timeout, or none ever has. */
+  boolean isChainUnavailable() {
+    return seenChainHeight == context.chain().getHeight() && chainOutage.isExpired();
+  }
+
   void onSilenceCount(int peer, PeerMessage.SilenceCount count) {
     EpochRecord former = log.getEpochs().findEpoch(count.epoch());
     EpochRecord current =
