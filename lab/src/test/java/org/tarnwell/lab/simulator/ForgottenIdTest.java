@@ -32,6 +32,7 @@ import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.Table;
 
 /** A client signs a paid id again, without asking the members, after the state has forgotten it. */
 class ForgottenIdTest {
@@ -175,6 +176,34 @@ class ForgottenIdTest {
     SimulatedRequest withdrawal =
         scenario.wallets.submitRequest(signWithdrawal(scenario, Duration.ZERO));
     assertThat(scenario.awaitOutcome(withdrawal, 5)).isEqualTo(SimulatedRequest.State.COMPLETED);
+  }
+
+  /** Peers cannot tell a deleted body from a damaged one. */
+  @Test
+  void updateThatNoHolderCanServeRefusesOnlyTheIdsThatTheGapMayHold() {
+    Scenario scenario = new Scenario(3, 1);
+    scenario.awaitOutcome(scenario.payLocally(), 5);
+    long damagedHeight = scenario.getReplica(0).certifiedHeight();
+    scenario.simulation.runBlocks(BLOCKS_PAST_REPLAY_WINDOW);
+    wipeLastMembers(scenario, 2);
+    for (int holder : List.of(0, 1)) {
+      scenario.world.getNode(holder).getDisk().deleteKey(Table.BODY.createKey(0, damagedHeight));
+    }
+    scenario.world.getNetwork().getDropFilters().clear();
+    scenario.simulation.runBlocks(5);
+    assertThat(List.of(2, 3))
+        .allMatch(member -> scenario.getReplica(member).backfillHeight() == damagedHeight);
+    assertThat(isRefused(scenario, signWithdrawal(scenario, Duration.ZERO))).isTrue();
+
+    scenario.world.skipTime(Duration.ofHours(25));
+    scenario.simulation.runBlocks(10);
+
+    assertThat(isRefused(scenario, signPayment(scenario))).as("an id without a time").isTrue();
+    SimulatedRequest withdrawal =
+        scenario.wallets.submitRequest(signWithdrawal(scenario, Duration.ZERO));
+    assertThat(scenario.awaitOutcome(withdrawal, 5)).isEqualTo(SimulatedRequest.State.COMPLETED);
+    assertThat(scenario.simulation.findLeader(0)).isZero();
+    assertThat(isRefused(scenario, signWithdrawal(scenario, Duration.ZERO))).isFalse();
   }
 
   /** Payment requests, named batches, view keys and key recoveries have version 8 ids. */

@@ -51,7 +51,7 @@ public final class PeerRequests {
       case PeerMessage.FetchHistory fetch when fetch.throughHeight() == 0 ->
           respondAfterSync(peer, () -> replica == null ? null : replica.createHeartbeat(peer));
       case PeerMessage.FetchHistory fetch ->
-          respondAfterSync(peer, () -> archive.findHistory(fetch));
+          respondAfterSync(peer, () -> findHistory(fetch, replica));
       case PeerMessage.FetchSnapshot fetch -> sendSnapshotChunk(peer, fetch, replica);
       case PeerMessage.FetchCertificate fetch ->
           sendResponse(
@@ -103,6 +103,15 @@ public final class PeerRequests {
           List<SignedBlock> blocks = context.chain().listBlocks(fromHeight);
           return blocks.isEmpty() ? null : new PeerMessage.Blocks(-1, blocks);
         });
+  }
+
+  private @Nullable PeerMessage findHistory(
+      PeerMessage.FetchHistory fetch, @Nullable Replica replica) {
+    PeerMessage history = archive.findHistory(fetch);
+    if (replica != null) {
+      replica.parts.log.getDamagedUpdates().recordFetch(fetch.throughHeight(), history != null);
+    }
+    return history;
   }
 
   private void sendSnapshotChunk(

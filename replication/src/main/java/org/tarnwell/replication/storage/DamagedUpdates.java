@@ -20,6 +20,7 @@ public final class DamagedUpdates {
   private final LedgerLog log;
   private final int ledger;
   private final NavigableSet<Long> heights = new TreeSet<>();
+  private long unservedHeight;
 
   public DamagedUpdates(Store store, LedgerLog log, int ledger) {
     this.store = store;
@@ -40,6 +41,27 @@ public final class DamagedUpdates {
           }
           return fallback;
         });
+  }
+
+  /** Records whether a peer's request for the history through height got a response. */
+  public void recordFetch(long height, boolean isServed) {
+    if (height < unservedHeight) {
+      return;
+    }
+    if (isServed) {
+      unservedHeight = 0;
+    } else if (height > log.getState().backfillHeight()
+        && height <= log.getState().certifiedHeight()) {
+      unservedHeight = height;
+    }
+  }
+
+  /**
+   * Returns the height of a stored update that this node failed to serve, which stops its peers'
+   * backfills. Returns 0 if there is none, or a peer has since fetched that or a later update.
+   */
+  public long getUnservedHeight() {
+    return unservedHeight;
   }
 
   /** Removes and returns a recorded height that is still damaged, or returns 0. */
