@@ -170,6 +170,7 @@ class BackupIntegrityTest {
     backUpChain().requireSuccess();
     runMain("chain", "restore", "--config", chain.resolve("config.json"), archive).requireSuccess();
     assertThat(chain.resolve("data/skip-unreachable-nodes")).doesNotExist();
+    assertThat(chain.resolve("data/restored")).exists();
   }
 
   @Test

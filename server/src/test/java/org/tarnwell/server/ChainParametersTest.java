@@ -158,6 +158,16 @@ class ChainParametersTest {
     assertThat(listPublishedParameters()).containsExactly(original, changed);
   }
 
+  /** The restored store ends with the block in this host's tip marker. */
+  @Test
+  void restoreOfTheNewestBlockBesideAnOlderFileRevertsNothing() throws Exception {
+    Path restoredFile = Files.createFile(directory.resolve("chain-data/restored"));
+    runChain(original);
+    runChain(original);
+    assertThat(listPublishedParameters()).containsExactly(original, changed);
+    assertThat(restoredFile).doesNotExist();
+  }
+
   @Test
   void returnToAnEarlierFileRevokesAnAuditorAfterAReboot() throws Exception {
     NetworkParameters extended = new NetworkParameters(300, 30, 1, 10, original.auditors());

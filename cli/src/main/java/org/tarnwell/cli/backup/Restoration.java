@@ -228,12 +228,11 @@ public final class Restoration {
    * entries stay, because the data directory may also hold the keys.
    */
   private @Nullable Path replaceData(Path dataDirectory, Path staging) throws IOException {
-    if (kind == Kind.NODE) {
-      // The marker must be durable before the old store is. A node that started on old data
-      // without it could sign a second update at a position, which is fraud.
-      DurableFiles.syncPath(Files.write(dataDirectory.resolve(RESTORED_MARKER), new byte[0]));
-      DurableFiles.syncPath(dataDirectory);
-    } else {
+    // The marker must be durable before the old store is. Without it, a node could sign a second
+    // update at a position, which is fraud, and a chain could publish an older genesis file.
+    DurableFiles.syncPath(Files.write(dataDirectory.resolve(RESTORED_MARKER), new byte[0]));
+    DurableFiles.syncPath(dataDirectory);
+    if (kind == Kind.CHAIN) {
       // Likewise, a chain on old data must wait for the nodes.
       DurableFiles.deletePath(dataDirectory.resolve(ChainRuntime.SKIP_FILE));
     }

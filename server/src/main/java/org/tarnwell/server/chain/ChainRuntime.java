@@ -44,6 +44,9 @@ public final class ChainRuntime {
   /** In the data directory, it lets one start proceed without the nodes that do not answer. */
   public static final String SKIP_FILE = "skip-unreachable-nodes";
 
+  /** In the data directory, it marks a restored store, which the genesis file may predate. */
+  private static final String RESTORED_FILE = "restored";
+
   private final CoreLoop loop;
   private final RocksStore store;
   private final BlockLog log;
@@ -115,6 +118,9 @@ public final class ChainRuntime {
     router.setFallback(StaticFiles::serveFile);
     this.adminRouter = new AdminListeners(loop, store, dataDirectory).getRouter();
     this.skipFile = dataDirectory.resolve(SKIP_FILE);
+    if (Files.exists(dataDirectory.resolve(RESTORED_FILE))) {
+      log.markOutdated();
+    }
     this.recovery = new BlockRecovery(loop, connector, log, skipFile, this::startProducing);
     loop.deferEvent(recovery::startRound);
     Log.logInfo("chain_started", "height=" + log.getHeight() + " listen=" + config.listen());
@@ -132,6 +138,7 @@ public final class ChainRuntime {
     log.startSigning();
     try {
       DurableFiles.deletePath(skipFile);
+      DurableFiles.deletePath(dataDirectory.resolve(RESTORED_FILE));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
