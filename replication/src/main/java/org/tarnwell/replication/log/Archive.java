@@ -1,9 +1,11 @@
 package org.tarnwell.replication.log;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -95,21 +97,26 @@ public final class Archive {
     return log.listUpdates(from, Math.min(through, from + maxCount - 1), MAX_BATCH_BYTES);
   }
 
-  public @Nullable PeerMessage findHistory(PeerMessage.FetchHistory fetch) {
-    return findHistory(context.store(), fetch);
+  public List<PeerMessage.History> listHistoryPages(PeerMessage.FetchHistory fetch) {
+    return listHistoryPages(context.store(), fetch);
   }
 
-  /** A store that was moved aside for damage may hold the last intact copy of an update. */
-  public static PeerMessage.@Nullable History findHistory(
+  /**
+   * A store that was moved aside for damage may hold the last intact copy of an update. Such stores
+   * may hold different forks, and only the requester knows the committed hash, so each fork gives a
+   * page.
+   */
+  public static List<PeerMessage.History> listHistoryPages(
       Store store, PeerMessage.FetchHistory fetch) {
     PeerMessage.History history = readHistory(store.getTolerantView(), fetch);
+    Set<Header> headers = new HashSet<>();
     return history != null
-        ? history
+        ? List.of(history)
         : store.listQuarantinedStores().stream()
             .map(quarantined -> readHistory(quarantined, fetch))
             .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
+            .filter(page -> headers.add(page.updates().getFirst().update().header()))
+            .toList();
   }
 
   /** Returns null unless store holds the update at fetch.throughHeight with all its results. */

@@ -50,8 +50,7 @@ public final class PeerRequests {
           respondAfterSync(peer, () -> archive.getUpdates(fetch));
       case PeerMessage.FetchHistory fetch when fetch.throughHeight() == 0 ->
           respondAfterSync(peer, () -> replica == null ? null : replica.createHeartbeat(peer));
-      case PeerMessage.FetchHistory fetch ->
-          respondAfterSync(peer, () -> findHistory(fetch, replica));
+      case PeerMessage.FetchHistory fetch -> sendHistory(peer, fetch, replica);
       case PeerMessage.FetchSnapshot fetch -> sendSnapshotChunk(peer, fetch, replica);
       case PeerMessage.FetchCertificate fetch ->
           sendResponse(
@@ -105,13 +104,17 @@ public final class PeerRequests {
         });
   }
 
-  private @Nullable PeerMessage findHistory(
-      PeerMessage.FetchHistory fetch, @Nullable Replica replica) {
-    PeerMessage history = archive.findHistory(fetch);
-    if (replica != null) {
-      replica.parts.log.getDamagedUpdates().recordFetch(fetch.throughHeight(), history != null);
+  private void sendHistory(int peer, PeerMessage.FetchHistory fetch, @Nullable Replica replica) {
+    if (admitRequest(peer)) {
+      List<PeerMessage.History> pages = archive.listHistoryPages(fetch);
+      if (replica != null) {
+        replica.parts.log.getDamagedUpdates().recordFetch(fetch.throughHeight(), !pages.isEmpty());
+      }
+      for (PeerMessage page : pages) {
+        chargeResponse(peer, page);
+        context.sendAfterSync(peer, page);
+      }
     }
-    return history;
   }
 
   private void sendSnapshotChunk(
@@ -168,10 +171,14 @@ public final class PeerRequests {
       int peer, Supplier<@Nullable PeerMessage> createResponse) {
     PeerMessage response = admitRequest(peer) ? createResponse.get() : null;
     if (response != null) {
-      spentBytes.merge(
-          peer, (long) Encoding.encodeValue(PeerMessage.class, response).length, Long::sum);
+      chargeResponse(peer, response);
     }
     return response;
+  }
+
+  private void chargeResponse(int peer, PeerMessage response) {
+    spentBytes.merge(
+        peer, (long) Encoding.encodeValue(PeerMessage.class, response).length, Long::sum);
   }
 
   private boolean admitRequest(int peer) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.ledger.GenesisUpdates;
@@ -97,8 +96,9 @@ class ArchiveTest {
     appendUpdate(log, 1, 32_000);
     appendUpdate(log, 2, 32_000);
 
-    PeerMessage.History page = Archive.findHistory(store, new PeerMessage.FetchHistory(0, 2));
-    assertThat(Objects.requireNonNull(page).updates().size()).isEqualTo(1);
+    PeerMessage.History page =
+        Archive.listHistoryPages(store, new PeerMessage.FetchHistory(0, 2)).getFirst();
+    assertThat(page.updates().size()).isEqualTo(1);
   }
 
   /** The import has no secret index seed, and a stored run would fix the seed for ever. */
@@ -113,6 +113,18 @@ class ArchiveTest {
   }
 
   @Test
+  void forkInOneQuarantinedStoreDoesNotHideTheUpdateInAnother() {
+    Store committed = createStore();
+    Store forked = new MemoryStore();
+    appendUpdate(new LedgerLog(forked, 0), 1, 2);
+    Store store = new ReplacementStore(new MemoryStore(), List.of(forked, committed, committed));
+
+    assertThat(Archive.listHistoryPages(store, FETCH))
+        .extracting(page -> page.updates().getFirst().results().size())
+        .containsExactly(2, 40);
+  }
+
+  @Test
   void historyComesFromTheFirstStoreThatHoldsTheWholeUpdate() {
     Store intact = createStore();
     Store damaged = createStore();
@@ -120,11 +132,12 @@ class ArchiveTest {
         damaged.scanRange(Table.RESULT_BLOCK.createKey(0), Table.RESULT_BLOCK.createKey(1), 2);
     damaged.deleteKey(blocks.getLast().key().getArray());
 
-    assertThat(Archive.findHistory(damaged, FETCH)).isNull();
+    assertThat(Archive.listHistoryPages(damaged, FETCH)).isEmpty();
     for (Store live : List.of(new MemoryStore(), damaged)) {
-      assertThat(Archive.findHistory(new ReplacementStore(live, List.of(damaged, intact)), FETCH))
-          .isNotNull()
-          .isEqualTo(Archive.findHistory(intact, FETCH));
+      assertThat(
+              Archive.listHistoryPages(new ReplacementStore(live, List.of(damaged, intact)), FETCH))
+          .hasSize(1)
+          .isEqualTo(Archive.listHistoryPages(intact, FETCH));
     }
   }
 }
