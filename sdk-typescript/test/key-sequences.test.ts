@@ -14,6 +14,7 @@ import {
   type WalletKey,
 } from "../src/index.js";
 import { Cluster } from "./cluster.js";
+import { expectFailure } from "./expected-failure.js";
 import { sendRawAction } from "./raw-requests.js";
 
 const KEY_COUNT = 5;
@@ -128,3 +129,31 @@ for (const [index, steps] of SEQUENCES.entries()) {
   test(`rotateKey signs only for a new key, and repeats only for an unused one, in sequence ${index}`, () =>
     checkSequence(steps, index % 4));
 }
+
+test("a delayed recovery does not reinstall a key that the signing key has installed and replaced", async () => {
+  const { wallet } = await cluster.createWallet(client, 0);
+  const expectedRecoveryKey = createKeyForWallet(wallet.address, "recovery");
+  await wallet.setRecoveryKey(expectedRecoveryKey);
+  const replacedKey = createKeyForWallet(wallet.address, "signing");
+  const currentKey = createKeyForWallet(wallet.address, "signing");
+  const rotateTwice = async () => [
+    await formatOutcome(wallet.rotateKey(replacedKey, { expectedRecoveryKey })),
+    await formatOutcome(
+      new Wallet(client, replacedKey).rotateKey(currentKey, { expectedRecoveryKey }),
+    ),
+  ];
+  let rotations: Promise<string[]> | undefined;
+  const slowClient = cluster.createClient({
+    async fetch(url, init) {
+      if (`${init?.body}`.includes('"kind":"submit"')) rotations ??= rotateTwice();
+      await rotations;
+      return fetch(url, init);
+    },
+  });
+  await formatOutcome(new Wallet(slowClient, expectedRecoveryKey).rotateKey(replacedKey));
+  assert.deepEqual(await rotations, ["completed", "completed"]);
+  const { keys } = await new Wallet(client, expectedRecoveryKey).getHistory({ limit: 0 });
+  await expectFailure("delayed-recovery-reinstalls-rotated-key", () =>
+    assert.notEqual(keys.signingKey, getKeyInfo(replacedKey).publicKey),
+  );
+});
