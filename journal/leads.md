@@ -20,6 +20,8 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | Deposits from operators' accounts stay `unknown` | The chain refuses them with 422 and `balance=0`, and the load discarded that answer: 9 of 48, and 0 of 41 without its large payments. Top-ups had emptied the accounts: [J21](bug-j21-payments-lock-operator-funds.md), and [a fixed case](bug-refund-empties-operator-account.md). |
 | A backfilling operator under heavy load never yields the lead | Wiped after 125,000 payments, with 2,000 in flight. It yielded as soon as its new epoch began, and all 163,745 payments completed. One run. |
 | A backfilling leader of 0.3.0 stalls upgraded members | It proposed a repeated id, and they refused it and changed the leader. The id paid once, and payments paused for 4.2 s. One run. |
+| A request that was paid under 0.3.0 has no status after the upgrade | Within a ledger and across two, the TypeScript SDK and `wallet pay` said `completed` and paid nothing again. Before the nodes' upgrade, the SDK said `unknown`, [a known cost](bug-plain-payment-under-attempt-id.md). |
+| A wrong credential opens a `RequestPayment`, or shows that it exists | Raw HTTP to each of 4 nodes. A zero token and another payment's token got the same problem code as an unused id, a short token 400, and no credential `unauthorized`. Response times were not compared. |
 
 ## Only read
 
@@ -33,7 +35,6 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 ## Not tried
 
 - The repair of a damaged update and the fetching of recent updates repeat their requests at fixed intervals, which may fill a slow link.
-- Of several replaced or damaged stores, a node serves the first that has a height, so an uncommitted fork in one may hide the committed update in another.
-- Two chain restores on the chain's own host, the second ending with its last block, may take the first one's genesis file for an edit.
 - Seen once: during a rolling upgrade, a resigned node listed a ledger as `former` for over 90 blocks.
 - Seen once: a quorum of 3 froze again with the same dead member, apparently for lack of a staked candidate.
+- Seen in two runs: `reviewBatch` threw `TimeoutError` while another run paid its row and the recipient's operator was paused. The timeout was a tenth of a block.

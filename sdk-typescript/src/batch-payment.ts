@@ -22,7 +22,7 @@ import { refuseRecoveryId } from "./reserved-ids.js";
 import type { Answer_Outcome } from "./schema.generated.js";
 import { type Attempt, type Content, type Slot, SlotTree } from "./slot-tree.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
-import { getProvenHeader, isPosting } from "./verification.js";
+import { getDebit, getProvenHeader, isPosting } from "./verification.js";
 import type { WalletReader } from "./wallet-reader.js";
 
 /** Of MAX_SIGNED_BATCH calls each. A ledger queues 8,192 calls from all of its clients. */
@@ -119,7 +119,10 @@ function findContent(
 export interface BatchContext extends ClaimContext {
   client: Pick<NetworkClient, "hasLedger" | "isWalletOpen">;
   wallet: Pick<WalletReader, "address" | "getHistory" | "readStatement">;
-  outcomes: Pick<OutcomeReader, "findOutcome" | "findResult" | "requireUpdate">;
+  outcomes: Pick<
+    OutcomeReader,
+    "fetchRefundHeight" | "findOutcome" | "findResult" | "requireUpdate"
+  >;
   fee: bigint;
 }
 
@@ -419,7 +422,12 @@ export class BatchPayer {
     if (!saved) return undefined;
     const { height, timeMillis } = getProvenHeader(saved.outcome.proof.header);
     this.#history.recordBatchTime(timeMillis);
-    if (height <= (this.batch.reviewedHeight ?? 0n)) this.#reviewedSlotIds.add(id);
+    const { reviewedHeight = 0n } = this.batch;
+    const finalHeight =
+      height <= reviewedHeight && saved.result.status === "refunded"
+        ? await this.context.outcomes.fetchRefundHeight(getDebit(saved.outcome.proof), signal)
+        : height;
+    if (finalHeight <= reviewedHeight) this.#reviewedSlotIds.add(id);
     return { content: findContent(saved.outcome, tree.recipient), result: saved.result };
   }
 

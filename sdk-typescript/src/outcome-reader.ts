@@ -360,14 +360,21 @@ export class OutcomeReader {
 
   async #waitForRefund(debit: Posting, signal: AbortSignal): Promise<void> {
     if (!("sequence" in debit)) {
-      const specification = this.#specifyIncomingCall(debit.id, "refund");
-      await this.client.dispatcher.sendUntilVerified(specification, signal);
+      await this.fetchRefundHeight(debit, signal);
       return;
     }
     // Nodes have no index of the refunds that were saved in format 1.
     for await (const entry of this.history.followEntries(debit.sequence, signal))
       if (entry.type === "refund" && entry.id === debit.id) return;
     throw signal.reason;
+  }
+
+  /** Returns the ledger height of the refund of a refunded debit, or 0 if the debit has format 1. */
+  async fetchRefundHeight(debit: Posting, signal: AbortSignal): Promise<bigint> {
+    if ("sequence" in debit) return 0n;
+    const specification = this.#specifyIncomingCall(debit.id, "refund");
+    const { proof } = await this.client.dispatcher.sendUntilVerified(specification, signal);
+    return getProvenHeader(proof.header).height;
   }
 
   #specifyIncomingCall(

@@ -64,7 +64,14 @@ export function getRequestTerms({ expiresAt, nonce }: RequestFields): RequestTer
 
 function computeId(fields: RequestFields): string {
   const { to: recipient, amount, reference } = fields;
-  const terms = getRequestTerms(fields);
+  return computePaidRequestId({ recipient, amount, memo: reference }, getRequestTerms(fields));
+}
+
+/** Returns the id of the request that a transfer with these fields and terms pays. */
+export function computePaidRequestId(
+  { recipient, amount, memo: reference }: { recipient: string; amount: bigint; memo: string },
+  terms: RequestTerms,
+): string {
   const digits = hashRecord("RequestTerms.IdInput", { recipient, amount, reference, terms });
   const variant = ((Number.parseInt(digits.charAt(16), 16) & 3) | 8).toString(16);
   return digits.replace(

@@ -5,6 +5,7 @@ import { normalizeRecord } from "./json.js";
 import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
+import { computePaidRequestId } from "./payment-request.js";
 import { RequestSigner } from "./request-signer.js";
 import type { Action, Answer_Outcome, Request, SignedRequest } from "./schema.generated.js";
 import { runWithTimeout } from "./timeouts.js";
@@ -92,7 +93,7 @@ export class RequestSender {
     }
     if ("proof" in signedOrSaved) return this.resumeRequest({ id, action }, signedOrSaved, signal);
     await submission.onSigned?.(signedOrSaved);
-    return this.sendSigned(signedOrSaved, signal, submission);
+    return this.#sendUntilFinal(signedOrSaved, signal, submission);
   }
 
   /** Follows a saved outcome to its final status. Throws ConflictError if its content differs. */
@@ -109,8 +110,17 @@ export class RequestSender {
     }
   }
 
+  /** A transfer with terms is completed only if it has paid its payment request. */
+  async sendSigned(signed: SignedRequest, signal: AbortSignal): Promise<RequestResult> {
+    const { id, action } = signed.request;
+    const result = await this.#sendUntilFinal(signed, signal);
+    if (action.kind !== "transfer" || !action.terms) return result;
+    const requestId = computePaidRequestId(action, action.terms);
+    return { ...(await this.outcomes.confirmAttempt(requestId, result, signal)), id };
+  }
+
   /** After the first byte is sent, a timeout or an abort leaves the result open and is no error. */
-  async sendSigned(
+  async #sendUntilFinal(
     signed: SignedRequest,
     signal: AbortSignal,
     {

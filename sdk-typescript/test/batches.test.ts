@@ -54,6 +54,8 @@ class MemoryLedger {
   timeMillis = 1_800_000_000_000n;
   chainHeight = 100n;
   historyReadCount = 0;
+  /** The number of updates between a debit and its refund. */
+  refundHeightOffset = 0n;
 
   /** `decideStatus` resolves when a submission applies. */
   constructor(public decideStatus: (expiry: bigint) => Promise<Status> = async () => "completed") {}
@@ -94,6 +96,8 @@ class MemoryLedger {
       },
       outcomes: {
         requireUpdate: () => {},
+        fetchRefundHeight: async ({ id }) =>
+          BigInt([...this.slots.keys()].indexOf(id) + 1) + this.refundHeightOffset,
         findOutcome: async (id) => {
           const request = this.claims.get(id);
           const header = createHeaderProof(
@@ -108,6 +112,7 @@ class MemoryLedger {
           const result = {
             kind: "redacted_entry",
             type: "debit",
+            id,
             counterparty: to,
             ...slot,
           };
@@ -605,6 +610,15 @@ test("with reviewedHeight, only a failure that the review has seen is retried", 
   assert.equal(await countPaidRows(second.height), 3);
   assert.equal(await countPaidRows(first.height), 3);
   assert.equal(ledger.slots.size, 4);
+});
+
+test("with reviewedHeight, a debit before the review is not retried if its refund is later", async () => {
+  const statuses: Status[] = ["refunded"];
+  const ledger = new MemoryLedger(async () => statuses.pop() ?? "completed");
+  ledger.refundHeightOffset = 1n;
+  await ledger.createPayer([SALARY]).sendRows();
+  assert.deepEqual(await sendReviewedRows(ledger.createContext(), 1n), ["refunded"]);
+  assert.deepEqual(await sendReviewedRows(ledger.createContext(), 2n), ["completed"]);
 });
 
 test("with reviewedHeight, a concurrent run's failure is not retried", async () => {

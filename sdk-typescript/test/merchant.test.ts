@@ -18,6 +18,7 @@ import {
   type PaymentRequest,
   parsePaymentUri,
   type RequestResult,
+  type SignedRequest,
   type StatementOptions,
   Wallet,
   WalletReader,
@@ -489,3 +490,23 @@ test("a batch pays each row once while its ledger's leader is killed", async () 
   assert.equal(await payee.getBalance(), 12_000n);
   assert.equal(await payer.getBalance(), 100_000n - 4000n * 4n);
 });
+
+for (const isIdTaken of [false, true]) {
+  test(`a resumed attempt completes only if it has paid the request, with isIdTaken=${isIdTaken}`, async () => {
+    const { wallet, key } = await cluster.createWallet(client, 0);
+    await treasury.sendPayment({ to: wallet.address, amount: 10n });
+    const request = createPaymentRequest({ to: treasury.address, amount: 5n });
+    let signed: SignedRequest | undefined;
+    const onSigned = (attempt: SignedRequest) => {
+      signed = attempt;
+      throw new Error("interrupted");
+    };
+    await assert.rejects(wallet.payRequest(request, { onSigned }), /interrupted/);
+    assert.ok(signed);
+    const { id } = signed.request;
+    if (isIdTaken) await sendRawTransfer(client, key, { id, to: request.to, amount: 5n });
+    const result = await wallet.sendRequest(signed);
+    assert.deepEqual([result.id, result.status], [id, isIdTaken ? "unknown" : "completed"]);
+    assert.equal(await wallet.getBalance(), 4n);
+  });
+}

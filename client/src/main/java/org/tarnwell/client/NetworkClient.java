@@ -301,8 +301,10 @@ public final class NetworkClient implements AutoCloseable {
    * Repeating it is safe. Fails with {@link ConflictException} if the id had other content.
    */
   public CompletableFuture<RequestResult> sendRequest(SignedRequest request, Duration timeout) {
-    return requests.sendRequest(
-        getReader(request.request().wallet()), request, false, Timing.computeDeadlineNs(timeout));
+    long deadlineNs = Timing.computeDeadlineNs(timeout);
+    return requests
+        .sendRequest(getReader(request.request().wallet()), request, false, deadlineNs)
+        .thenCompose(result -> requests.confirmTerms(request.request(), result, deadlineNs));
   }
 
   /**
@@ -311,8 +313,10 @@ public final class NetworkClient implements AutoCloseable {
    * outcome. Its signature must cover no other request.
    */
   public CompletableFuture<RequestResult> sendIfAbsent(SignedRequest request) {
-    return requests.sendIfAbsent(
-        getReader(request.request().wallet()), request, computeDeadlineNs());
+    long deadlineNs = computeDeadlineNs();
+    return requests
+        .sendIfAbsent(getReader(request.request().wallet()), request, deadlineNs)
+        .thenCompose(result -> requests.confirmTerms(request.request(), result, deadlineNs));
   }
 
   /** Returns the status of wallet's own request with id; UNKNOWN if it has no outcome. */
@@ -322,7 +326,10 @@ public final class NetworkClient implements AutoCloseable {
 
   /** As {@link #getStatus(Address, UUID)}, but can also prove an expiry or a conflict. */
   public CompletableFuture<RequestResult> getStatus(Request request) {
-    return requests.getStatus(getReader(request.wallet()), request, computeDeadlineNs());
+    long deadlineNs = computeDeadlineNs();
+    return requests
+        .getStatus(getReader(request.wallet()), request, deadlineNs)
+        .thenCompose(result -> requests.confirmTerms(request, result, deadlineNs));
   }
 
   /**

@@ -259,6 +259,18 @@ final class RequestTracker {
         .exceptionally(failure -> createUnknown(id, proof, failure));
   }
 
+  /** Applies {@link #confirmAttempt} if request is a transfer with terms, and keeps its id. */
+  CompletableFuture<RequestResult> confirmTerms(
+      Request request, RequestResult result, long deadlineNs) {
+    if (!(request.action() instanceof Action.Transfer transfer) || transfer.terms() == null) {
+      return CompletableFuture.completedFuture(result);
+    }
+    UUID requestId =
+        transfer.terms().computeRequestId(transfer.recipient(), transfer.amount(), transfer.memo());
+    return confirmAttempt(request.wallet(), requestId, result, deadlineNs)
+        .thenApply(confirmed -> confirmed.withId(request.id()));
+  }
+
   /**
    * Returns the result of payer's attempt under requestId. A debit does not show its terms, so
    * COMPLETED needs the recipient ledger's proof that it has paid the request.

@@ -11,10 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.RequestTerms;
+import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** Ids that have the form of a payment request's id, or of the id of an attempt to pay one. */
 class ReservedIdTest extends NetworkFixture {
@@ -71,6 +74,30 @@ class ReservedIdTest extends NetworkFixture {
               assertThat(result.detail()).contains("does not show it as the payment");
             });
     assertThat(source.outcomes).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void signedAttemptCompletesOnlyIfItHasPaidTheRequest(boolean isIdTaken) {
+    PaymentRequest request = network.createRequest(RECIPIENT, 100);
+    UUID id = RequestIds.deriveAttemptId(request.id(), 0);
+    if (isIdTaken) {
+      Action plain = new Action.Transfer(RECIPIENT, 100, 1, "order 17");
+      client.sendRequest(wallet.signRequest(id, 130, plain)).join();
+    }
+    RequestTerms terms = new RequestTerms(request.expiry().getEpochSecond(), request.nonce());
+    SignedRequest signed =
+        wallet.signRequest(id, 130, new Action.Transfer(RECIPIENT, 100, 1, "order 17", terms));
+    assertThat(
+            List.of(
+                client.sendRequest(signed).join(),
+                client.sendIfAbsent(signed).join(),
+                client.getStatus(signed.request()).join()))
+        .allSatisfy(
+            result -> {
+              assertThat(result.id()).isEqualTo(id);
+              assertThat(result.status()).isEqualTo(isIdTaken ? Status.UNKNOWN : Status.COMPLETED);
+            });
   }
 
   private void payUnderAttemptId(PaymentRequest request, int attempt) {
