@@ -25,11 +25,8 @@ Accepting late pages was rejected: the repeated requests would still fill the li
 ## Cost
 
 Until that download ends, a dead or dishonest peer's turn is longer by the same factor. A page must arrive within 64 ticks, which takes about 260 kbit/s per ledger with 10 s blocks.
-The repair of a damaged update and the fetching of recent updates keep their fixed intervals.
+The repair of a damaged update and the fetching of recent updates keep their fixed intervals. The latter is [an open bug](bug-repeated-fetches-fill-slow-link.md).
 
 ## Test
 
 The three cases of `SlowLinkTest` failed before.
-
-One observation after the fix is unexplained. With 200,000 wallets, 2 s blocks and 40 Mbit/s for all links, a restored node had begun no backfill after 60 s, while another node backfilled.
-That run was not repeated.

@@ -1,11 +1,14 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
@@ -29,8 +32,41 @@ class SlowLinkTest {
     copyLedger(PeerMessage.SnapshotChunk.class, false);
   }
 
-  private void copyLedger(Class<?> messageType, boolean isQueued) {
-    for (int index = 0; index < 800; index++) {
+  /** Without the queue, repeated requests delay nothing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredMemberFetchesRecentUpdates(boolean isQueued) {
+    scenario.simulation.runBlocks(1);
+    FaultInjector.DiskImage backup = scenario.faults.captureDisk(MEMBER);
+    prepareSlowLink(PeerMessage.Updates.class, isQueued, 2000);
+    long height = getCertifiedHeight();
+    scenario.faults.restoreDisks(List.of(backup), 0.1);
+    scenario.simulation.runBlocks(0.4);
+    assertThat(getCertifiedHeight()).isLessThan(height);
+
+    scenario.simulation.runBlocks(25);
+
+    assertThat(lastArrivalMicros).isPositive();
+    long finalHeight = getCertifiedHeight();
+    if (isQueued) {
+      expectFailure(
+          "repeated-fetches-fill-slow-link",
+          () -> assertThat(finalHeight).isGreaterThanOrEqualTo(height));
+    } else {
+      assertThat(finalHeight).isGreaterThanOrEqualTo(height);
+    }
+  }
+
+  private long getCertifiedHeight() {
+    return Objects.requireNonNull(scenario.world.getNode(MEMBER).findStatus()).replicas().stream()
+        .filter(replica -> replica.ledger() == 0)
+        .mapToLong(NodeStatus.ReplicaStatus::certifiedHeight)
+        .findFirst()
+        .orElse(0);
+  }
+
+  private void prepareSlowLink(Class<?> messageType, boolean isQueued, int paymentCount) {
+    for (int index = 0; index < paymentCount; index++) {
       scenario.wallets.sendPayment(
           scenario.wallets.getAddress(0, 1), scenario.wallets.getAddress(0, 2), 1);
       scenario.simulation.runBlocks(0.005);
@@ -42,12 +78,19 @@ class SlowLinkTest {
         .add(
             (sender, recipient, message) -> {
               boolean isDelayed =
-                  recipient == MEMBER && message.ledger() == 0 && messageType.isInstance(message);
+                  recipient == MEMBER
+                      && message.ledger() == 0
+                      && messageType.isInstance(message)
+                      && !(message instanceof PeerMessage.Updates page && page.updates().isEmpty());
               if (isDelayed) {
                 delayMessage(sender, message, isQueued);
               }
               return isDelayed;
             });
+  }
+
+  private void copyLedger(Class<?> messageType, boolean isQueued) {
+    prepareSlowLink(messageType, isQueued, 800);
     scenario.faults.wipeDisks(List.of(MEMBER), 0.1);
     scenario.simulation.runBlocks(0.2);
     assertThat(hasWholeHistory()).isFalse();
