@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -722,6 +723,33 @@ class WalletRepeatIT {
     expectFailure(
         "deposit-in-flight-from-another-account",
         () -> assertThat(balance).isEqualTo("" + (OPENING_BALANCE - 100)));
+  }
+
+  @Test
+  void depositIsUnknownIfItsKeyIsReplacedBeforeTheCredit() throws Exception {
+    cluster.runWallet("withdraw", payer, "--amount", 200).requireSuccess();
+    UUID id = UUID.randomUUID();
+    DelayingTransport transport = new DelayingTransport();
+    Path second;
+    try (NetworkClient delayed = transport.openClient(cluster)) {
+      FutureTask<Integer> exitCode =
+          new FutureTask<>(
+              () ->
+                  WalletCommandRunner.runDeposit(
+                      delayed,
+                      "--network=" + cluster.processes.getNetworkFile(),
+                      "--key=" + payer,
+                      "--amount=100",
+                      "--id=" + id));
+      Thread.startVirtualThread(exitCode);
+      transport.delayedTransaction.join();
+      second = recoverWallet("second.key");
+      transport.isDelaying = false;
+      assertThat(exitCode.get()).isEqualTo(4);
+    }
+    cluster.runWallet("deposit", payer, "--amount", 100).requireFailure("replaced or revoked");
+    cluster.runWallet("deposit", second, "--amount", 100, "--id", id).requireSuccess();
+    assertThat(cluster.getBalance(second)).isEqualTo("" + (OPENING_BALANCE - 100));
   }
 
   @Test

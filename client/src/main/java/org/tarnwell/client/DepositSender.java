@@ -31,6 +31,7 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
       UUID id, boolean isNewId, Signer account, long amount, long deadlineNs)
       throws InterruptedException {
     HistoryReader history = client.getHistoryReader();
+    boolean isOrderApplied = false;
     try {
       WalletView latest = history.readLatest(wallet, deadlineNs);
       AccountOrder.Deposit deposit = new AccountOrder.Deposit(wallet.address(), amount);
@@ -49,6 +50,7 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
           earlier != null
               ? earlier
               : new AppliedOrder(key, chain.applyOrder(id, account, deposit, deadlineNs));
+      isOrderApplied = true;
       return history.followUntil(
           wallet,
           history.findCursor(
@@ -59,7 +61,9 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
                   && entry.id().equals(id)
                   && Objects.requireNonNull(entry.counterparty()).key().equals(order.account));
     } catch (ClientException exception) {
+      // A key that was replaced during the call cannot read the entry, so the outcome is unknown.
       throw exception.getCode() == ProblemCode.TIMEOUT
+              || (isOrderApplied && exception.getCode() == ProblemCode.UNAUTHORIZED)
           ? new ClientException(
               ProblemCode.TIMEOUT,
               "the deposit may still be credited; repeat it only with id=%s (%s)"

@@ -15,6 +15,11 @@ public final class WalletCommandRunner {
     return runCommand(new AccountCommands.WithdrawCommand(), client, options);
   }
 
+  /** Returns the exit code of wallet deposit. */
+  public static int runDeposit(NetworkClient client, Object... options) throws Exception {
+    return runCommand(new AccountCommands.DepositCommand(), client, options);
+  }
+
   /** Returns the exit code of wallet rotate-key. */
   public static int runRotation(NetworkClient client, Object... options) throws Exception {
     return runCommand(new RotateCommand(), client, options);
