@@ -425,10 +425,14 @@ public final class CallHandler {
     }
   }
 
+  /**
+   * Answers a lookup without a committed outcome. The leader answers a payer before it sends the
+   * certificate to the members, so an entry that is uncommitted here may belong to a completed
+   * payment.
+   */
   private Answer getIncoming(Call.GetIncoming get) {
-    Answer committed = findCommittedAnswer(get);
-    return committed != null
-        ? committed
+    return log.getStorage().getIndex().findIncoming(get) != null
+        ? createUnavailable("this node holds no certificate yet for id=" + get.id())
         : createNotFound("this node holds no committed " + get.type() + " with id=" + get.id());
   }
 
