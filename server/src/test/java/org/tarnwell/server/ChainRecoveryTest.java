@@ -222,6 +222,22 @@ class ChainRecoveryTest {
   }
 
   @Test
+  void skipFileFromBeforeTheStartSkipsNoNodeThatClosesTheConnection() throws Exception {
+    replaceDirectory(true);
+    Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
+    lastNode = HttpServer.create(new InetSocketAddress("127.0.0.1", fixture.lastApiPort), 0);
+    lastNode.createContext("/health", exchange -> exchange.close());
+    lastNode.start();
+    fixture.launchChain();
+    waitUntil(
+        "the first round ends",
+        () -> !ServerFixture.readPath(fixture.chainPort, "/ready").contains("is asking the nodes"));
+    assertThat(ServerFixture.readPath(fixture.chainPort, "/ready")).contains("operators=[3]");
+    lastNode.stop(0);
+    requireOneGrowingHistory();
+  }
+
+  @Test
   void nodeThatClaimsNewerBlocksIsSkippedOnlyAfterTheFileIsTouched() throws Exception {
     replaceDirectory(true);
     Path skipFile = Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));

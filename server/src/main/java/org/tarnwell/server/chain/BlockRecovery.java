@@ -52,7 +52,7 @@ final class BlockRecovery {
   /** The operators among those whose clocks differ from this host's. */
   private final Set<Integer> differingClocks = new TreeSet<>();
 
-  /** The operators whose last request ended in a connection failure. */
+  /** The operators whose hosts refused the last connection. */
   private final Set<Integer> unreachable = new TreeSet<>();
 
   /** The unsettled operators and the modification time of skipFile, as of the previous round. */
@@ -230,8 +230,8 @@ final class BlockRecovery {
   }
 
   /**
-   * A node that times out or is ahead may be running. Only a file that was written while the chain
-   * waited for that node refers to it.
+   * A node may be running unless its host refuses the connection. Only a file that was written
+   * while the chain waited for that node refers to it.
    */
   private boolean canSkipNodes(List<Integer> unsettled, long skipTimeMs) {
     return Files.exists(skipFile)
@@ -268,7 +268,7 @@ final class BlockRecovery {
         timeoutMs,
         response -> {
           connection.close();
-          if (response.isConnectionFailure()) {
+          if (response.isConnectionRefused()) {
             unreachable.add(operator.id());
           } else {
             unreachable.remove(operator.id());

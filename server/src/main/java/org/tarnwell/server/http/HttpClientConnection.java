@@ -4,10 +4,15 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Errors;
 import io.netty.handler.codec.http.*;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -29,6 +34,7 @@ public final class HttpClientConnection implements AutoCloseable {
   public static final int MAX_PAGE_BYTES = 32 << 20;
 
   private static final String TIMEOUT_PREFIX = "no response within timeout_ms=";
+  private static final String CONNECTION_REFUSED = "the connection was refused";
   private static final Pattern URL =
       Pattern.compile("(https?)://((?:\\[[^]/]+]|[^:/]+)(:[0-9]+)?)((?:/[^?#\\s]*)?)");
 
@@ -39,9 +45,9 @@ public final class HttpClientConnection implements AutoCloseable {
    * @param failure why status is 0
    */
   public record Response(int status, Bytes body, String failure) {
-    /** Returns whether the request failed before its timeout, as it does if no server listens. */
-    public boolean isConnectionFailure() {
-      return status == 0 && !failure.startsWith(TIMEOUT_PREFIX);
+    /** Returns whether connecting failed with ECONNREFUSED, as it does if no server listens. */
+    public boolean isConnectionRefused() {
+      return failure.equals(CONNECTION_REFUSED);
     }
 
     /** Returns the binary body of a successful response, or null if it is no such value. */
@@ -164,6 +170,7 @@ public final class HttpClientConnection implements AutoCloseable {
         .addLast(
             new HttpClientCodec(),
             new HttpObjectAggregator(maxResponseBytes),
+            new ConnectionRefusalHandler(),
             new ResponseHandler());
     created
         .closeFuture()
@@ -199,6 +206,29 @@ public final class HttpClientConnection implements AutoCloseable {
     if (completed != null) {
       completed.timeout().cancel(false);
       loop.deferEvent(() -> completed.callback().accept(response));
+    }
+  }
+
+  private final class ConnectionRefusalHandler extends ChannelOutboundHandlerAdapter {
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public void connect(
+        ChannelHandlerContext context,
+        SocketAddress remoteAddress,
+        SocketAddress localAddress,
+        ChannelPromise promise) {
+      promise.addListener(
+          result -> {
+            // Netty uses ConnectException for most errno values, and names them only in the
+            // message.
+            if (context.channel() == channel
+                && result.cause() instanceof ConnectException failure
+                && String.valueOf(failure.getMessage())
+                    .contains("error(" + Errors.ERROR_ECONNREFUSED_NEGATIVE + ")")) {
+              closeChannel(CONNECTION_REFUSED);
+            }
+          });
+      context.connect(remoteAddress, localAddress, promise);
     }
   }
 
