@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.ManagedProcess;
 import org.tarnwell.cli.common.AdminClient;
@@ -37,8 +39,9 @@ class OperatorStatusIT {
         run -> run.exitCode() == 0 && run.output().contains("\"replicas\":[]"));
   }
 
-  @Test
-  void statusFailsWhileAQuarantinedStoreMayHoldTheLastCopy() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"store-corrupt-1", "before-restore-1/store"})
+  void statusFailsWhileAQuarantinedStoreMayHoldTheLastCopy(String storePath) throws Exception {
     try (TestCluster cluster = startCluster(5, 3)) {
       ManagedProcess node = cluster.processes.getNode(0);
       assertThat(runOperator(node, "resign").requireSuccess().errors())
@@ -50,7 +53,8 @@ class OperatorStatusIT {
       for (ManagedProcess process : cluster.processes.getNodes()) {
         process.killProcess();
       }
-      Files.move(data.resolve("store"), data.resolve("store-corrupt-1"));
+      Files.createDirectories(data.resolve(storePath).getParent());
+      Files.move(data.resolve("store"), data.resolve(storePath));
 
       node.startProcess();
       CommandRun status = waitForProblem(node, "may hold the last copy of ledger=0");

@@ -121,7 +121,11 @@ final class StatusCommand extends NetworkSubcommand {
     try (DirectoryStream<Path> stores =
         Files.newDirectoryStream(
             operator.getDataDirectory(),
-            DirectoryLock.STORE_DIRECTORY + QuarantinedStores.NAME_INFIX + "*")) {
+            "{%s%s,%s}*"
+                .formatted(
+                    DirectoryLock.STORE_DIRECTORY,
+                    QuarantinedStores.NAME_INFIX,
+                    QuarantinedStores.RESTORE_PREFIX))) {
       return stores.iterator().hasNext();
     }
   }
@@ -147,7 +151,7 @@ final class StatusCommand extends NetworkSubcommand {
       }
       if (hasQuarantinedStore && replica.backfillHeight() > 0) {
         problems.add(
-            "keep store-corrupt-*: it may hold the last copy of ledger=%d up to height=%d"
+            "keep store-corrupt-* and before-restore-*: they may hold the last copy of ledger=%d up to height=%d"
                 .formatted(replica.ledger(), replica.backfillHeight()));
       }
       if (replica.missingLiquidity() > 0) {
