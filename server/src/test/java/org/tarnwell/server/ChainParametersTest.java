@@ -195,9 +195,7 @@ class ChainParametersTest {
   }
 
   /** Release 0.3.0 stored no versions of the file. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void fileFromBeforeAnUpgradeRevertsNothing(boolean hasRunSinceUpgrade) throws Exception {
+  private void deleteFileVersions() throws Exception {
     try (CoreLoop loop = new CoreLoop();
         RocksStore store =
             new RocksStore(directory.resolve("chain-data/store"), ResourceLimits.DEFAULTS, loop)) {
@@ -206,6 +204,30 @@ class ChainParametersTest {
       store.deleteKey(versionsKey);
       store.syncBlocking();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void returnToEarlierValuesAtAnUpgradeIsAnEditUnlessRestored(boolean isRestored) throws Exception {
+    NetworkParameters raised = new NetworkParameters(900, 30, 1, 10, List.of());
+    runChain(raised);
+    deleteFileVersions();
+    if (isRestored) {
+      Files.createFile(directory.resolve("chain-data/restored"));
+    }
+    runChainAfterReboot(changed);
+    runChain(changed);
+    assertThat(listPublishedParameters())
+        .isEqualTo(
+            isRestored
+                ? List.of(original, changed, raised)
+                : List.of(original, changed, raised, changed));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void fileFromBeforeAnUpgradeRevertsNothing(boolean hasRunSinceUpgrade) throws Exception {
+    deleteFileVersions();
     if (hasRunSinceUpgrade) {
       runChain(changed);
     }

@@ -50,6 +50,12 @@ public final class BlockLog {
   private final TipMarker tipMarker;
   private boolean isCurrent;
 
+  /**
+   * Whether an earlier release, which left no tip marker, wrote the store, and no restore is
+   * evident.
+   */
+  private boolean isUpgradeInPlace;
+
   /** Restores the chain from store, or creates it at height 0. */
   public BlockLog(RocksStore store, Genesis genesis, Signer signer) throws IOException {
     this(store, genesis, signer, new UptimeClock(UptimeClock.UPTIME_FILE));
@@ -89,6 +95,7 @@ public final class BlockLog {
       chain.replayBlock(signed);
       overviewIndex.addBlock(signed.block(), chain.getReader());
     }
+    boolean isFromEarlierRelease = !parameterEdits.hasVersions();
     parameterEdits.importVersions(LongStream.rangeClosed(1, getHeight()).mapToObj(this::readBlock));
     Block tip = readBlock(getHeight());
     clock.recordTimestamp(tip.timestampMs());
@@ -103,6 +110,7 @@ public final class BlockLog {
     if (!isCurrent) {
       markOutdated();
     }
+    isUpgradeInPlace = isFromEarlierRelease;
   }
 
   private Block readBlock(long height) {
@@ -118,6 +126,7 @@ public final class BlockLog {
   /** Records, also for the next start, that the log may lack published blocks. */
   void markOutdated() {
     isCurrent = false;
+    isUpgradeInPlace = false;
     tipMarker.writeHash(Hash.ZERO);
   }
 
@@ -157,9 +166,11 @@ public final class BlockLog {
    */
   void startSigning() {
     clock.createTimestamp(System.currentTimeMillis(), uptime.readMillis());
-    chain.configureParameters(
-        parameterEdits.applyEdits(
-            Objects.requireNonNull(chain.getSummary().parameters()), !isCurrent));
+    NetworkParameters published = Objects.requireNonNull(chain.getSummary().parameters());
+    // A store that was copied by hand looks like an upgrade, and must reinstate no auditor.
+    boolean isFileCurrent =
+        isCurrent || (isUpgradeInPlace && !parameterEdits.addsAuditor(published));
+    chain.configureParameters(parameterEdits.applyEdits(published, !isFileCurrent));
     if (getHeight() == 0) {
       appendBlock();
     } else {

@@ -43,6 +43,14 @@ final class ParameterEdits {
     }
   }
 
+  boolean hasVersions() {
+    return !versions.isEmpty();
+  }
+
+  boolean addsAuditor(NetworkParameters published) {
+    return !published.auditors().containsAll(configured.auditors());
+  }
+
   boolean isProcessed() {
     return !versions.isEmpty() && versions.getLast().equals(configured);
   }
