@@ -2,7 +2,7 @@
 
 ## Speed
 
-`3faaf69` and `0edd5d6c` ran alternately, three times each, on an otherwise idle 32-core AMD EPYC machine. The figures are in the order of the runs. Later fixes were not timed.
+`3faaf69` and `1f3a69d7` ran alternately, three times each, on an otherwise idle 32-core AMD EPYC machine. The figures are in the order of the runs. Later fixes were not timed.
 
 ```sh
 benchmarks/ramp workloads/efficiency.json 5000:4 15000:10 20000:16 70000:4 70000:8 >ramp.json
@@ -12,15 +12,17 @@ benchmarks/commands.sh
 
 | case | `3faaf69` | with the fixes |
 | --- | --- | --- |
-| p50 at 20,000/s | 72; 51; 56 ms | 44; 72; 43 ms |
-| p99 at 20,000/s | 178; 102; 108 ms | 82; 130; 99 ms |
-| Saturated rate, last phase | 41,414; 56,703; 47,712/s | 46,414; 41,542; 55,722/s |
-| `wallet pay`, median | 338; 341; 346 ms | 313; 369; 335 ms |
-| A batch of 20,000 rows | 4.0 to 4.3 s | 6.0 to 7.6 s |
-| Its repeat | 3.0 to 3.5 s | 3.7 to 4.5 s |
-| 10 rows after 60,000 entries | 1.1 to 1.3 s | 1.8 to 2.2 s |
+| p50 at 20,000/s | 53; 52; 44 ms | 82; 61; 63 ms |
+| p99 at 20,000/s | 111; 94; 87 ms | 171; 120; 123 ms |
+| p99 of the first 4 s, at 5,000/s | 1.5; 1.2; 1.2 s | 2.4; 3.7; 3.1 s |
+| Saturated rate, last phase | 49,192; 44,184; 47,134/s | 39,044; 45,077; 43,917/s |
+| `wallet pay`, median | 314; 328; 323 ms | 326; 323; 345 ms |
+| A batch of 20,000 rows | 3.8 to 4.5 s | 6.0 to 7.5 s |
+| Its repeat | 3.0 to 3.5 s | 4.1 to 5.2 s |
+| 10 rows after 60,000 entries | 1.1 to 1.3 s | 1.9 to 2.3 s |
 
-The servers' second sync per batch and their index lookup per request are within the noise on this disk. On a disk with slow syncs, a commit waits for twice as many.
+Latency was higher in all three pairs; the cause was not traced. The first run with the fixes waited 10 s for the host's processors, the others under 2 s.
+An earlier comparison, of `0edd5d6c`, showed no difference beyond the noise. Each batch of writes takes a second sync, so on a disk with slow syncs a commit waits for twice as many.
 Batches take about 1.7 times as long, for the reads and commits that detect a concurrent payment of a row.
 
 ## Availability
@@ -33,3 +35,7 @@ Batches take about 1.7 times as long, for the reads and commits that detect a co
 | Requests, while no participant holds the whole history | One does; new plain payments for a day at most | [J5](bug-j5-repeated-id.md), [gaps](bug-history-gap-refuses-all-payments.md) |
 | A read with a wrong key | The ledger commits | [Lagging members](bug-lagging-members-deny-valid-key.md) |
 | An operator that resigns | Its successors hold the history | [Resignations](bug-resignations-lose-history.md) |
+| New payments, while most members lack the history | A majority has copied it | [J5](bug-payments-wait-for-backfilling-majority.md) |
+| A ledger whose other participants restart beside a dead member | That member returns, or about 35 s pass | [Rollbacks](bug-undetected-rollback.md) |
+| A freeze that redraws most seats | Most newcomers prove their presence: at least 1 block | [Redraws](bug-redraw-seats-dead-majority.md) |
+| A deposit with a chosen id, or a rotation to an existing key | The wallet's whole history is read | [Rotations back](bug-gap-blocks-deposit-with-id.md) |
