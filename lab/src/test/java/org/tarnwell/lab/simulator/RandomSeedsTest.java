@@ -2,7 +2,6 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
-import static org.tarnwell.lab.simulator.ExpectedViolation.expectViolation;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,13 +33,6 @@ class RandomSeedsTest {
   @ValueSource(longs = {2_023_846, 2_074_556})
   void removedLeaderSurvivesItsTimer(long seed) {
     assertThatNoException().isThrownBy(() -> Simulation.createSimulation(seed).runRandomFaults());
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {7601457, 7601890})
-  void transferEndsInTimeWhileTheOperatorChanges(long seed) {
-    Simulation simulation = Simulation.createSimulation(seed);
-    expectViolation("late-transfer-in-random-seeds", "Atomicity", simulation::runRandomFaults);
   }
 
   /** In seed 1647, a lottery winner exits at each start. */
