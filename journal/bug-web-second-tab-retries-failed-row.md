@@ -10,7 +10,7 @@ That tab then paid the row, and the first still showed "Not paid", which invites
 **Cause.** Every unlocked tab runs a stored batch, and a run retries each failure that it did not cause itself. So one confirmation allowed one attempt per tab and per reload.
 
 **Fix.** The page stores the ledger height of its review with the batch, and passes it as `reviewedHeight`. A failure after that height is the row's result in every run, so only a new review retries it.
-A batch that an earlier page stored has height 0, and retries no row. [Identical rows](bug-web-tabs-retry-equal-rows.md) keep a race.
+A batch that an earlier page stored has height 0, and retries no row. [Identical rows](bug-web-tabs-retry-equal-rows.md) needed a further fix.
 
 **Why it is safe.** The rule only ends rows without a signature. It applies after the trees are read, so a row that a confirmed retry has paid counts as paid.
 

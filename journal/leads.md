@@ -9,6 +9,7 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | A large genesis keeps index seed 0 | A genesis has no results, so 100,000 wallets store no index run: `ArchiveTest.largeGenesisStoresNoIndexRun`. In-process only. |
 | A lookup visits every credit that shares an id | With 20,000 credits under one id on a real cluster, it took 4.5 ms at p50, against 2.2 to 5.0 ms for a unique id. It is linear, but each credit costs a wallet and a fee. |
 | A repeated id with other `terms`, or as an `Enroll`, gets 200 | It does, and the amount moves once. The API promises 409 only for another recipient, amount or memo, and now says so. |
+| `pay` or `withdraw` exits with 1 after it has moved money, if the key is rotated during the call | A proxy rotated the key after the commit, and dropped or delayed the answer: 20 runs of `pay`, `pay --request`, `withdraw`, `refund` and `pay-batch`, 2 of them until after the expiry. Each exited with 0, 3 or 4, as its result required. With a rotation before the commit, `pay` and `withdraw` exited with 1 and moved nothing. |
 | A kill during the import of the genesis | 8 times on `3faaf69` and 7 with the fixes, with a small genesis. The balances were whole. |
 | A restore forgets a resignation | Backups from before and during one. Nobody was convicted, and the stake returned. |
 | A successor's `import` pays twice | It does not. Its dry run counts the predecessor's rows. |

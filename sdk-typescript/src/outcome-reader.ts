@@ -248,7 +248,12 @@ export class OutcomeReader {
         status: "completed",
         receipt: createReceipt(proof, credit),
       };
-    await this.#waitForRefund(getDebit(proof), signal);
+    try {
+      await this.#waitForRefund(getDebit(proof), signal);
+    } catch (error) {
+      // A replaced key cannot read the refund entry, but the refusal is final.
+      if (!hasProblemCode(error, "unauthorized")) throw error;
+    }
     return { id, status: "refunded", reason: credit.result.reason };
   }
 
@@ -388,6 +393,7 @@ export class OutcomeReader {
       call: { kind: "get_incoming", wallet, id, type, counterparty },
       answerKind: "outcome",
       getCredential: this.getCredential,
+      finalCodes: ["unauthorized"],
       verifyAnswer: async ({ proof }) => {
         const { result } = proof;
         requireProof(

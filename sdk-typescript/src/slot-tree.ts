@@ -21,6 +21,8 @@ export interface Slot {
   result?: RequestResult;
   /** The group whose path may end here, because result is its payment. */
   paidGroup?: Group;
+  /** The group whose next unsuspended path through this slot becomes suspended. */
+  failedGroup?: Group;
 }
 
 export interface Attempt {
@@ -34,12 +36,19 @@ interface Group extends Content {
   rowIndexes: number[];
   finishedCount: number;
   paidCount: number;
-  earlierFailures: RequestResult[];
+  earlierFailures: { slot: Slot; result: RequestResult }[];
   /** The paths that have not reached a payment, by ascending occurrence. */
-  paths: { occurrence: number; slot: Slot; depth: number; digest?: Uint8Array }[];
+  paths: Path[];
 }
 
-type Path = Group["paths"][number];
+interface Path {
+  occurrence: number;
+  slot: Slot;
+  depth: number;
+  digest?: Uint8Array;
+  /** Whether it stands for a row that has failed, so that this run does not sign it. */
+  isSuspended?: boolean;
+}
 
 /** How far along a row's path a concurrent run of the batch is still recognized. */
 const MAX_LOOKAHEAD_LEVELS = 32;
@@ -119,8 +128,10 @@ export class SlotTree {
       if (result.status === "completed") slot.paidGroup = group;
       if (!group || ++group.paidCount > group.rowIndexes.length) this.#unmatchedPayment = content;
     } else if (result.isRepeat) {
-      group?.earlierFailures.push(result);
+      group?.earlierFailures.push({ slot, result });
       return;
+    } else {
+      slot.failedGroup = group;
     }
     if (group) this.#finishRow(group, result);
   }
@@ -160,17 +171,21 @@ export class SlotTree {
   /** Returns the rows without a result, each with an earlier attempt's failure if it has one. */
   listOpenRows(): { rowIndex: number; failure?: RequestResult }[] {
     return [...this.#groups.values()].flatMap(({ rowIndexes, finishedCount, earlierFailures }) =>
-      rowIndexes
-        .slice(finishedCount)
-        .map((rowIndex, offset) => ({ rowIndex, failure: earlierFailures.at(-1 - offset) })),
+      rowIndexes.slice(finishedCount).map((rowIndex, offset) => ({
+        rowIndex,
+        failure: earlierFailures.at(-1 - offset)?.result,
+      })),
     );
   }
 
   /** Ends one open row for each failure of another run that is not among retriedIds. */
   finishFailedRows(retriedIds: ReadonlySet<string>): void {
     for (const group of this.#groups.values()) {
-      for (const failure of group.earlierFailures.splice(0).reverse())
-        if (!retriedIds.has(failure.id)) this.#finishRow(group, failure);
+      for (const { slot, result } of group.earlierFailures.splice(0).reverse()) {
+        if (retriedIds.has(slot.id)) continue;
+        slot.failedGroup = group;
+        this.#finishRow(group, result);
+      }
     }
   }
 
@@ -200,18 +215,31 @@ export class SlotTree {
       const rowIndex = group.rowIndexes[group.finishedCount];
       if (rowIndex === undefined) continue;
       group.paths = group.paths.filter((path) => !this.#reachesPayment(group, path));
-      for (const { slot } of group.paths.slice(0, group.rowIndexes.length - group.finishedCount))
-        if (!attempts.has(slot)) attempts.set(slot, { slot, rowIndex });
+      // The first limit prevents a second payment of a row. The others only select among its paths.
+      const paths = group.paths
+        .slice(0, group.rowIndexes.length - group.paidCount)
+        .filter(({ isSuspended }) => !isSuspended)
+        .slice(0, group.rowIndexes.length - group.finishedCount);
+      for (const { slot } of paths) if (!attempts.has(slot)) attempts.set(slot, { slot, rowIndex });
     }
     return [...attempts.values()];
   }
 
-  /** Moves to the first slot without an outcome, or returns true at a payment of the group. */
+  /**
+   * Moves to the first slot without an outcome, or returns true at a payment of the group. Each
+   * result that ends a row removes one of the unsuspended paths through its own slot. So whether a
+   * slot is signed depends only on its ancestors, and not on the other results that a run has seen.
+   */
   #reachesPayment(group: Group, path: Path): boolean {
     while (path.slot.result) {
       if (path.slot.paidGroup === group) {
         path.slot.paidGroup = undefined;
+        if (path.isSuspended) path.slot.failedGroup = group;
         return true;
+      }
+      if (path.slot.failedGroup === group && !path.isSuspended) {
+        path.slot.failedGroup = undefined;
+        path.isSuspended = true;
       }
       this.#advancePath(group, path);
     }

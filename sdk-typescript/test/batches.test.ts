@@ -30,7 +30,6 @@ import {
 import { createKey, getKeyAddress } from "../src/keys.js";
 import { RequestSender } from "../src/request-sender.js";
 import { type Attempt, type Content, SlotTree } from "../src/slot-tree.js";
-import { expectFailure } from "./expected-failure.js";
 
 const vectors = JSON.parse(
   readFileSync(new URL("../../test-vectors/batches.json", import.meta.url), "utf8"),
@@ -650,8 +649,38 @@ test("with reviewedHeight, concurrent runs of equal rows pay no row that one rep
     ({ status }) => status === "completed",
   ).length;
   assert.ok(paidCount <= rows.length);
-  await expectFailure("web-tabs-retry-equal-rows", () =>
-    assert.equal(statuses.filter((status) => status === "completed").length, paidCount),
+  assert.equal(statuses.filter((status) => status === "completed").length, paidCount);
+});
+
+test("concurrent runs with one reviewedHeight make one attempt per unpaid row, and report the same", async () => {
+  const amounts = fc.array(fc.bigInt(1n, 2n), { minLength: 2, maxLength: 16, size: "max" });
+  const failures = fc.array(fc.boolean(), { maxLength: 30, size: "max" });
+  await fc.assert(
+    fc.asyncProperty(fc.scheduler(), amounts, failures, async (scheduler, values, willFail) => {
+      const rows = values.map((amount) => ({ amount, memo: "" }));
+      const ledger: MemoryLedger = new MemoryLedger(async () => {
+        await scheduler.schedule(Promise.resolve());
+        return willFail[ledger.slots.size] ? "refunded" : "completed";
+      });
+      const countPaidSlots = () =>
+        [...ledger.slots.values()].filter(({ status }) => status === "completed").length;
+      for (let reviewIndex = 0; reviewIndex < 3; reviewIndex++) {
+        const reviewedHeight = BigInt(ledger.slots.size);
+        const expectedSlotCount = ledger.slots.size + rows.length - countPaidSlots();
+        const runs = [0, 2, 4, 8].map(async (delayStepCount) => {
+          for (let step = 0; step < delayStepCount; step++)
+            await scheduler.schedule(Promise.resolve());
+          return sendReviewedRows(ledger.createContext(), reviewedHeight, rows);
+        });
+        for (const statuses of await scheduler.waitFor(Promise.all(runs)))
+          assert.equal(
+            statuses.filter((status) => status === "completed").length,
+            countPaidSlots(),
+          );
+        assert.equal(ledger.slots.size, expectedSlotCount);
+      }
+    }),
+    { seed: 1, numRuns: 200 },
   );
 });
 

@@ -5,7 +5,9 @@ import { after, before, test } from "node:test";
 import fc from "fast-check";
 import {
   ConflictError,
+  createKey,
   createKeyForWallet,
+  createPaymentRequest,
   createRequestId,
   getKeyInfo,
   type NetworkClient,
@@ -156,4 +158,37 @@ test("a delayed recovery does not reinstall a key that the signing key has insta
   await expectFailure("delayed-recovery-reinstalls-rotated-key", () =>
     assert.notEqual(keys.signingKey, getKeyInfo(replacedKey).publicKey),
   );
+});
+
+/** Returns the wallet of `key`, whose signing key is replaced before its first call of callKind. */
+function createRotatingWallet(key: WalletKey, callKind: string): Wallet {
+  const wallet = new Wallet(client, key);
+  let rotation: Promise<RequestResult> | undefined;
+  const rotatingClient = cluster.createClient({
+    async fetch(url, init) {
+      if (`${init?.body}`.includes(`"kind":"${callKind}"`))
+        rotation ??= wallet.rotateKey(createKeyForWallet(wallet.address, "signing"));
+      await rotation;
+      return fetch(url, init);
+    },
+  });
+  return new Wallet(rotatingClient, key);
+}
+
+test("a payment is refunded although its key is replaced before it reads the refund", async () => {
+  const { wallet, key } = await cluster.createWallet(client, 0, 100n);
+  const to = getKeyInfo(createKey(1)).address;
+  const result = await createRotatingWallet(key, "get_credit").sendPayment({ to, amount: 5n });
+  await assert.rejects(wallet.getBalance(), { code: "unauthorized" });
+  assert.deepEqual(result, { id: result.id, status: "refunded", reason: "unknown_recipient" });
+});
+
+test("waitForPayment throws unauthorized if its key is replaced before it reads the credit", async () => {
+  const { wallet: payer } = await cluster.createWallet(client, 0, 100n);
+  const { wallet, key } = await cluster.createWallet(client, 1);
+  const request = createPaymentRequest({ to: wallet.address, amount: 5n });
+  assert.equal((await payer.payRequest(request)).status, "completed");
+  await assert.rejects(createRotatingWallet(key, "get_incoming").waitForPayment(request), {
+    code: "unauthorized",
+  });
 });
