@@ -6,6 +6,7 @@
 
 The project's own fault tests found it. With one member of 3, or two of 5 or 7, down, a ledger commits nothing for about 5 blocks, until a freeze has replaced them.
 The brief asks only for a majority's signatures. Payments wait, and none is lost.
+A debit that the freeze keeps gets its credit only with the next certificate, so after the redraw if the minority runs and withholds its votes.
 
 ## Why no rule of this protocol fixes it
 
@@ -19,3 +20,4 @@ so they were left as they are.
 ## Test
 
 `SeatScenariosTest.runningMajorityPaysWithoutAFreeze` is marked as expected to fail. `ledgerBelowItsVoteThresholdPaysAgainWithinSixBlocks` bounds the pause.
+`WithheldPrevoteTest.transferEndsInTimeWhenAFreezeCommitsItsDebit` is marked likewise, for such a debit.

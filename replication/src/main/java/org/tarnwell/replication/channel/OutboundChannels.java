@@ -163,6 +163,11 @@ public final class OutboundChannels {
     tags.discardThrough(log.getCertifiedHeight());
   }
 
+  /** Pushes what this node has not pushed yet, even if it no longer leads. */
+  public void pushCommittedMessages() {
+    channels.values().forEach(this::pushMessages);
+  }
+
   private void pushMessages(Channel channel) {
     Head head = channel.committed;
     if (head == null || head.sequence() <= channel.pushedSequence) {

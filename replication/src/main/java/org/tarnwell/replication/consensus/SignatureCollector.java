@@ -22,6 +22,7 @@ public final class SignatureCollector {
   private static final class Received {
     final SignedAttestation signed;
     boolean isVerified;
+    boolean isRelayed;
 
     Received(SignedAttestation signed, boolean isVerified) {
       this.signed = signed;
@@ -41,7 +42,7 @@ public final class SignatureCollector {
   }
 
   /**
-   * Adds an attestation that came from its signer, whose signature is checked only when needed.
+   * Adds an attestation that is verified, or that came from its signer and is checked when needed.
    * Returns that signer's earlier attestation of another update at the same height, if any.
    */
   public @Nullable SignedAttestation addAttestation(SignedAttestation signed, boolean isVerified) {
@@ -106,6 +107,24 @@ public final class SignatureCollector {
       }
     }
     return null;
+  }
+
+  /** Returns, once each, the other members' prevotes for the updates that self has prevoted. */
+  public List<SignedAttestation> takePrevotesToRelay(int self) {
+    List<SignedAttestation> taken = new ArrayList<>();
+    for (Map<Integer, Received> bySigner : prevotes.values()) {
+      Received own = bySigner.get(self);
+      for (Received received : bySigner.values()) {
+        if (own != null
+            && !received.isRelayed
+            && received.signed.signer() != self
+            && received.signed.attestation().equals(own.signed.attestation())) {
+          received.isRelayed = true;
+          taken.add(received.signed);
+        }
+      }
+    }
+    return taken;
   }
 
   /** Returns the members' unverified attestations of update. */

@@ -160,8 +160,22 @@ final class EpochSession {
     if (ready.needsChecks()) {
       log.getUncheckedSignatures().startChecks(parts.writer::onChecked);
     }
+    relayPrevotes();
     heartbeats.broadcastIfChanged();
     role.scheduleProposal();
+  }
+
+  /**
+   * Sends the leader the prevotes that may have bypassed it. Between an epoch's first certificate
+   * and its freeze, that would restart the stall timer and keep their signers from being redrawn.
+   */
+  private void relayPrevotes() {
+    if (rules.getLeader() != context.self()
+        && (rules.isFrozen() || !parts.timers.progress.hasCommitted(epoch))) {
+      for (SignedAttestation prevote : collector.takePrevotesToRelay(context.self())) {
+        context.sendMessage(rules.getLeader(), new PeerMessage.Attest(log.getLedgerId(), prevote));
+      }
+    }
   }
 
   private void sendSignatures(Ready ready) {
@@ -264,6 +278,12 @@ final class EpochSession {
             : null;
     if (certificate != null) {
       parts.writer.addCertificate(certificate);
+      // Destinations accept the certificate until the chain shows the freeze.
+      if (role instanceof LeaderSession
+          && rules.isFrozen()
+          && rules.getRecord().state() == EpochRecord.State.ACTIVE) {
+        parts.outbound.pushCommittedMessages();
+      }
     } else if (lock != null) {
       onProof(lock);
     }
@@ -335,6 +355,15 @@ final class EpochSession {
       }
       fraud.inspectVote(signed);
       parts.synchronizer.getIngest().retryIdCheck();
+    } else if (signed.attestation().kind() == Attestation.Kind.PREVOTE
+        && role instanceof LeaderSession
+        && rules.getRecord().findSeat(peer) != null
+        && rules.getRecord().findSeat(signed.signer()) != null
+        && isUncommitted(update.height())
+        && update.equals(log.findId(update.height()))
+        // A forged prevote would otherwise displace the one from its signer.
+        && context.verifyAttestation(signed)) {
+      collectAttestation(signed, true);
     }
   }
 
