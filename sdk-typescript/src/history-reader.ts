@@ -5,9 +5,10 @@ import { createReadNonce } from "./ids.js";
 import { normalizeRecord } from "./json.js";
 import type { NetworkClient } from "./network-client.js";
 import type { Credential, WalletKeys } from "./schema.generated.js";
-import { runWithTimeout, waitForDelay } from "./timeouts.js";
+import { addAbortCallback, runWithTimeout, waitForDelay } from "./timeouts.js";
 import { checkEntryLink, getProvenHeader, type WalletEntry } from "./verification.js";
 
+const POLLS_PER_BLOCK = 5;
 export const MAX_PAGE_ENTRIES = 1000;
 
 export interface HistoryPage {
@@ -136,24 +137,34 @@ export class HistoryReader {
     return { balance, sequence, keys, chainHeight, height, timeMillis, entries };
   }
 
-  /** Returns no entries after one block interval without any. */
+  /** Returns no entries after one block interval without any, or earlier if the client must poll. */
   async #watchEntries(after: bigint, parent: AbortSignal): Promise<WalletEntry[]> {
-    const { dispatcher, verifier, network } = this.client;
+    const { dispatcher, verifier, network, getWatchSignal } = this.client;
     const [ledger, wallet] = [this.#ledger, this.#wallet];
+    const watchSignal = getWatchSignal?.();
+    if (watchSignal?.aborted) {
+      await waitForDelay(network.blockIntervalMs / POLLS_PER_BLOCK, parent);
+      return [];
+    }
+    const sendWatch = (signal: AbortSignal) =>
+      new Promise<WalletEntry[]>((resolve, reject) => {
+        const removeCallback = addAbortCallback(watchSignal, () => resolve([]));
+        addAbortCallback(signal, removeCallback);
+        dispatcher
+          .sendUntilVerified(
+            {
+              ledger,
+              call: { kind: "watch", wallet, after },
+              answerKind: "wallet_page",
+              getCredential: this.getCredential,
+              verifyAnswer: (page) => verifier.verifyPage(ledger, { wallet, after }, page),
+            },
+            signal,
+          )
+          .then(({ entries }) => resolve(entries), reject);
+      });
     try {
-      const { entries } = await runWithTimeout(network.blockIntervalMs, parent, (signal) =>
-        dispatcher.sendUntilVerified(
-          {
-            ledger,
-            call: { kind: "watch", wallet, after },
-            answerKind: "wallet_page",
-            getCredential: this.getCredential,
-            verifyAnswer: (page) => verifier.verifyPage(ledger, { wallet, after }, page),
-          },
-          signal,
-        ),
-      );
-      return entries;
+      return await runWithTimeout(network.blockIntervalMs, parent, sendWatch);
     } catch (error) {
       if (error instanceof TimeoutError) return [];
       throw error;

@@ -24,6 +24,11 @@ const DESCRIPTOR_VERSION = 1;
 export interface ClientOptions {
   /** Replaces the global fetch, for example to use a proxy. */
   fetch?: typeof fetch;
+  /**
+   * Called before each watch for new entries, which holds a connection. While its signal is aborted,
+   * the client polls five times per block instead.
+   */
+  getWatchSignal?: () => AbortSignal;
 }
 
 export interface HeadOptions extends CallOptions {
@@ -48,6 +53,7 @@ export class NetworkClient {
   readonly chain: ChainClient;
   readonly verifier: ProofVerifier;
   readonly dispatcher: CallDispatcher;
+  readonly getWatchSignal: ClientOptions["getWatchSignal"];
   readonly #transport: HttpTransport;
   /** By header hash. */
   readonly #confirmations = new BoundedCache<Promise<void>>(4096);
@@ -62,6 +68,7 @@ export class NetworkClient {
         `network file has unsupported version=${version} or block_interval_ms=${blockIntervalMs}`,
       );
     }
+    this.getWatchSignal = options.getWatchSignal;
     const fetchFunction = (options.fetch ?? fetch).bind(globalThis);
     this.#transport = new HttpTransport(fetchFunction, Math.max(3000, blockIntervalMs * 1.5));
     this.chain = new ChainClient(network, this.#transport);

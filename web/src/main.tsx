@@ -7,6 +7,7 @@ import { formatDuration } from "./formatting.js";
 import { useView } from "./location.js";
 import { useOverview } from "./overview.js";
 import { WalletPage } from "./wallet/wallet-page.js";
+import { getWatchSignal } from "./wallet/watch-limit.js";
 
 function ConnectionNotice({ answeredAtMs }: { answeredAtMs?: number }) {
   const ageMs = useAgeMs(answeredAtMs);
@@ -31,13 +32,16 @@ function App() {
   const client = useMemo(
     () =>
       overview &&
-      new NetworkClient({
-        version: 1,
-        networkId: overview.network_id,
-        chainKey: overview.chain_key,
-        chainUrl: location.origin,
-        blockIntervalMs: overview.block_interval_ms,
-      }),
+      new NetworkClient(
+        {
+          version: 1,
+          networkId: overview.network_id,
+          chainKey: overview.chain_key,
+          chainUrl: location.origin,
+          blockIntervalMs: overview.block_interval_ms,
+        },
+        { getWatchSignal },
+      ),
     [overview?.network_id],
   );
   return (

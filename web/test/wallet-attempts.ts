@@ -2,8 +2,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { createKeyForWallet } from "@tarnwell/sdk";
+import type { Page } from "playwright-core";
 import { waitUntil } from "../../sdk-typescript/test/cluster.js";
-import { expectFailure } from "../../sdk-typescript/test/expected-failure.js";
 import { checkNarrowLayout, openTab, saveScreenshot } from "./browser.js";
 import {
   clickButton,
@@ -134,28 +134,37 @@ for (const otherAmount of ["20", "30"]) {
   });
 }
 
-test("six unlocked tabs leave one of the browser's six connections to a node free", async () => {
-  const { page } = await openFundedWallet(1n);
+/** An idle tab holds a connection if it watches between two reads. */
+async function detectWatch(tab: Page): Promise<boolean> {
+  const bodies: string[] = [];
+  tab.on("request", (request) => bodies.push(request.postData() ?? ""));
+  const hasWatched = () => bodies.some((body) => body.includes('"kind":"watch"'));
+  // A read keeps its nonce when it is sent again.
+  const countReads = () => new Set(bodies.join().match(/"nonce":"[^"]+"/g)).size;
+  await waitUntil(async () => hasWatched() || countReads() >= 8);
+  return hasWatched();
+}
+
+test("of six unlocked tabs only the last used holds a connection, and all show a payment", async () => {
+  const { page, wallet } = await openFundedWallet(1n);
   const tabs = [page];
   while (tabs.length < 6) {
     const tab = await openTab(page.context(), page.url(), errors);
     await unlockWallet(tab);
+    await waitForBalance(tab, "1");
     tabs.push(tab);
   }
-  // An idle tab reads once per block, and holds a connection if it watches between two reads.
-  const watchingStates = await Promise.all(
-    tabs.map(async (tab) => {
-      const bodies: string[] = [];
-      tab.on("request", (request) => bodies.push(request.postData() ?? ""));
-      const countCalls = (kind: string) =>
-        bodies.filter((body) => body.includes(`"kind":"${kind}"`)).length;
-      await waitUntil(async () => countCalls("watch") > 0 || countCalls("read") >= 50);
-      return countCalls("watch") > 0;
-    }),
-  );
-  await expectFailure("web-tabs-exhaust-connections", () =>
-    assert.ok(watchingStates.includes(false), "every tab holds a connection"),
-  );
+  const listWatchingIndexes = async () =>
+    (await Promise.all(tabs.map(detectWatch))).flatMap((isWatching, index) =>
+      isWatching ? [index] : [],
+    );
+  await waitUntil(async () => !(await detectWatch(tabs[4] as Page)));
+  assert.deepEqual(await listWatchingIndexes(), [5]);
+  await page.evaluate(() => dispatchEvent(new Event("focus")));
+  await waitUntil(async () => !(await detectWatch(tabs[5] as Page)));
+  assert.deepEqual(await listWatchingIndexes(), [0]);
+  await fundWallet(wallet.address, 2n);
+  await Promise.all(tabs.map((tab) => waitForBalance(tab, "3")));
   await page.context().close();
 });
 

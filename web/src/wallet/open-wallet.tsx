@@ -1,4 +1,5 @@
 import type { ComponentChildren } from "preact";
+import { useEffect } from "preact/hooks";
 import { Age } from "../age.js";
 import { formatExact } from "../formatting.js";
 import { describeError, isUnauthorized } from "../messages.js";
@@ -15,6 +16,7 @@ import { RequestsPanel } from "./requests-panel.js";
 import type { Session } from "./session.js";
 import { Shareable } from "./shareable.js";
 import { useWalletState } from "./wallet-state.js";
+import { trackTabUse } from "./watch-limit.js";
 
 interface Props {
   session: Session;
@@ -28,6 +30,7 @@ interface Props {
 
 export function OpenWallet({ session, ledgers, parameters, onKey, children }: Props) {
   const { wallet, client } = session;
+  useEffect(trackTabUse, []);
   const state = useWalletState(session);
   const attempts = useAttempts(session);
   const { balance, verifiedAtMs, error } = state;
