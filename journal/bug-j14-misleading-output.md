@@ -12,6 +12,9 @@
 
 **What is open.** Release 0.1.0 prints its own `MalformedException`, which no answer can improve ([outdated-clients.md](outdated-clients.md)). The counts are unchanged. Concurrent runs sign equal requests, and a debit does not show which signature applied ([batch-identity.md](batch-identity.md)). The output says "paid during this run", which is true of each.
 
+Two ways to count a row once were examined, and not built. Giving it to the run with the newest earlier claim is a guess: if that run has crashed, the one that paid says "nothing was paid now".
+A node could state which signature applied, but that needs a new field in its answer, which no proof would cover.
+
 **Test.** `WalletRepeatIT`: `repeatableCommandsThatTimeOutAreUnknown`, `invalidArgumentsExitWithTwo` and `dryRunRefusesAnExpiredRequest`. All failed before the fix. `BatchOverlapTest.concurrentRunsCountARowOnce` is marked as expected to fail.
 
 **Cost.** None.
