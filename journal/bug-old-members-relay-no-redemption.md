@@ -1,17 +1,19 @@
-# Members of 0.3.0 close the connection on a relayed redemption
+# Members of 0.3.0 relay no redemption
 
 **Status:** open
 
 ## How it shows
 
 A developer followed up a suspicion on real processes, with one upgraded operator among four of 0.3.0. Its stake was seized, and it could not reach the chain, so it asked the members to
-[relay its redemption](bug-redemption-needs-chain-route.md). Each closed the connection 19 times in 25 s, and logged `peer_rejected` with `unknown tag=71`. The stake stayed seized, as it does under 0.3.0.
-All 1,825 payments of that time completed, and no leader changed. An operator that leads a second ledger was not tried.
+[relay its redemption](bug-redemption-needs-chain-route.md). The stake stayed seized, as it does under 0.3.0. Each member also closed the connection 19 times in 25 s, and logged `peer_rejected` with `unknown tag=71`.
 
-## Why it is not fixed
+## What is fixed
 
-No message makes a node of 0.3.0 submit another's redemption. The sender cannot spare such peers either: both releases have the same version in the handshake, and 0.3.0 refuses any other.
-Sending less often would only delay the redemption through an upgraded member, of which one is enough.
+The message [no longer goes to a node of 0.3.0](bug-silence-count-disconnects-old-nodes.md). On a real mixed cluster the rejections fell from 28 to 0, and the stake was redeemed once one member was upgraded.
+
+## Why the rest cannot be fixed
+
+No message makes a node of 0.3.0 submit another's redemption. The operator needs a route to the chain, or one upgraded member.
 
 ## Test
 

@@ -12,5 +12,5 @@ gets no heartbeats. A member submits only the sender's own valid redemption of a
 
 **Test.** `RedemptionRelayTest`.
 
-**Cost.** A new peer message, `RelayRedemption`. A node of an earlier release closes the connection on which it gets one, so only overdue redemptions are sent. A node without a route to the chain
+**Cost.** A new peer message, `RelayRedemption`. A node of 0.3.0 [gets none](bug-old-members-relay-no-redemption.md). A node without a route to the chain
 must return 3 blocks before the deadline.

@@ -46,7 +46,7 @@ class RedemptionRelayTest {
     assertThat(relayed).isEmpty();
   }
 
-  /** Like the filter, a node of 0.3.0 discards the message. */
+  /** Like the filter, the transport discards the message if its recipient runs 0.3.0. */
   @Test
   void operatorRedeemsThroughMembersOfThePreviousRelease() {
     scenario.blockChainAccess(List.of(0));

@@ -85,17 +85,6 @@ class SilenceCountTest {
     assertThat(seizures).isEmpty();
   }
 
-  /** A node of 0.3.0 closes the connection on a SilenceCount, and no sender can recognize one. */
-  @Test
-  void newcomersReceiveNoCountThatThePreviousReleaseRejects() {
-    List<PeerMessage.SilenceCount> counts = scenario.recordMessages(PeerMessage.SilenceCount.class);
-    scenario.faults.crashNode(0, UNTIL_HEALED);
-    redrawQuorum();
-    scenario.simulation.runBlocks(3);
-
-    expectFailure("silence-count-disconnects-old-nodes", () -> assertThat(counts).isEmpty());
-  }
-
   @Test
   void silentOperatorLosesItsLedgerAlthoughTheCountsAreLost() {
     scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.SilenceCount);

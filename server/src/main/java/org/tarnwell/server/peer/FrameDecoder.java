@@ -171,7 +171,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
       SslHandler tls = context.pipeline().get(SslHandler.class);
       Hash certificate =
           Hashing.hashBytes(tls.engine().getSession().getPeerCertificates()[0].getEncoded());
-      loop.runOnLoop(() -> connection.handleHandshake(certificate));
+      boolean hasExtensions = PeerTls.EXTENDED_PROTOCOL.equals(tls.applicationProtocol());
+      loop.runOnLoop(() -> connection.handleHandshake(certificate, hasExtensions));
     }
   }
 

@@ -59,6 +59,10 @@ final class PeerConnection {
   private @Nullable PeerLink link;
 
   private Hash remoteCertificate = Hash.ZERO;
+
+  /** Whether the handshake selected {@link PeerTls#EXTENDED_PROTOCOL}. */
+  private boolean hasExtensions;
+
   private volatile boolean helloSent;
   private volatile boolean closed;
 
@@ -147,6 +151,13 @@ final class PeerConnection {
     }
   }
 
+  /** Discards a message that the peer would answer by closing the connection. */
+  void writeMessage(MessageFrame frame) {
+    if (hasExtensions || !frame.isExtension()) {
+      writeFrame(frame.bytes());
+    }
+  }
+
   void sendHello() {
     helloSent = true;
     Signer signer = transport.getSigner();
@@ -206,8 +217,9 @@ final class PeerConnection {
     transport.countTraffic(bytes);
   }
 
-  void handleHandshake(Hash certificate) {
+  void handleHandshake(Hash certificate, boolean hasExtensions) {
     remoteCertificate = certificate;
+    this.hasExtensions = hasExtensions;
     if (dialer) {
       sendHello();
     }

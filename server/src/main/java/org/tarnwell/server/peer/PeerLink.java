@@ -28,7 +28,7 @@ final class PeerLink {
 
   private final PeerTransport transport;
   private final int id;
-  private final List<byte[]> queue = new ArrayList<>();
+  private final List<MessageFrame> queue = new ArrayList<>();
   private @Nullable OperatorRecord operator;
   private @Nullable PeerConnection active;
   private @Nullable PeerConnection dialing;
@@ -110,14 +110,14 @@ final class PeerLink {
     this.operator = operator;
   }
 
-  void sendFrame(byte[] frame) {
+  void sendFrame(MessageFrame frame) {
     if (dropping || (active != null ? !active.isWritable() : queuedBytes >= MAX_QUEUED_BYTES)) {
       dropping = true;
     } else if (active != null) {
-      active.writeFrame(frame);
+      active.writeMessage(frame);
     } else {
       queue.add(frame);
-      queuedBytes += frame.length;
+      queuedBytes += frame.bytes().length;
       dialIfNeeded();
     }
   }
@@ -273,7 +273,7 @@ final class PeerLink {
     if (!connection.isHelloSent()) {
       connection.sendHello();
     }
-    queue.forEach(connection::writeFrame);
+    queue.forEach(connection::writeMessage);
     clearQueue();
     if (dropping) {
       reportReset();

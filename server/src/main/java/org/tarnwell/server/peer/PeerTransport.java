@@ -17,7 +17,6 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
-import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.DescriptorBudget;
@@ -72,7 +71,7 @@ public final class PeerTransport implements AutoCloseable {
   private final PeerScheduler scheduler;
   private final PeerThrottle throttle;
   private final HandshakeThrottle handshakes = new HandshakeThrottle();
-  private final PeerTls tls = new PeerTls();
+  private final PeerTls tls;
   private final Map<Integer, PeerLink> linksById = new HashMap<>();
   private final Map<PublicKey, PeerLink> linksByKey = new HashMap<>();
 
@@ -83,7 +82,7 @@ public final class PeerTransport implements AutoCloseable {
   private int ownId = -1;
   private boolean isParticipant;
   private @Nullable PeerMessage lastMessage;
-  private byte[] lastFrame = new byte[0];
+  private MessageFrame lastFrame = new MessageFrame(new byte[0], false);
   private long lastRejectionLogNanos = System.nanoTime() - REJECTION_LOG_INTERVAL_NANOS;
   private long uncheckedBytes;
   private long sentBytes;
@@ -95,7 +94,18 @@ public final class PeerTransport implements AutoCloseable {
   public PeerTransport(
       CoreLoop loop, int threadCount, Signer signer, Verifier verifier, Listener listener)
       throws IOException {
+    this(loop, threadCount, signer, verifier, listener, new PeerTls());
+  }
+
+  PeerTransport(
+      CoreLoop loop,
+      int threadCount,
+      Signer signer,
+      Verifier verifier,
+      Listener listener,
+      PeerTls tls) {
     this.loop = loop;
+    this.tls = tls;
     this.socketThreads = SocketThreads.createThreads(loop, threadCount, "peer-");
     this.signer = signer;
     this.verifier = verifier;
@@ -205,12 +215,10 @@ public final class PeerTransport implements AutoCloseable {
       return;
     }
     if (message != lastMessage) {
-      lastFrame =
-          PeerConnection.encodeFrame(
-              PeerConnection.MESSAGE, Encoding.encodeValue(PeerMessage.class, message));
+      lastFrame = MessageFrame.encodeMessage(message);
       lastMessage = message;
     }
-    if (lastFrame.length - Integer.BYTES > Limits.MAX_PEER_FRAME_BYTES) {
+    if (lastFrame.bytes().length - Integer.BYTES > Limits.MAX_PEER_FRAME_BYTES) {
       // A peer's request can determine the size of a reply, so this must not stop the node.
       reportRejection(
           "peer="
@@ -218,13 +226,13 @@ public final class PeerTransport implements AutoCloseable {
               + " reason=outgoing "
               + message.getClass().getSimpleName()
               + " has bytes="
-              + lastFrame.length);
+              + lastFrame.bytes().length);
       return;
     }
     sentMessages.computeIfAbsent(message.getClass(), _ -> new long[1])[0]++;
-    sentBytes += lastFrame.length;
+    sentBytes += lastFrame.bytes().length;
     getLink(peer).sendFrame(lastFrame);
-    countTraffic(lastFrame.length);
+    countTraffic(lastFrame.bytes().length);
   }
 
   /** Resets the links with the largest buffers while all of them together exceed the limit. */

@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -37,9 +38,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Presence;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -84,6 +89,10 @@ class PeerTransportTest {
     volatile Consumer<Integer> messageHook = _ -> {};
 
     TestPeer(int id) throws Exception {
+      this(id, new PeerTls());
+    }
+
+    TestPeer(int id, PeerTls tls) throws Exception {
       this.id = id;
       thread =
           new LoopThread(
@@ -95,7 +104,8 @@ class PeerTransportTest {
                             threadCount,
                             createSigner(id),
                             new Verifier(Ed25519.SCHEME, NETWORK),
-                            this)) {
+                            this,
+                            tls)) {
                   transport = opened;
                   port = transport.startListening("0");
                   LoopThread.rethrowFailure(runLoop.apply(loop));
@@ -205,6 +215,39 @@ class PeerTransportTest {
       assertThat(first.senders).containsExactly(second.id);
       assertThat(first.resets.get() + second.resets.get()).isZero();
     }
+  }
+
+  /** A node of 0.3.0 offers no application protocol, and closes the connection on an extension. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void extensionsReachOnlyPeersThatNegotiatedThem(boolean isRecipientOld, boolean isSenderDialer)
+      throws Exception {
+    TestPeer sender = new TestPeer(0);
+    TestPeer recipient =
+        new TestPeer(
+            1, isRecipientOld ? new PeerTls(ApplicationProtocolConfig.DISABLED) : new PeerTls());
+    introducePeers(sender, recipient);
+    if (!isSenderDialer) {
+      recipient.sendMessage(0, createMessage(0));
+      waitUntil("the recipient connects", () -> sender.received.size() == 1);
+    }
+    List<PeerMessage> messages =
+        List.of(
+            createMessage(1),
+            new PeerMessage.SilenceCount(0, 1, 5),
+            new PeerMessage.RelayRedemption(
+                0,
+                new Transaction.Redeem(
+                    new Presence(0, 1), Signature.wrapArray(new byte[Signature.LENGTH]))),
+            createMessage(2));
+
+    sender.thread.runOnLoop(
+        () -> messages.forEach(message -> sender.transport.sendMessage(1, message)));
+    waitUntil("the last message arrives", () -> recipient.received.contains(messages.getLast()));
+
+    assertThat(recipient.received)
+        .isEqualTo(isRecipientOld ? List.of(messages.getFirst(), messages.getLast()) : messages);
+    assertThat(sender.resets.get() + recipient.resets.get()).isZero();
   }
 
   @Test
@@ -391,7 +434,11 @@ class PeerTransportTest {
     waitUntil("the faulty peer connects", () -> hub.senders.contains(faulty.id));
     byte[] malformed = PeerConnection.encodeFrame(PeerConnection.MESSAGE, new byte[3]);
     faulty.thread.runOnLoop(
-        () -> faulty.transport.findLink(createSigner(0).getPublicKey()).sendFrame(malformed));
+        () ->
+            faulty
+                .transport
+                .findLink(createSigner(0).getPublicKey())
+                .sendFrame(new MessageFrame(malformed, false)));
     waitUntil("the faulty peer is reset", () -> faulty.resets.get() == 1);
     assertThat(hub.getRejections()).isEqualTo(1);
     assertThat(honest.resets.get()).isZero();
