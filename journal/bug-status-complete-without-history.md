@@ -16,7 +16,7 @@ A start reads the heights in every `store-corrupt-*`, and lists a ledger that th
 
 **Rejected.** Exit code 1 for every backfill: a newcomer's is routine, and can take hours.
 
-**Not covered.** A current replica is compared with its peers, not with the store that was moved aside. If all participants lose their stores at once, their agreement counts as complete.
+**Not covered.** A current replica was compared only with its peers, until [a later fix](bug-status-overlooks-last-copy.md).
 
 **Test.** `ReplicaStatusTest.historyIsMissingUntilALostStateHasBeenCopied`, `OperatorStatusIT.statusFailsWhileAQuarantinedStoreMayHoldTheLastCopy`,
 `NodeServerTest.lostStateIsAProblemAndFailsReadiness`, `StatusCommandTest`.

@@ -2,16 +2,18 @@ package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.ManagedProcess;
-import org.tarnwell.cli.common.AdminClient;
+import org.tarnwell.client.NetworkClient;
 
 /** The status by which an operator decides to stop its node, or to delete a store. */
 class OperatorStatusIT {
@@ -40,21 +42,28 @@ class OperatorStatusIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"store-corrupt-1", "before-restore-1/store"})
-  void statusFailsWhileAQuarantinedStoreMayHoldTheLastCopy(String storePath) throws Exception {
+  @CsvSource({"store-corrupt-1, true", "store-corrupt-1, false", "before-restore-1/store, true"})
+  void statusFailsWhileAQuarantinedStoreMayHoldTheLastCopy(String storePath, boolean isReadable)
+      throws Exception {
     try (TestCluster cluster = startCluster(5, 3)) {
       ManagedProcess node = cluster.processes.getNode(0);
       assertThat(runOperator(node, "resign").requireSuccess().errors())
           .doesNotContain("another operator joins");
       waitUntilNoReplica(node);
       Path data = node.getFiles().getDataDirectory();
-      // A checkpoint moves the updates from the write-ahead log to the database.
-      AdminClient.findClient(data).createCheckpoint(data);
       for (ManagedProcess process : cluster.processes.getNodes()) {
         process.killProcess();
       }
       Files.createDirectories(data.resolve(storePath).getParent());
       Files.move(data.resolve("store"), data.resolve(storePath));
+      if (!isReadable) {
+        try (DirectoryStream<Path> files =
+            Files.newDirectoryStream(data.resolve(storePath), "{CURRENT,*.wal}")) {
+          for (Path file : files) {
+            Files.delete(file);
+          }
+        }
+      }
 
       node.startProcess();
       CommandRun status = waitForProblem(node, "may hold the last copy of ledger=0");
@@ -64,6 +73,40 @@ class OperatorStatusIT {
       cluster.runCluster("up").requireSuccess();
       waitUntilNoReplica(node);
     }
+  }
+
+  @Test
+  void statusFailsAfterEveryNodeIsRestoredAtOnce() throws Exception {
+    try (TestCluster cluster = startCluster(4, 3);
+        NetworkClient client = cluster.openClient()) {
+      List<ManagedProcess> nodes = cluster.processes.getNodes();
+      List<Path> directories = nodes.stream().map(node -> node.getFiles().directory()).toList();
+      for (Path path : directories) {
+        CommandRun.runMain("operator", "backup", "--dir", path, "--output", path + ".zip")
+            .requireSuccess();
+      }
+      cluster.openWallet(client, 0, 1000);
+      ManagedProcess node = nodes.getFirst();
+      for (ManagedProcess process : nodes) {
+        process.stopProcess();
+      }
+      for (Path path : directories) {
+        CommandRun.runMain("operator", "restore", "--dir", path, path + ".zip").requireSuccess();
+      }
+      cluster.runCluster("up").requireSuccess();
+
+      // The ledger continues from the backups, and reuses the heights of the lost updates.
+      TestCluster.waitUntil(
+              () -> runOperator(node, "status"),
+              run ->
+                  run.errors().lines().allMatch(line -> line.contains("last copy"))
+                      && getHeight(run, "certified_height") > getHeight(run, "backfill_height"))
+          .requireFailure("may hold the last copy of ledger=0");
+    }
+  }
+
+  private static long getHeight(CommandRun status, String field) {
+    return Long.parseLong(status.getString("node", "replicas", 0, field));
   }
 
   @Test

@@ -64,5 +64,26 @@ public record NodeStatus(
       int leader,
       int view,
       int votingMemberCount,
-      long missingLiquidity) {}
+      long missingLiquidity) {
+    public ReplicaStatus withBackfillHeight(long height) {
+      return new ReplicaStatus(
+          ledger,
+          epoch,
+          role,
+          phase,
+          headHeight,
+          certifiedHeight,
+          lagUpdates,
+          walletCount,
+          totals,
+          channelBacklog,
+          accusationCount,
+          height,
+          health,
+          leader,
+          view,
+          votingMemberCount,
+          missingLiquidity);
+    }
+  }
 }

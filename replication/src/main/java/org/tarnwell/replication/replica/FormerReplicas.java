@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.encoding.MalformedException;
@@ -13,6 +14,7 @@ import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.LedgerLog;
 
@@ -29,21 +31,34 @@ public final class FormerReplicas {
   /** For each listed ledger, the peers whose last answer showed the whole history. */
   private final Map<Integer, Set<Integer>> holdersByLedger = new TreeMap<>();
 
-  /** For each ledger in a store that was moved aside, its highest update there. */
+  /** For each ledger, the highest update that a store that was moved aside may hold. */
   private final Map<Integer, Long> quarantinedHeights = new TreeMap<>();
 
   private int tickCount;
 
   public FormerReplicas(NodeContext context) {
     this.context = context;
-    for (Store store : context.store().listQuarantinedStores()) {
-      for (LedgerRecord ledger : context.chain().listLedgers()) {
-        long height = readQuarantinedHeight(store, ledger.id());
-        if (height > 0) {
-          quarantinedHeights.merge(ledger.id(), height, Math::max);
-        }
+    List<Store> stores = context.store().listQuarantinedStores();
+    if (stores.isEmpty()) {
+      return;
+    }
+    for (LedgerRecord ledger : context.chain().listLedgers()) {
+      // Damage can hide a ledger in a store, so the chain's records count too.
+      UpdateId start = hasParticipated(ledger) ? getEpoch(ledger.id()).start() : null;
+      long height = start == null ? 0 : start.height();
+      for (Store store : stores) {
+        height = Math.max(height, readQuarantinedHeight(store, ledger.id()));
+      }
+      if (height > 0) {
+        quarantinedHeights.put(ledger.id(), height);
       }
     }
+  }
+
+  private boolean hasParticipated(LedgerRecord ledger) {
+    return IntStream.range(1, ledger.nextEpoch())
+        .mapToObj(number -> context.chain().findEpoch(ledger.id(), number))
+        .anyMatch(epoch -> epoch != null && LedgerEpochs.isParticipant(epoch, context.self()));
   }
 
   /** A log whose state cannot be decoded serves no update, and must not stop the node's start. */

@@ -39,6 +39,7 @@ public final class Replica {
 
   final ReplicaParts parts;
   private final NodeContext context;
+  private final QuarantinedHistory quarantinedHistory;
   private final LedgerHead log;
   private final EpochSessions sessions;
   private final MessageRouter router;
@@ -50,6 +51,7 @@ public final class Replica {
 
   public Replica(NodeContext context, int id) {
     this.context = context;
+    quarantinedHistory = new QuarantinedHistory(context.store(), id);
     parts = new ReplicaParts(context, id, this::finishEvent);
     log = parts.log;
     sessions = parts.sessions;
@@ -271,8 +273,9 @@ public final class Replica {
   }
 
   public NodeStatus.ReplicaStatus getStatus() {
-    return StatusReader.createStatus(
-        context, log, getLiveSession(), sessions.getLeader(), liquidity.getMissingLiquidity());
+    return quarantinedHistory.addMissingHeight(
+        StatusReader.createStatus(
+            context, log, getLiveSession(), sessions.getLeader(), liquidity.getMissingLiquidity()));
   }
 
   public Credential.@Nullable Payment findRefusedPayment(Header header, Result.Refusal refusal) {

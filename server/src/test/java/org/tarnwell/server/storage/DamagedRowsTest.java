@@ -11,6 +11,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.storage.Table;
 import org.tarnwell.server.config.ResourceLimits;
@@ -70,6 +72,29 @@ class DamagedRowsTest {
       assertThat(store.listQuarantinedStores()).hasSize(1).allSatisfy(this::requireIntactRows);
     }
     assertThat(withoutStore).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void quarantinedStoreServesItsWriteAheadLog(boolean hasManifest) throws IOException {
+    try (StorageEngine engine = new StorageEngine(directory, ResourceLimits.DEFAULTS, _ -> {})) {
+      engine.writeBatch(Map.of(createKey(3), Database.TOMBSTONE), true).join();
+      engine.writeBatch(Map.of(createKey(4), value, createKey(5), value), true).join();
+    }
+    if (!hasManifest) {
+      Files.delete(directory.resolve("CURRENT"));
+    }
+    Files.move(directory, root.resolve("store-corrupt-1"));
+    try (CoreLoop loop = new CoreLoop();
+        RocksStore store = new RocksStore(directory, ResourceLimits.DEFAULTS, loop)) {
+      assertThat(store.listQuarantinedStores()).hasSize(1);
+      Store view = store.listQuarantinedStores().getFirst();
+      assertThat(view.getValue(createKey(3))).isNull();
+      assertThat(view.getValue(createKey(4))).isEqualTo(value);
+      assertThat(view.scanRange(createKey(3), createKey(9), 1))
+          .map(row -> row.key().getArray())
+          .containsExactly(createKey(4));
+    }
   }
 
   @Test
