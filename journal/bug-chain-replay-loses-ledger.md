@@ -16,6 +16,8 @@ about 3 months or 3 GB of the chain. A recent backup avoids it.
 
 - A start from a signed checkpoint of the chain's records removes the cause, but is a new protocol and a new stored format.
 - Heartbeats during the read do not suffice: members depose an operator that only sends heartbeats (`OperatorAbsenceTest`). Excusing a node that claims to be reading would let any operator keep a ledger without running it.
+- Reading only the newest blocks is unsafe. A block holds only the records that it changed, and the node also needs the earlier epochs, vault events, payouts and resignations to check updates.
+- Copying those records from `before-restore-*` or `store-corrupt-*` does not help a wiped node. No block commits to them as a whole, so a row that damage has removed would go unnoticed.
 - Larger or pipelined pages only raise the age at which it happens.
 
 **Test.** `ChainReplayTest.wipedOperatorKeepsItsLedgerWhileItReadsTheChain` is expected to fail. `operatorWithItsDiskKeepsItsLedger` is its control.

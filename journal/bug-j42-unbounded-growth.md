@@ -24,6 +24,15 @@ Each record backs another promise, and nothing was built to replace it.
 
 The chain's records could move to an index on disk. That changes its snapshot and its recovery, and would leave the disk growing.
 
+Smaller deletions were considered, and none is safe:
+
+| Deletion | What it would break |
+| --- | --- |
+| An applied order, after its expiry | A command that is repeated with the same id signs a new expiry, and would pay twice. |
+| The paid withdrawals of a retired epoch | A later certificate or a majority's approval proves the same entry, which would be paid twice. |
+| A former member's log, once a majority says that it holds the history | That answer means only that no height was skipped. A member finds [a damaged update](bug-one-bad-byte-per-node-loses-history.md) only when it reads it, and [restores](bug-rolling-restores-lose-history.md) can remove the history afterwards. Backfills ask the former members in both cases. |
+| Only a former member's snapshot | There is one per ledger, so the disk would grow all the same. |
+
 ## Test
 
 `ResourceUseTest.stateStopsGrowingUnderAConstantLoad` and `FormerMemberDiskTest.formerMemberDeletesALogThatTheQuorumHolds` are marked as expected to fail.

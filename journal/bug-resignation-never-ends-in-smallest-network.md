@@ -11,6 +11,8 @@ The manual said to wait until no replica is listed.
 
 **Why it stays open.** 5 operators cannot give each other 5 members. Seating a ledger's own operator, or shrinking the quorum to 3,
 would let the node go, but would lower the faults that every ledger tolerates without its operator's consent. Neither was attempted.
+No rule avoids that choice: after the departure each ledger has 4 other operators, and a quorum is odd, so it has 3 members or includes its operator. With 3, two dishonest operators are a majority, which
+5 members tolerate. One resignation would hand them every ledger on which both kept a seat. The chain therefore shrinks a quorum only if it could otherwise not commit. The wait costs no stake, which returns on time.
 
 **Test.** `FormerReplicaTest.resignedOperatorLeavesTheSmallestNetwork` is the expected failure. For the messages: `OperatorStatusIT.resignationNamesTheSeatsThatNoOperatorCanTake`.
 
