@@ -25,7 +25,7 @@ Accepting late pages was rejected: the repeated requests would still fill the li
 ## Cost
 
 Until that download ends, a dead or dishonest peer's turn is longer by the same factor. A page must arrive within 64 ticks, which takes about 260 kbit/s per ledger with 10 s blocks.
-The repair of a damaged update and the fetching of recent updates keep their fixed intervals. The latter is [an open bug](bug-repeated-fetches-fill-slow-link.md).
+The repair of a damaged update and the fetching of recent updates had [a similar bug](bug-repeated-fetches-fill-slow-link.md).
 
 ## Test
 

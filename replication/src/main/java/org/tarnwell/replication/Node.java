@@ -47,6 +47,7 @@ import org.tarnwell.replication.replica.Replica;
 import org.tarnwell.replication.replica.SilenceCountSender;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
+import org.tarnwell.replication.sync.FetchPacer;
 import org.tarnwell.replication.takeover.RedemptionRelay;
 
 /** One operator's state machine: follows the chain, and routes events to its replicas. */
@@ -77,6 +78,7 @@ public final class Node implements NodeEvents {
   private final TransactionSubmitter submitter;
   private final LeaderDirectory leaders;
   private final NetworkClock clock;
+  private final FetchPacer blockPacer;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private @Nullable NodeContext context;
   private @Nullable PeerRequests requests;
@@ -111,6 +113,7 @@ public final class Node implements NodeEvents {
                 && replicas.values().stream().noneMatch(Replica::isResigning));
     this.leaders = new LeaderDirectory(chain, timeouts);
     this.clock = new NetworkClock(host, store, settings.network().blockIntervalMs());
+    this.blockPacer = new FetchPacer(host::getTimeMicros, timeouts.getTickMicros());
   }
 
   @Override
@@ -319,6 +322,10 @@ public final class Node implements NodeEvents {
     for (int offset = 0; offset < fetchPeerCount; offset++) {
       int peer = peers.get(Math.floorMod(tickIndex + offset, peers.size()));
       peersAhead.remove(peer);
+      if (blockPacer.isDeferred(peer)) {
+        continue;
+      }
+      blockPacer.recordRequest(peer, fromHeight);
       host.sendMessage(peer, new PeerMessage.FetchBlocks(-1, fromHeight));
     }
   }
@@ -363,6 +370,9 @@ public final class Node implements NodeEvents {
       default -> {}
     }
     if (message instanceof PeerMessage.Blocks blocks) {
+      if (!blocks.blocks().isEmpty()) {
+        blockPacer.recordPage(peer, blocks.blocks().getFirst().block().height());
+      }
       long heightBefore = chain.getHeight();
       List<EpochRecord> changed = applyBlocks(blocks.blocks());
       if (chain.getHeight() > heightBefore) {

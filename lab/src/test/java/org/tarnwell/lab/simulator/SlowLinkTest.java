@@ -1,17 +1,22 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.Table;
 
 /** Each large message to a wiped member takes 5 ticks. If isQueued, it also awaits earlier ones. */
 class SlowLinkTest {
@@ -47,14 +52,74 @@ class SlowLinkTest {
     scenario.simulation.runBlocks(25);
 
     assertThat(lastArrivalMicros).isPositive();
-    long finalHeight = getCertifiedHeight();
-    if (isQueued) {
-      expectFailure(
-          "repeated-fetches-fill-slow-link",
-          () -> assertThat(finalHeight).isGreaterThanOrEqualTo(height));
-    } else {
-      assertThat(finalHeight).isGreaterThanOrEqualTo(height);
-    }
+    assertThat(getCertifiedHeight()).isGreaterThanOrEqualTo(height);
+  }
+
+  @Test
+  void slowPeerDoesNotKeepAMemberFromTheFastOnes() {
+    scenario.faults.stopNode(MEMBER, 2.6);
+    sendPayments(500);
+    long height = scenario.getReplica(0).certifiedHeight();
+    scenario.dropMessages(
+        (sender, recipient, message) -> {
+          boolean isDelayed =
+              recipient == MEMBER && sender != 3 && message instanceof PeerMessage.Updates;
+          if (isDelayed) {
+            delayMessage(sender, message, false);
+          }
+          return isDelayed;
+        });
+
+    // The 8 pages would take 4 blocks from a slow peer.
+    scenario.simulation.runUntil(
+        "the member has caught up",
+        1.5,
+        () ->
+            scenario.world.getNode(MEMBER).findStatus() != null && getCertifiedHeight() >= height);
+    assertThat(lastArrivalMicros).isPositive();
+  }
+
+  @Test
+  void memberFetchesBlocksFromPeers() {
+    scenario.faults.partitionNetwork(
+        List.of(MEMBER),
+        List.of(scenario.world.getNetwork().getChainEndpoint()),
+        Scenario.UNTIL_HEALED);
+    scenario
+        .world
+        .getNetwork()
+        .getDropFilters()
+        .add(
+            (sender, recipient, message) -> {
+              boolean isDelayed = recipient == MEMBER && message instanceof PeerMessage.Blocks;
+              if (isDelayed) {
+                delayMessage(sender, message, true);
+              }
+              return isDelayed;
+            });
+
+    scenario.simulation.runBlocks(25);
+
+    assertThat(lastArrivalMicros).isPositive();
+    assertThat(Objects.requireNonNull(scenario.world.getNode(MEMBER).findStatus()).chainHeight())
+        .isGreaterThanOrEqualTo(scenario.world.getChain().getHeight() - 2);
+  }
+
+  @Test
+  void repairOfDamagedUpdatesFinishes() {
+    long firstHeight = scenario.getCommittedHead().height();
+    prepareSlowLink(PeerMessage.History.class, true, 800);
+    Set<Bytes> damagedKeys = scenario.world.getNode(MEMBER).getDisk().getDamagedKeys();
+    LongStream.range(firstHeight, firstHeight + 500)
+        .forEach(height -> damagedKeys.add(Bytes.wrapArray(Table.HEADER.createKey(0, height))));
+
+    Call call = new Call.GetCommit(firstHeight);
+    scenario.world.getNode(MEMBER).receiveCall(new LedgerCall(0, true, call), _ -> {});
+
+    scenario.simulation.runBlocks(25);
+
+    assertThat(lastArrivalMicros).isPositive();
+    assertThat(damagedKeys).isEmpty();
   }
 
   private long getCertifiedHeight() {
@@ -65,12 +130,16 @@ class SlowLinkTest {
         .orElse(0);
   }
 
-  private void prepareSlowLink(Class<?> messageType, boolean isQueued, int paymentCount) {
+  private void sendPayments(int paymentCount) {
     for (int index = 0; index < paymentCount; index++) {
       scenario.wallets.sendPayment(
           scenario.wallets.getAddress(0, 1), scenario.wallets.getAddress(0, 2), 1);
       scenario.simulation.runBlocks(0.005);
     }
+  }
+
+  private void prepareSlowLink(Class<?> messageType, boolean isQueued, int paymentCount) {
+    sendPayments(paymentCount);
     scenario
         .world
         .getNetwork()

@@ -271,7 +271,7 @@ public final class ViewChanger {
       fetchedMember = base.holder();
       fetchedAtMicros = context.getTimeMicros();
       rules.adoptSuffix(base.suffix());
-      synchronizer.fetchUpdates(base.holder());
+      synchronizer.fetchUnpaced(base.holder());
       synchronizer.getIngest().drainCandidates();
     } else if (context.getTimeMicros() - fetchedAtMicros
         >= getTimeoutMicros() / NodeContext.POLLS_PER_TIMEOUT) {
@@ -293,7 +293,7 @@ public final class ViewChanger {
     offerCertificate(suffix);
     synchronizer.getIngest().drainCandidates();
     if (rules.isMember() && log.getHeight() < suffix.getLastHeight()) {
-      synchronizer.fetchUpdates(peer);
+      synchronizer.fetchUnpaced(peer);
     }
   }
 

@@ -100,7 +100,7 @@ public final class Backfill {
     if (history.updates().size() > Archive.MAX_HISTORY_UPDATES) {
       return;
     }
-    repair.onHistory(history);
+    repair.onHistory(sender, history);
     if (sender != peer) {
       scale.recordLateResponse();
       return;

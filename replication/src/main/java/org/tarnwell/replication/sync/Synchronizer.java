@@ -35,6 +35,7 @@ public final class Synchronizer {
   private final LogWriter writer;
   private final SnapshotDownload download;
   private final UpdateIngest ingest;
+  private final FetchPacer pacer;
 
   /** Unverified heights that peers claim. Each is dropped when used, and renewed by heartbeats. */
   private final NavigableMap<Integer, Long> claimedHeights = new TreeMap<>();
@@ -70,6 +71,7 @@ public final class Synchronizer {
     this.log = log;
     this.writer = writer;
     this.download = download;
+    pacer = new FetchPacer(context::getTimeMicros, context.getTickMicros());
   }
 
   public UpdateIngest getIngest() {
@@ -149,6 +151,8 @@ public final class Synchronizer {
     } else if (!ahead.isEmpty()) {
       lastTickPeer = Objects.requireNonNullElse(ahead.higher(lastTickPeer), ahead.first());
       fetchUpdates(lastTickPeer);
+    } else if (claimedHeights.isEmpty() && !requestedPeers.contains(awaitedPeer)) {
+      pacer.clearRequests();
     }
   }
 
@@ -157,8 +161,15 @@ public final class Synchronizer {
         && context.getTimeMicros() - requestedAtMicros < context.getTickMicros() * 9 / 10;
   }
 
-  /** Fetches from peer even if another fetch is outstanding. */
+  /** Fetches from peer even if another fetch is outstanding, unless the link is slow. */
   public void fetchUpdates(int peer) {
+    if (!pacer.isDeferred(peer)) {
+      fetchUnpaced(peer);
+    }
+  }
+
+  /** Fetches from peer also on a slow link. It is for callers that do not repeat their request. */
+  public void fetchUnpaced(int peer) {
     // Updates that the snapshot covers would only take time from its download.
     if (log.findLedger() == null || download.isTransferring()) {
       return;
@@ -167,6 +178,7 @@ public final class Synchronizer {
     awaitedPeer = peer;
     requestedAtMicros = context.getTimeMicros();
     claimedHeights.remove(peer);
+    pacer.recordRequest(peer, log.getHeight() + 1);
     context.sendMessage(peer, new PeerMessage.FetchUpdates(log.getLedgerId(), log.getHeight() + 1));
   }
 
@@ -181,14 +193,19 @@ public final class Synchronizer {
 
   public void onUpdates(int peer, PeerMessage.Updates response) {
     List<Update> updates = response.updates();
+    boolean isRequested = requestedPeers.remove(peer);
     if (updates.isEmpty()) {
       UpdateId certified =
           response.certificate() == null
               ? UpdateId.createOrigin(log.getLedgerId())
               : response.certificate().header().computeId();
       certifiedHeads.put(peer, new CertifiedHead(certified, context.getTimeMicros()));
+      pacer.recordEnd(peer, certified.height());
+    } else {
+      // The response to an earlier request may have removed peer from requestedPeers.
+      isRequested |= pacer.recordPage(peer, updates.getFirst().header().height());
     }
-    if (!requestedPeers.remove(peer) || updates.size() > LedgerHead.WINDOW) {
+    if (!isRequested || updates.size() > LedgerHead.WINDOW) {
       return;
     }
     if (response.certificate() != null) {
@@ -202,6 +219,7 @@ public final class Synchronizer {
         writer.abandonFork(heightBefore + 1);
         // Responses to earlier requests would seem unlinked too.
         requestedPeers.clear();
+        pacer.clearRequests();
       }
     }
     for (int index = 0; index < updates.size(); index++) {

@@ -26,6 +26,7 @@ final class UpdateRepair {
   private final NodeContext context;
   private final LedgerHead log;
   private final DamagedUpdates damaged;
+  private final FetchPacer pacer;
 
   /** The height that a call has met, or 0 while no repair runs. */
   private long targetHeight;
@@ -39,6 +40,7 @@ final class UpdateRepair {
     this.context = context;
     this.log = log;
     damaged = log.getDamagedUpdates();
+    pacer = new FetchPacer(context::getTimeMicros, context.getTickMicros());
   }
 
   void onTick() {
@@ -56,6 +58,10 @@ final class UpdateRepair {
       nextHeight--;
     }
     peer = holders.get((holders.indexOf(peer) + 1) % holders.size());
+    if (pacer.isDeferred(peer)) {
+      return;
+    }
+    pacer.recordRequest(peer, nextHeight);
     failedAttemptCount++;
     context.sendMessage(peer, new PeerMessage.FetchHistory(log.getLedgerId(), nextHeight));
   }
@@ -80,7 +86,10 @@ final class UpdateRepair {
     }
   }
 
-  void onHistory(PeerMessage.History history) {
+  void onHistory(int sender, PeerMessage.History history) {
+    if (!history.updates().isEmpty()) {
+      pacer.recordPage(sender, history.updates().getFirst().update().header().height());
+    }
     if (targetHeight == 0) {
       return;
     }

@@ -1,9 +1,14 @@
 package org.tarnwell.lab.simulator.runtime;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.replication.host.Store;
 
 /** An in-memory store that can lose its unsynced writes. */
@@ -15,6 +20,8 @@ public final class SimulatedDisk implements Store {
   private final SortedRows rows = new SortedRows();
   private final ArrayDeque<Undo> unsyncedWrites = new ArrayDeque<>();
   private final RowPool pool;
+  private final Set<Bytes> damagedKeys = new HashSet<>();
+  private byte @Nullable [] readDamagedKey;
   private long currentEvent;
   private long writtenBytes;
 
@@ -28,11 +35,30 @@ public final class SimulatedDisk implements Store {
 
   @Override
   public byte @Nullable [] getValue(byte[] key) {
+    if (!damagedKeys.isEmpty() && damagedKeys.contains(Bytes.wrapArray(key))) {
+      readDamagedKey = key;
+    }
     return rows.findValue(key);
+  }
+
+  /** Returns the keys whose lookups in {@link #readUnlessDamaged} fail until they are written. */
+  public Set<Bytes> getDamagedKeys() {
+    return damagedKeys;
+  }
+
+  @Override
+  public <T extends @Nullable Object> T readUnlessDamaged(
+      Supplier<T> reader, Function<byte[], T> onDamage) {
+    readDamagedKey = null;
+    T result = reader.get();
+    return readDamagedKey == null ? result : onDamage.apply(readDamagedKey);
   }
 
   @Override
   public void putValue(byte[] key, byte[] value) {
+    if (!damagedKeys.isEmpty()) {
+      damagedKeys.remove(Bytes.wrapArray(key));
+    }
     writtenBytes += key.length + value.length;
     Row row = pool.internRow(key, value);
     byte[] previousValue = rows.replaceValue(row.key().getArray(), row.value().getArray());
