@@ -1,6 +1,6 @@
 # A rebooted chain waits for a node that has moved
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -11,13 +11,18 @@ All nodes ran, but the chain signed nothing, and `operator address` exited with 
 
 The [recovery](bug-j10-chain-rollback.md) asks every participant at the URL in the blocks, and only a block can change that URL.
 
-## Why it is open
+## Fix
 
-A timeout would let the chain sign a second block at a height that only the missing node holds. A node's own polls carry no signature, so they cannot stand in for its answer.
-A fix needs a new signed message from the node to the chain, with a nonce of this start. It was not attempted: time ran out for a change to the protocol that prevents forks.
+A timeout would let the chain sign a second block at a height that only the missing node holds, and a node's polls carry no signature.
+So a node that gets 503 from the chain reads a nonce of this start, and posts its height and clock, signed with that nonce. If it is ahead, it adds the chain's next block.
 
-The manual step works. Check that `chain_height` in the moved node's `/health` does not exceed the chain's, and create `skip-unreachable-nodes`. In the run above, `operator address` then succeeded.
+The answer counts only if the published address does not answer. An operator's signed height never decreases, and a skip file from before the start does not skip a node that has signed one.
 
-## Test
+## Cost
 
-`ChainRecoveryTest.recoveryEndsAlthoughANodeHasMoved` is expected to fail.
+Two routes on the chain. Nodes of 0.3.0 do not use them, and still need the skip file after a move. An answer carries no block of over 256 KiB, so the chain still waits if only a moved node holds one.
+A second process with a node's key and an older store answers for that node, as it would at the published address.
+
+## Tests
+
+In `ChainRecoveryTest`: `recoveryEndsAlthoughANodeHasMoved`, `movedNodeSuppliesTheBlocksThatNoOtherHolds` and `replayedForgedOrLowerAnswerEndsNoWait`.

@@ -22,6 +22,8 @@ On real processes with 2 s blocks and 8 Mbit/s for all links, a member was about
 
 **Cost.** On a slow link, a lost page is requested again after up to 64 ticks instead of one. If every honest peer is slow, a dishonest one that sends small pages defers each for up to 16 times its latency.
 
+**A related mistake.** A node gave the chain a fixed 10 s for a page of up to 1 MiB, and then started again. That timeout now doubles up to 80 s until the node has the tip. `SlowBlockPageTest` failed before.
+
 **Unchanged.** A channel's backlog is pulled at a fixed interval, but it is one message, so the repeats end with the first response.
 
 **Tests.** In `SlowLinkTest`, `restoredMemberFetchesRecentUpdates`, `memberFetchesBlocksFromPeers` and `repairOfDamagedUpdatesFinishes` failed before. `slowPeerDoesNotKeepAMemberFromTheFastOnes` guards the fast path.

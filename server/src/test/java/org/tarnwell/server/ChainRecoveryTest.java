@@ -3,7 +3,6 @@ package org.tarnwell.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tarnwell.server.testing.Polling.waitUntil;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -28,14 +28,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.client.KeyFiles;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.admin.AdminEndpoint;
 import org.tarnwell.server.admin.AdminListeners;
 import org.tarnwell.server.chain.ChainRuntime;
+import org.tarnwell.server.chain.RecoveryAnswer;
+import org.tarnwell.server.chain.RecoveryChallenge;
 import org.tarnwell.server.http.Liveness;
 import org.tarnwell.server.testing.LoopThread;
 import org.tarnwell.server.testing.Polling;
@@ -98,7 +103,11 @@ class ChainRecoveryTest {
 
   /** Answers for operator 3, with a height and no blocks. */
   private void startLastNode(long height) throws IOException {
-    lastNode = HttpServer.create(new InetSocketAddress("127.0.0.1", fixture.lastApiPort), 0);
+    startMockNode(fixture.lastApiPort, height);
+  }
+
+  private void startMockNode(int port, long height) throws IOException {
+    lastNode = HttpServer.create(new InetSocketAddress("127.0.0.1", port), 0);
     byte[] body = Encoding.encodeValue(Liveness.class, new Liveness(height));
     lastNode.createContext(
         "/health",
@@ -141,32 +150,83 @@ class ChainRecoveryTest {
     requireOneGrowingHistory();
   }
 
-  /** The node keeps polling the chain, which asks only the address in its blocks. */
+  /** The node takes the key of operator 3, at whose published address nothing listens. */
+  private void moveLastOperator() throws Exception {
+    fixture.stopServer(nodeThread);
+    Files.delete(directory.resolve("node.key"));
+    KeyFiles.writeKeyFile(directory.resolve("node.key"), ServerFixture.createOperatorSeed(3), null);
+    fixture.startNode();
+    fixture.node.blocks.addAll(blocks);
+    blocks = fixture.node.blocks;
+  }
+
   @Test
   void recoveryEndsAlthoughANodeHasMoved() throws Exception {
     replaceDirectory(true);
-    LoopThread chain = fixture.launchChain();
-    waitForOperators("operators=[3]");
-    fixture.stopServer(chain);
-    fixture.stopServer(nodeThread);
-    int movedPort = Polling.findFreePort();
+    moveLastOperator();
+    fixture.launchChain();
+    requireOneGrowingHistory();
+  }
+
+  @Test
+  void movedNodeSuppliesTheBlocksThatNoOtherHolds() throws Exception {
+    replaceDirectory(true);
     Path config = directory.resolve("node.json");
     Files.writeString(
         config,
-        Files.readString(config).replace("\"" + fixture.apiPort + "\"", "\"" + movedPort + "\""));
-    fixture.startNode();
-    startLastNode(0);
-    assertThat(fixture.sendGet(movedPort, "/health").statusCode()).isEqualTo(200);
-
+        Files.readString(config)
+            .replace("\"" + fixture.apiPort + "\"", "\"" + Polling.findFreePort() + "\""));
+    moveLastOperator();
+    startMockNode(fixture.apiPort, 0);
     fixture.launchChain();
-    waitUntil(
-        "the first round ends",
-        () -> !ServerFixture.readPath(fixture.chainPort, "/ready").contains("is asking the nodes"));
-    // 8 more rounds, and 400 block intervals.
-    Thread.sleep(Duration.ofSeconds(2));
+    requireOneGrowingHistory();
+  }
 
-    int status = fixture.sendGet(fixture.chainPort, "/ready").statusCode();
-    expectFailure("chain-waits-for-moved-node", () -> assertThat(status).isEqualTo(200));
+  @Test
+  void replayedForgedOrLowerAnswerEndsNoWait() throws Exception {
+    replaceDirectory(true);
+    LoopThread chain = fixture.launchChain();
+    UUID formerNonce = readNonce();
+    fixture.stopServer(chain);
+    fixture.launchChain();
+    waitForOperators("operators=[3]");
+
+    assertThat(sendAnswer(formerNonce, 3, 0)).isEqualTo(400);
+    assertThat(sendAnswer(readNonce(), 2, 0)).isEqualTo(400);
+    assertThat(sendAnswer(readNonce(), 3, blocks.size() + 1)).isEqualTo(202);
+    assertThat(sendAnswer(readNonce(), 3, 0)).isEqualTo(202);
+
+    // 4 more rounds.
+    Thread.sleep(Duration.ofSeconds(1));
+    assertThat(ServerFixture.readPath(fixture.chainPort, "/ready")).contains("operators=[3]");
+  }
+
+  private UUID readNonce() throws Exception {
+    byte[] body = fixture.sendGet(fixture.chainPort, RecoveryChallenge.PATH).body();
+    return Json.readValue(RecoveryChallenge.class, body).nonce();
+  }
+
+  /** Answers for operator 3 with the signature of signerId, and returns the status. */
+  private int sendAnswer(UUID nonce, int signerId, long height) throws Exception {
+    RecoveryAnswer.Tip tip =
+        new RecoveryAnswer.Tip(
+            nonce, createSigner(3).getPublicKey(), height, System.currentTimeMillis());
+    byte[] body =
+        Json.writeValue(new RecoveryAnswer(tip, createSigner(signerId).signRecord(tip), null));
+    return fixture
+        .sendRequest(
+            fixture.chainPort,
+            "POST",
+            RecoveryAnswer.PATH,
+            body,
+            "content-type",
+            "application/json")
+        .statusCode();
+  }
+
+  private static Signer createSigner(int operator) {
+    return new Signer(
+        Ed25519.SCHEME, ServerFixture.NETWORK, ServerFixture.createOperatorSeed(operator));
   }
 
   @Test

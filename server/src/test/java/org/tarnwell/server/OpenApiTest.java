@@ -26,6 +26,8 @@ import org.tarnwell.server.admin.AdminStatus;
 import org.tarnwell.server.chain.ChainRuntime;
 import org.tarnwell.server.chain.Overview;
 import org.tarnwell.server.chain.Reachability;
+import org.tarnwell.server.chain.RecoveryAnswer;
+import org.tarnwell.server.chain.RecoveryChallenge;
 import org.tarnwell.server.config.ChainConfig;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.http.Liveness;
@@ -73,6 +75,8 @@ class OpenApiTest {
             AdminStatus.class,
             NodeHealth.class,
             Reachability.class,
+            RecoveryChallenge.class,
+            RecoveryAnswer.class,
             Overview.class)
         .forEach(type -> describeShape(Shape.getShape(type)));
     ObjectNode expected = (ObjectNode) OpenApiDocument.ROOT.deepCopy();

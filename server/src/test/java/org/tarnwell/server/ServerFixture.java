@@ -87,9 +87,7 @@ final class ServerFixture implements AutoCloseable {
             .mapToObj(
                 id ->
                     new GenesisOperator(
-                        new Signer(
-                                Ed25519.SCHEME, NETWORK, Hashing.hashBytes(new byte[id]).getArray())
-                            .getPublicKey(),
+                        new Signer(Ed25519.SCHEME, NETWORK, createOperatorSeed(id)).getPublicKey(),
                         "127.0.0.1:" + peerPort,
                         "http://127.0.0.1:" + (id == 3 ? lastApiPort : apiPort)))
             .toList();
@@ -139,6 +137,10 @@ final class ServerFixture implements AutoCloseable {
             tls,
             limits,
             null));
+  }
+
+  static byte[] createOperatorSeed(int id) {
+    return Hashing.hashBytes(new byte[id]).getArray();
   }
 
   void writeJson(String name, Record value) throws IOException {

@@ -10,12 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.HttpClientConnection;
 import org.tarnwell.server.http.HttpConnector;
 import org.tarnwell.server.http.Liveness;
@@ -40,11 +44,20 @@ final class BlockRecovery {
   private static final int RETRY_DELAY_MS = 250;
   private static final int MAX_HEIGHT_BYTES = 1024;
 
+  private record SignedHeight(long height, long clockOffsetMs) {}
+
   private final CoreLoop loop;
   private final HttpConnector connector;
   private final BlockLog log;
   private final Path skipFile;
   private final Runnable onRecovered;
+  private final Verifier verifier;
+
+  /** An answer from an earlier start may lack the blocks that were signed since. */
+  private final UUID nonce = UUID.randomUUID();
+
+  /** The highest height that each operator has signed. It counts if its address does not answer. */
+  private final Map<Integer, SignedHeight> signedHeights = new HashMap<>();
 
   /** The height that each operator last reported. */
   private final Map<Integer, Long> heights = new HashMap<>();
@@ -52,7 +65,7 @@ final class BlockRecovery {
   /** The operators among those whose clocks differ from this host's. */
   private final Set<Integer> differingClocks = new TreeSet<>();
 
-  /** The operators whose hosts refused the last connection. */
+  /** The operators whose hosts refused the last connection, and that signed no answer. */
   private final Set<Integer> unreachable = new TreeSet<>();
 
   /** The unsettled operators and the modification time of skipFile, as of the previous round. */
@@ -67,10 +80,16 @@ final class BlockRecovery {
   private String status = "the chain is asking the nodes for newer blocks";
 
   BlockRecovery(
-      CoreLoop loop, HttpConnector connector, BlockLog log, Path skipFile, Runnable onRecovered) {
+      CoreLoop loop,
+      HttpConnector connector,
+      BlockLog log,
+      Verifier verifier,
+      Path skipFile,
+      Runnable onRecovered) {
     this.loop = loop;
     this.connector = connector;
     this.log = log;
+    this.verifier = verifier;
     this.skipFile = skipFile;
     this.onRecovered = onRecovered;
   }
@@ -78,6 +97,46 @@ final class BlockRecovery {
   /** Returns what the recovery waits for. */
   String getStatus() {
     return status;
+  }
+
+  RecoveryChallenge createChallenge() {
+    return new RecoveryChallenge(nonce, log.getHeight());
+  }
+
+  /** Throws {@link ApiException} unless a participant has signed answer since this start. */
+  void recordAnswer(RecoveryAnswer answer) {
+    RecoveryAnswer.Tip tip = answer.tip();
+    OperatorRecord operator =
+        listWitnesses().stream()
+            .filter(witness -> witness.key().equals(tip.nodeKey()))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new ApiException(
+                        ProblemCode.NOT_FOUND,
+                        "node_key=" + tip.nodeKey() + " holds no stake and no seat"));
+    if (!tip.nonce().equals(nonce)
+        || !verifier.verifySignature(operator.key(), tip, answer.signature())) {
+      throw new ApiException(
+          ProblemCode.BAD_SIGNATURE,
+          "operator=" + operator.id() + " has not signed the tip with nonce=" + nonce);
+    }
+    SignedHeight previous = signedHeights.get(operator.id());
+    signedHeights.put(
+        operator.id(),
+        new SignedHeight(
+            Math.max(tip.chainHeight(), previous == null ? 0 : previous.height()),
+            tip.timeMs() - System.currentTimeMillis()));
+    if (answer.nextBlock() != null) {
+      applyBlocks(List.of(answer.nextBlock()));
+    }
+  }
+
+  private @Nullable Liveness findSignedHealth(int operator) {
+    SignedHeight signed = signedHeights.get(operator);
+    return signed == null
+        ? null
+        : new Liveness(signed.height(), System.currentTimeMillis() + signed.clockOffsetMs());
   }
 
   void startRound() {
@@ -93,7 +152,8 @@ final class BlockRecovery {
           Liveness.class,
           MAX_HEIGHT_BYTES,
           HEIGHT_TIMEOUT_MS,
-          health -> {
+          response -> {
+            Liveness health = response == null ? findSignedHealth(operator.id()) : response;
             if (health != null) {
               heights.put(operator.id(), health.chainHeight());
               downloads.add(operator);
@@ -268,7 +328,7 @@ final class BlockRecovery {
         timeoutMs,
         response -> {
           connection.close();
-          if (response.isConnectionRefused()) {
+          if (response.isConnectionRefused() && !signedHeights.containsKey(operator.id())) {
             unreachable.add(operator.id());
           } else {
             unreachable.remove(operator.id());

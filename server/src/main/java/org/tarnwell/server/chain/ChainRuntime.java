@@ -15,7 +15,9 @@ import org.tarnwell.client.NodeUrlPolicy;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.server.admin.AdminListeners;
 import org.tarnwell.server.config.ChainConfig;
 import org.tarnwell.server.config.ResourceLimits;
@@ -115,23 +117,51 @@ public final class ChainRuntime {
     router.addRoute("GET", "/health", this::handleHealth);
     router.addRoute("GET", "/ready", this::handleHealth);
     router.addRoute("GET", "/metrics", this::handleMetrics);
+    router.addRoute(
+        "GET",
+        RecoveryChallenge.PATH,
+        exchange ->
+            exchange.sendResponse(
+                200, RecoveryChallenge.class, requireRecovery().createChallenge()));
+    router.addRoute("POST", RecoveryAnswer.PATH, this::handleRecoveryAnswer);
     router.setFallback(StaticFiles::serveFile);
     this.adminRouter = new AdminListeners(loop, store, dataDirectory).getRouter();
     this.skipFile = dataDirectory.resolve(SKIP_FILE);
     if (Files.exists(dataDirectory.resolve(RESTORED_FILE))) {
       log.markOutdated();
     }
-    this.recovery = new BlockRecovery(loop, connector, log, skipFile, this::startProducing);
+    this.recovery =
+        new BlockRecovery(
+            loop,
+            connector,
+            log,
+            new Verifier(Ed25519.SCHEME, genesis.networkId()),
+            skipFile,
+            this::startProducing);
     loop.deferEvent(recovery::startRound);
     Log.logInfo("chain_started", "height=" + log.getHeight() + " listen=" + config.listen());
   }
 
   /** Until the log is known to be current, a fact or a tip height could be false. */
   private void handleExchange(Exchange exchange) {
-    if (recovery != null && !List.of("/health", "/metrics").contains(exchange.getPath())) {
+    if (recovery != null
+        && !List.of("/health", "/metrics", RecoveryChallenge.PATH, RecoveryAnswer.PATH)
+            .contains(exchange.getPath())) {
       throw new ApiException(ProblemCode.UNAVAILABLE, recovery.getStatus());
     }
     router.dispatchExchange(exchange);
+  }
+
+  private BlockRecovery requireRecovery() {
+    if (recovery == null) {
+      throw new ApiException(ProblemCode.NOT_FOUND, "the chain waits for no node");
+    }
+    return recovery;
+  }
+
+  private void handleRecoveryAnswer(Exchange exchange) {
+    requireRecovery().recordAnswer(exchange.parseBody(RecoveryAnswer.class));
+    exchange.respondEmpty(202);
   }
 
   private void startProducing() {

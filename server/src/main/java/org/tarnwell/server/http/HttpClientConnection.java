@@ -50,6 +50,10 @@ public final class HttpClientConnection implements AutoCloseable {
       return failure.equals(CONNECTION_REFUSED);
     }
 
+    public boolean isTimeout() {
+      return failure.startsWith(TIMEOUT_PREFIX);
+    }
+
     /** Returns the binary body of a successful response, or null if it is no such value. */
     public <T> @Nullable T findValue(Class<T> type) {
       try {

@@ -17,22 +17,33 @@ final class ChainFollower {
   private static final int MAX_RETRY_MS = 400;
   private static final int FORK_RETRY_MS = 2000;
   private static final int TIMEOUT_SLACK_MS = 10_000;
+  private static final int MAX_TIMEOUT_SLACK_MS = 8 * TIMEOUT_SLACK_MS;
 
   private final CoreLoop loop;
   private final HttpClientConnection connection;
   private final NodeEvents node;
   private final RocksStore store;
+  private final RecoveryResponder responder;
   private boolean connected;
   private @Nullable String fork;
   private @Nullable Runnable onFirstTip;
   private int retryMs = MIN_RETRY_MS;
 
+  /** Doubles after a timeout until the node has the tip, so that a page crosses a slow link. */
+  private int timeoutSlackMs = TIMEOUT_SLACK_MS;
+
   ChainFollower(
-      CoreLoop loop, HttpConnector connector, String chainUrl, NodeEvents node, RocksStore store) {
+      CoreLoop loop,
+      HttpConnector connector,
+      String chainUrl,
+      NodeEvents node,
+      RocksStore store,
+      RecoveryResponder responder) {
     this.loop = loop;
     this.connection = connector.createConnection(chainUrl, HttpClientConnection.MAX_PAGE_BYTES);
     this.node = node;
     this.store = store;
+    this.responder = responder;
   }
 
   boolean isConnected() {
@@ -56,7 +67,7 @@ final class ChainFollower {
     String path = "/v1/blocks?from=" + (height + 1) + (wait ? "&wait=true" : "");
     connection.sendGet(
         path,
-        (wait ? ChainApi.MAX_WAIT_MS : 0) + TIMEOUT_SLACK_MS,
+        (wait ? ChainApi.MAX_WAIT_MS : 0) + timeoutSlackMs,
         response -> handleResponse(response, height, wait));
   }
 
@@ -69,6 +80,11 @@ final class ChainFollower {
             "chain_disconnected", "status=" + response.status() + " " + response.failure());
       }
       connected = false;
+      if (response.status() == 503) {
+        responder.onChainUnavailable();
+      } else if (response.isTimeout()) {
+        timeoutSlackMs = Math.min(2 * timeoutSlackMs, MAX_TIMEOUT_SLACK_MS);
+      }
       pollLater();
       return;
     }
@@ -86,6 +102,9 @@ final class ChainFollower {
       store.syncWrites(() -> {});
     }
     updateFork(page, heldHeight);
+    if (node.getChainHeight() >= page.tipHeight()) {
+      timeoutSlackMs = TIMEOUT_SLACK_MS;
+    }
     if (onFirstTip != null && page.tipHeight() > 0 && node.getChainHeight() == page.tipHeight()) {
       onFirstTip.run();
       onFirstTip = null;

@@ -113,7 +113,14 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     this.submitter = new TransactionSubmitter(connector, settings.network().chainUrl());
     this.accountReader = new AccountReader(connector, settings);
     this.node = factory.createNode(settings, store, this);
-    this.follower = new ChainFollower(loop, connector, settings.network().chainUrl(), node, store);
+    this.follower =
+        new ChainFollower(
+            loop,
+            connector,
+            settings.network().chainUrl(),
+            node,
+            store,
+            new RecoveryResponder(loop, connector, settings, node));
     transport.startListening(config.peerListen());
     SslContext tls = HttpListener.loadTls(configFile, config.apiTls());
     // Apart from those of the peers, whose messages must not wait for the encoding of answers.

@@ -1,0 +1,88 @@
+package org.tarnwell.server.node;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.replication.host.NodeEvents;
+import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.server.chain.RecoveryAnswer;
+import org.tarnwell.server.chain.RecoveryChallenge;
+import org.tarnwell.server.http.HttpClientConnection;
+import org.tarnwell.server.http.HttpConnector;
+import org.tarnwell.server.runtime.CoreLoop;
+
+/** Shows this node's newest block to a starting chain, which may not know the node's address. */
+final class RecoveryResponder {
+  private static final int MAX_RESPONSE_BYTES = 64 << 10;
+  private static final int TIMEOUT_MS = 10_000;
+  private static final int PAUSE_MS = 1000;
+
+  private final CoreLoop loop;
+  private final HttpClientConnection connection;
+  private final NodeEvents node;
+  private final Signer signer;
+  private boolean isActive;
+
+  RecoveryResponder(
+      CoreLoop loop, HttpConnector connector, NodeSettings settings, NodeEvents node) {
+    this.loop = loop;
+    this.connection = connector.createConnection(settings.network().chainUrl(), MAX_RESPONSE_BYTES);
+    this.node = node;
+    this.signer = settings.signer();
+  }
+
+  void onChainUnavailable() {
+    if (!isActive) {
+      isActive = true;
+      requestChallenge(-1);
+    }
+  }
+
+  /** Answers repeatedly while the chain's height rises above previousHeight. */
+  private void requestChallenge(long previousHeight) {
+    connection.sendGet(
+        RecoveryChallenge.PATH,
+        TIMEOUT_MS,
+        response -> {
+          RecoveryChallenge challenge = response.findValue(RecoveryChallenge.class);
+          if (challenge == null || challenge.chainHeight() <= previousHeight) {
+            pauseAnswers();
+          } else {
+            sendAnswer(challenge);
+          }
+        });
+  }
+
+  private void sendAnswer(RecoveryChallenge challenge) {
+    RecoveryAnswer.Tip tip =
+        new RecoveryAnswer.Tip(
+            challenge.nonce(),
+            signer.getPublicKey(),
+            node.getChainHeight(),
+            System.currentTimeMillis());
+    List<SignedBlock> blocks = node.getQueries().listBlocks(challenge.chainHeight() + 1);
+    RecoveryAnswer answer =
+        new RecoveryAnswer(
+            tip, signer.signRecord(tip), blocks.isEmpty() ? null : blocks.getFirst());
+    connection.sendRequest(
+        HttpMethod.POST,
+        RecoveryAnswer.PATH,
+        Encoding.encodeValue(RecoveryAnswer.class, answer),
+        TIMEOUT_MS,
+        _ -> {
+          if (blocks.isEmpty()) {
+            pauseAnswers();
+          } else {
+            requestChallenge(challenge.chainHeight());
+          }
+        });
+  }
+
+  private void pauseAnswers() {
+    connection.close();
+    loop.runAfter(PAUSE_MS, TimeUnit.MILLISECONDS, () -> isActive = false);
+  }
+}
