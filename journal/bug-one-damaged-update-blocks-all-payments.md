@@ -10,6 +10,6 @@ A damaged update does not count as a gap, so that never ended under this leader.
 **Fix.** A node records the height of a stored update that it failed to serve to a peer, and assumes that the members' gaps end there. Each member still checks every id itself.
 
 **Cost.** The tester's script still fails: the update is lost everywhere and may hold any id of that day, so admitting one could pay twice. [Derived ids](bug-history-gap-refuses-derived-ids.md) stay refused.
-With the client's clock a day later, payments now took under 50 ms and changed no leader. The ledger's health stays `serving` during the wait.
+With the client's clock a day later, payments now took under 50 ms and changed no leader. The wait is [an open bug](bug-lost-update-delays-payments.md).
 
 **Test.** `ForgottenIdTest.updateThatNoHolderCanServeRefusesOnlyTheIdsThatTheGapMayHold`.

@@ -8,7 +8,7 @@
 
 **Fix.** A member drops that rule once no block has arrived for the absence timeout. The operator keeps it. Nothing changes while the chain runs.
 
-**Cost.** The tester's case still pauses for 29 s, which exceeds the 15 s that its script allows. During a chain outage, a [member on a rolled-back disk](bug-undetected-member-rollback.md) can convict itself
+**Cost.** The tester's case [still pauses](bug-restarts-beside-dead-member-pause-ledger.md) for 29 s, which exceeds the 15 s that its script allows. During a chain outage, a [member on a rolled-back disk](bug-undetected-member-rollback.md) can convict itself
 by a proposal, as it already could by a vote. Undoing the earlier fix would remove the pause, but an operator could again forfeit its stake.
 
 **Tests.** `UndetectedRollbackTest.simultaneousRestartWithADeadMemberNeedsNoChain` and `operatorIsNotConvictedAfterARestartOfAllParticipantsWithoutTheChain`.

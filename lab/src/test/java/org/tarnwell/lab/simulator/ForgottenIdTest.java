@@ -178,9 +178,8 @@ class ForgottenIdTest {
     assertThat(scenario.awaitOutcome(withdrawal, 5)).isEqualTo(SimulatedRequest.State.COMPLETED);
   }
 
-  /** Peers cannot tell a deleted body from a damaged one. */
-  @Test
-  void updateThatNoHolderCanServeRefusesOnlyTheIdsThatTheGapMayHold() {
+  /** Members 2 and 3 backfill, and the other participants cannot serve one update. */
+  private static Scenario createUnservedUpdate() {
     Scenario scenario = new Scenario(3, 1);
     scenario.awaitOutcome(scenario.payLocally(), 5);
     long damagedHeight = scenario.getReplica(0).certifiedHeight();
@@ -193,6 +192,31 @@ class ForgottenIdTest {
     scenario.simulation.runBlocks(5);
     assertThat(List.of(2, 3))
         .allMatch(member -> scenario.getReplica(member).backfillHeight() == damagedHeight);
+    return scenario;
+  }
+
+  @Test
+  void ledgerIsDegradedWhileMostMembersLackAnUpdate() {
+    Scenario scenario = createUnservedUpdate();
+
+    assertThat(List.of(0, 1, 2, 3))
+        .map(node -> scenario.getReplica(node).health())
+        .containsOnly(Health.DEGRADED);
+  }
+
+  @Test
+  void newIdIsAdmittedOnTheDayOfALostUpdate() {
+    Scenario scenario = createUnservedUpdate();
+
+    boolean isNewIdRefused = isRefused(scenario, signWithdrawal(scenario, Duration.ZERO));
+
+    expectFailure("lost-update-delays-payments", () -> assertThat(isNewIdRefused).isFalse());
+  }
+
+  /** Peers cannot tell a deleted body from a damaged one. */
+  @Test
+  void updateThatNoHolderCanServeRefusesOnlyTheIdsThatTheGapMayHold() {
+    Scenario scenario = createUnservedUpdate();
     assertThat(isRefused(scenario, signWithdrawal(scenario, Duration.ZERO))).isTrue();
 
     scenario.world.skipTime(Duration.ofHours(25));

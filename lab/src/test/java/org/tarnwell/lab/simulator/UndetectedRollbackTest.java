@@ -89,6 +89,25 @@ class UndetectedRollbackTest {
   }
 
   @Test
+  void deadMemberAddsNoWaitToASimultaneousRestart() {
+    assertThat(isPaidWithinABlockOfARestart(false)).isTrue();
+    boolean isPaid = isPaidWithinABlockOfARestart(true);
+    expectFailure("restarts-beside-dead-member-pause-ledger", () -> assertThat(isPaid).isTrue());
+  }
+
+  private static boolean isPaidWithinABlockOfARestart(boolean isMemberDead) {
+    Scenario restarted = new Scenario(5, 1);
+    restarted.faults.crashChain(UNTIL_HEALED);
+    if (isMemberDead) {
+      restarted.faults.killNode(5, UNTIL_HEALED);
+    }
+    IntStream.range(0, 5).forEach(node -> restarted.faults.killNode(node, 0.2));
+    var payment = restarted.payLocally();
+    restarted.simulation.runBlocks(1);
+    return payment.getState() == COMPLETED;
+  }
+
+  @Test
   void operatorIsNotConvictedAfterARestartOfAllParticipantsWithoutTheChain() {
     rollBackProposal(0, 0.3, 8);
     scenario.faults.crashChain(8);

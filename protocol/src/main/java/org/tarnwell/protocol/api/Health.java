@@ -4,7 +4,7 @@ package org.tarnwell.protocol.api;
 public enum Health {
   /** Updates commit, and every member votes. */
   SERVING,
-  /** Updates commit, but a member does not vote. */
+  /** Updates commit, but a member does not vote, or most members lack some history. */
   DEGRADED,
   /** No update has committed for 7 ticks, or the ledger is frozen. */
   STALLED

@@ -155,7 +155,12 @@ final class StatusReader {
             || session.rules.listParticipants().stream()
                 .map(session.peers::findLiveStatus)
                 .anyMatch(status -> status != null && status.hasHistory());
-    return votingCount < session.rules.getRecord().members().size() || !isHistoryHeld
+    // New requests wait for that majority. A pending epoch's newcomers backfill routinely.
+    boolean delaysRequests =
+        session.hasBegun() && !session.peers.hasMajorityWithHistory(log.hasHistory());
+    return votingCount < session.rules.getRecord().members().size()
+            || !isHistoryHeld
+            || delaysRequests
         ? Health.DEGRADED
         : Health.SERVING;
   }
