@@ -168,6 +168,47 @@ class ChainParametersTest {
     assertThat(restoredFile).doesNotExist();
   }
 
+  /** The store never saw this host's file, and only recovered a block with its values. */
+  @Test
+  void restoreBesideTheFileOfARecoveredBlockRevertsNothing() throws Exception {
+    NetworkParameters recovered = new NetworkParameters(400, 30, 1, 10, original.auditors());
+    NetworkParameters revoked = new NetworkParameters(500, 30, 1, 10, List.of());
+    runChain(recovered);
+    replaceStore(true);
+    runChain(original);
+    runChain(revoked);
+    Files.createFile(directory.resolve("chain-data/restored"));
+    runChain(recovered);
+    runChain(recovered);
+    assertThat(listPublishedParameters()).containsExactly(original, changed, recovered, revoked);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoreBesideAnEditedOlderFilePublishesOnlyTheEdit(boolean restartsBeforeABlock)
+      throws Exception {
+    NetworkParameters edited = new NetworkParameters(30, 30, 2, 10, original.auditors());
+    Files.createFile(directory.resolve("chain-data/restored"));
+    if (restartsBeforeABlock) {
+      fixture.stopServer(startChain(edited, 600_000));
+    }
+    runChain(edited);
+    assertThat(listPublishedParameters())
+        .containsExactly(original, changed, new NetworkParameters(300, 30, 2, 10, List.of()));
+  }
+
+  @Test
+  void confirmationOfThePublishedValuesDoesNotExtendToALaterRestore() throws Exception {
+    runChainAfterReboot(original);
+    runChain(changed);
+    Files.createFile(directory.resolve("chain-data/restored"));
+    runChain(original);
+    assertThat(listPublishedParameters()).containsExactly(original, changed);
+    runChainAfterReboot(changed);
+    runChainAfterReboot(original);
+    assertThat(listPublishedParameters()).containsExactly(original, changed, original);
+  }
+
   @Test
   void returnToAnEarlierFileRevokesAnAuditorAfterAReboot() throws Exception {
     NetworkParameters extended = new NetworkParameters(300, 30, 1, 10, original.auditors());

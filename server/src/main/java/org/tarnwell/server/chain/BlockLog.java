@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.NodeHealth;
@@ -96,7 +97,7 @@ public final class BlockLog {
       overviewIndex.addBlock(signed.block(), chain.getReader());
     }
     boolean isFromEarlierRelease = !parameterEdits.hasVersions();
-    parameterEdits.importVersions(LongStream.rangeClosed(1, getHeight()).mapToObj(this::readBlock));
+    parameterEdits.importVersions(streamBlocks());
     Block tip = readBlock(getHeight());
     clock.recordTimestamp(tip.timestampMs());
     // A crash can leave a block that is readable but not durable.
@@ -111,6 +112,10 @@ public final class BlockLog {
       markOutdated();
     }
     isUpgradeInPlace = isFromEarlierRelease;
+  }
+
+  private Stream<Block> streamBlocks() {
+    return LongStream.rangeClosed(1, getHeight()).mapToObj(this::readBlock);
   }
 
   private Block readBlock(long height) {
@@ -128,6 +133,14 @@ public final class BlockLog {
     isCurrent = false;
     isUpgradeInPlace = false;
     tipMarker.writeHash(Hash.ZERO);
+  }
+
+  /**
+   * Records that the store comes from a backup, and that the genesis file may be of another age.
+   */
+  void markRestored() {
+    markOutdated();
+    parameterEdits.recordRestore(streamBlocks());
   }
 
   boolean isSignedByChain(SignedBlock signed) {

@@ -128,7 +128,7 @@ public final class ChainRuntime {
     this.adminRouter = new AdminListeners(loop, store, dataDirectory).getRouter();
     this.skipFile = dataDirectory.resolve(SKIP_FILE);
     if (Files.exists(dataDirectory.resolve(RESTORED_FILE))) {
-      log.markOutdated();
+      log.markRestored();
     }
     this.recovery =
         new BlockRecovery(

@@ -76,20 +76,35 @@ final class ParameterEdits {
       markProcessed();
       return;
     }
+    excludePublishedValues(recovered);
+  }
+
+  /** The file beside a restored store can be from any host and any time, and partly edited. */
+  void recordRestore(Stream<Block> blocks) {
+    if (hasVersions() && !isProcessed()) {
+      blocks
+          .map(Block::parameters)
+          .filter(Objects::nonNull)
+          .forEachOrdered(this::excludePublishedValues);
+    }
+  }
+
+  /** From now on, no value or auditor that the file shares with published is an edit. */
+  private void excludePublishedValues(NetworkParameters published) {
     appendVersion(
         new NetworkParameters(
-            selectBaseValue(recovered, NetworkParameters::silenceBlocks),
-            selectBaseValue(recovered, NetworkParameters::disputeBlocks),
-            selectBaseValue(recovered, NetworkParameters::registrationFee),
-            selectBaseValue(recovered, NetworkParameters::openingFee),
-            Stream.concat(previous.auditors().stream(), recovered.auditors().stream())
+            selectBaseValue(published, NetworkParameters::silenceBlocks),
+            selectBaseValue(published, NetworkParameters::disputeBlocks),
+            selectBaseValue(published, NetworkParameters::registrationFee),
+            selectBaseValue(published, NetworkParameters::openingFee),
+            Stream.concat(versions.getLast().auditors().stream(), published.auditors().stream())
                 .distinct()
                 .toList()));
   }
 
-  private <T> T selectBaseValue(NetworkParameters recovered, Function<NetworkParameters, T> field) {
+  private <T> T selectBaseValue(NetworkParameters published, Function<NetworkParameters, T> field) {
     T value = field.apply(configured);
-    return value.equals(field.apply(recovered)) ? value : field.apply(versions.getLast());
+    return value.equals(field.apply(published)) ? value : field.apply(versions.getLast());
   }
 
   private void appendVersion(NetworkParameters version) {
