@@ -1,6 +1,6 @@
 # Payments stop after 30 blocks if only the clients reach the chain
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent tester of recorded histories. A developer reproduced it on a real cluster.
 
@@ -9,16 +9,22 @@ Reads worked, and the overview said `serving`. In the tester's load run, all suc
 
 **Cause.** Both SDKs set a request's expiry to the chain's height plus 30. A ledger accepts at most 60 above its own chain height, which stops during the partition.
 
-**Not fixed.** No fix was attempted: batch claims and proofs of expiry rely on expiries, and no time remained to test a change of them.
+The same mistake stopped a Java batch after 15 blocks, whose absences the members could not prove, and every read after 180 to 360 blocks, by its credential's expiry.
 
-**Proposed fix.** In both SDKs, limit the expiry to 60 above the chain height of the ledger's current certified header. It needs no change to a ledger's rules or a stored format. These cases need tests first:
+**Fix.** Before it signs, each SDK's `LagDetector` looks for a header of the ledger that admits the expiry. If the heads of a majority stay too low while they rise, it uses their chain height plus 60
+([the rule](../docs/client.md#a-ledger-that-lags)). The command line and the web page use the SDKs. No rule of a ledger changes, and a repeated id still needs its absence below `expiry - 60`.
 
-| case | risk |
+| option | verdict |
 | --- | --- |
-| A node replays an old header | The request is expired when it is signed. So the header must come from a linearizable read or a majority's heads. |
-| A ledger catches up by more than 60 blocks | Every request in flight expires at once. |
-| The chain's height is past the limited expiry | `RequestTracker.getStatus` waits for a proof of expiry, which the ledger cannot give yet. |
-| A refused request is signed again | Its first signature becomes valid later. A proof of expiry must cover the highest expiry, and the ledger must remember the id until then. So apply the limit before the first signature only. |
-| A batch | `BatchSender` derives the minimum height of its absence proofs from the expiry, so a lower expiry accepts older proofs. |
+| Sign again after `expiry_too_far` | The first signature becomes valid later, perhaps after the ledger's state has forgotten the id. |
+| Trust one node's head | A replayed head would expire every request. |
+| Trust a majority's heads without seeing them rise | A stalled ledger resumes at the chain's height, so requests that complete today would expire. |
 
-**Test.** `AvailabilityLimitTest.paymentCompletesWhileOnlyTheClientReachesTheChain` is marked as expected to fail. Its mock nodes are 35 blocks behind the chain, and apply the ledger's limit. As a control, a client with `expiryBlocks` of 15 pays. The TypeScript SDK has no such test.
+**Cost.**
+
+- A client without a header of the last 30 blocks makes one more round trip before a payment. It waits up to 3 s if no node answers, and about a block if the ledger has been stalled for over 30.
+- During such a partition, a client's first payment waits for the ledger's next update, which takes up to 0.4 blocks on an idle ledger.
+- A request with a lowered expiry that is still uncommitted when the partition ends may expire.
+- An id that was signed without the limit, and repeated with it, has a first signature that can outlive the state's memory of the id. [The members' index of the history](bug-j5-repeated-id.md) refuses it then.
+
+**Tests.** `LaggingLedgerTest` and `lagging-ledger.test.ts`.

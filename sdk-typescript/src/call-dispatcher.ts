@@ -15,6 +15,7 @@ export class CallDispatcher {
   constructor(
     private readonly chain: ChainClient,
     private readonly transport: HttpTransport,
+    private readonly onCredentialRefused: (ledger: number) => void,
   ) {}
 
   /** Resends the same call until an answer verifies or `signal` aborts. */
@@ -39,7 +40,12 @@ export class CallDispatcher {
   #getRouter(ledger: number): LedgerRouter {
     const router =
       this.#routers.get(ledger) ??
-      new LedgerRouter(ledger, this.chain, (apiUrl) => this.#findSender(apiUrl));
+      new LedgerRouter(
+        ledger,
+        this.chain,
+        (apiUrl) => this.#findSender(apiUrl),
+        () => this.onCredentialRefused(ledger),
+      );
     this.#routers.set(ledger, router);
     return router;
   }

@@ -106,6 +106,14 @@ export class ChainClient {
     this.#submitFrozenCertificate(cache);
   }
 
+  /** Returns the newest verified header, unless it is from before the ledger's current epoch. */
+  findNewestHeader(ledger: number): Header | undefined {
+    const { certificate, route } = this.#routes.get(ledger) ?? {};
+    return certificate && route && certificate.header.epoch >= route.ledger.currentEpoch
+      ? certificate.header
+      : undefined;
+  }
+
   async findEpoch(ledger: number, epoch: number): Promise<EpochRecord | undefined> {
     const finalRecord = this.#finalEpochs.get(`${ledger}/${epoch}`);
     if (finalRecord) return finalRecord;

@@ -22,6 +22,8 @@ export class LedgerRouter {
     readonly chain: ChainClient,
     /** Returns undefined for a URL that must not be contacted. */
     private readonly findSender: (apiUrl: string) => BatchSender | undefined,
+    /** Called when a node answers expiry_too_far for a read credential. */
+    readonly onCredentialRefused: () => void,
   ) {}
 
   /** Returns the cached route, and refreshes it in the background if it is older than maxAgeMs. */

@@ -70,6 +70,7 @@ export async function pollMembers(
       specification.onStatement(result.statement, seat.operator, epoch);
     } catch (error) {
       lastFailure = error;
+      if (hasProblemCode(error, "expiry_too_far")) router.onCredentialRefused();
       if (
         hasProblemCode(error, "unauthorized") &&
         unauthorizedMembers.addMember(seat.operator, epoch)

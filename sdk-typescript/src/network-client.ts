@@ -6,6 +6,7 @@ import { FormatError, hasProblemCode, requireProof, VerificationError } from "./
 import { HttpTransport } from "./http.js";
 import { decodeJson, decodeScalar, normalizeRecord, parseJson } from "./json.js";
 import { parseJsonText } from "./json-text.js";
+import { LagDetector } from "./lag-detector.js";
 import { MemberTally } from "./member-poll.js";
 import type {
   Answer,
@@ -54,6 +55,7 @@ export class NetworkClient {
   readonly verifier: ProofVerifier;
   readonly dispatcher: CallDispatcher;
   readonly getWatchSignal: ClientOptions["getWatchSignal"];
+  readonly lagDetector: LagDetector;
   readonly #transport: HttpTransport;
   /** By header hash. */
   readonly #confirmations = new BoundedCache<Promise<void>>(4096);
@@ -72,7 +74,10 @@ export class NetworkClient {
     const fetchFunction = (options.fetch ?? fetch).bind(globalThis);
     this.#transport = new HttpTransport(fetchFunction, Math.max(3000, blockIntervalMs * 1.5));
     this.chain = new ChainClient(network, this.#transport);
-    this.dispatcher = new CallDispatcher(this.chain, this.#transport);
+    this.lagDetector = new LagDetector(this);
+    this.dispatcher = new CallDispatcher(this.chain, this.#transport, (ledger) =>
+      this.lagDetector.onCredentialRefused(ledger),
+    );
     this.verifier = new ProofVerifier(networkId, {
       findEpoch: (ledger, epoch) => this.chain.findEpoch(ledger, epoch),
       confirmCommit: (update) => this.#confirmCommit(update),
@@ -127,6 +132,24 @@ export class NetworkClient {
    * the members, who also answer while the chain is down. One node could replay an old head.
    */
   refreshHeight(ledger: number, options: CallOptions = {}): Promise<void> {
+    return runWithOptions(
+      options,
+      (signal) =>
+        new Promise<void>((resolve, reject) => {
+          this.chain.fetchRoute(ledger).then(
+            () => resolve(),
+            () => {},
+          );
+          this.pollHeads(ledger, { signal, timeoutMs: Number.POSITIVE_INFINITY }).then(
+            resolve,
+            reject,
+          );
+        }),
+    );
+  }
+
+  /** Resolves once a majority of the members has sent a verified head. */
+  pollHeads(ledger: number, options: CallOptions = {}): Promise<void> {
     const tally = new MemberTally();
     const headers: Header[] = [];
     const pollMembers = (signal: AbortSignal) =>
@@ -141,10 +164,6 @@ export class NetworkClient {
           for (const candidate of headers) this.chain.recordHeader(candidate);
           resolve();
         };
-        this.chain.fetchRoute(ledger).then(
-          () => resolve(),
-          () => {},
-        );
         const createCall = () => ({ kind: "get_head" as const });
         this.dispatcher.pollMembers({ ledger, createCall, onResult }, signal).catch(reject);
       });

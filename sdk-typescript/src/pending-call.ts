@@ -176,6 +176,7 @@ export class PendingCall<Kind extends Answer["kind"]> {
         attempts.delete(participant);
         if (escalate) this.#recordEscalationFailure(participant, error);
         else this.#recordDirectFailure(participant, error);
+        if (credential && hasProblemCode(error, "expiry_too_far")) router.onCredentialRefused();
         specification.onFailure?.(error);
         this.#advanceCall();
       }

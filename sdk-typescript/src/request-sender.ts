@@ -66,8 +66,11 @@ export class RequestSender {
       const options = { signal, timeoutMs: Number.POSITIVE_INFINITY };
       await this.client.refreshHeight(this.#ledger, options);
     }
-    const usualExpiry =
-      (clock.estimateHeight(this.#ledger) ?? clock.getHeight(this.#ledger)) + EXPIRY_BLOCKS;
+    const usualExpiry = await this.client.lagDetector.limitExpiry(
+      this.#ledger,
+      (clock.estimateHeight(this.#ledger) ?? clock.getHeight(this.#ledger)) + EXPIRY_BLOCKS,
+      signal,
+    );
     const expiry = limitExpiry ? await limitExpiry(usualExpiry) : usualExpiry;
     const request = normalizeRecord("Request", { wallet: this.#address, id, expiry, action });
     const outcome = isNewId
@@ -168,11 +171,11 @@ export class RequestSender {
     endsOnRationed: boolean,
   ): Promise<Answer_Outcome | undefined> {
     const { id, expiry, action } = signed.request;
-    const { chain, dispatcher } = this.client;
+    const { chain, dispatcher, lagDetector } = this.client;
     const waitForExpiry = (signal: AbortSignal) =>
       this.outcomes.findOutcome(id, expiry + 1n, signal);
     await dispatcher.waitForRoute(this.#ledger, parent);
-    if (chain.clock.getHeight(this.#ledger) > expiry) return waitForExpiry(parent);
+    if (lagDetector.getLedgerHeight(this.#ledger) > expiry) return waitForExpiry(parent);
     const specification = this.outcomes.specifyOutcomeCall({ kind: "submit", request: signed }, id);
     return runWithTimeout(Number.POSITIVE_INFINITY, parent, (signal) => {
       return new Promise((resolve, reject) => {

@@ -78,7 +78,7 @@ export class WalletReader {
     const credentials = new ReaderCredentials(key.seed, networkId, this.ledger);
     const getCredential = (node: number) => {
       this.#refreshStaleHeight();
-      return credentials.getCredential(node, client.chain.clock.getHeight(this.ledger));
+      return credentials.getCredential(node, client.lagDetector.getCredentialHeight(this.ledger));
     };
     this.#history = new HistoryReader(client, this.address, getCredential);
     this.outcomes = new OutcomeReader(client, this.address, this.#history, getCredential);

@@ -499,6 +499,10 @@ for (const [paymentLookup, expectedSubmissionCount] of [
     const client = {
       network: { networkId: "00".repeat(32) },
       chain: { clock: { estimateHeight: getHeight, getHeight } },
+      lagDetector: {
+        limitExpiry: async (_: number, expiry: bigint) => expiry,
+        getLedgerHeight: getHeight,
+      },
       dispatcher: {
         // The first signature expires while the ledger is unreachable.
         waitForRoute: async () => {

@@ -9,7 +9,7 @@ const DEFINITIONS = {
   quorum:
     "The other operators that keep a copy of the ledger. They are its members, and a majority of them must sign every change.",
   health:
-    "Serving: payments complete. Degraded: they complete, but a member is not voting. Stalled: they wait.",
+    "Serving: payments complete. Degraded: a member is not voting, or new payments wait because most members lack some history. Stalled: all payments wait.",
   epoch: "A period with the same operator and members. The number rises when either changes.",
   block: "The chain is the shared record of who runs each ledger. It grows by one block at a time.",
   queue: "Transactions that wait for room in a block. Payments between wallets need none.",

@@ -28,6 +28,6 @@ export function describeOutages(ledgers: LedgerSummary[], unreachableOperators: 
     ledByMember.length > 0 &&
       `${formatSubject("Ledger", ledByMember, "pays", "pay")} normally, led by a member instead of the operator.`,
     degraded.length > 0 &&
-      `${formatSubject("Ledger", degraded, "pays", "pay")} normally, but a member does not vote.`,
+      `${formatSubject("Ledger", degraded, "is", "are")} degraded: a member does not vote, or new payments wait for missing history.`,
   ].filter((sentence) => typeof sentence === "string");
 }

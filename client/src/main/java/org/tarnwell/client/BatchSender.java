@@ -418,10 +418,14 @@ final class BatchSender {
   private void readSlots(List<Slot> slots, long expiry, boolean recordsTimeouts)
       throws InterruptedException {
     // Halfway to the chain's height: members have reached it, and it covers later signatures too.
-    long height =
+    long preferredHeight =
+        expiry - (Limits.MAX_EXPIRY_BLOCKS + client.getOptions().expiryBlocks()) / 2;
+    // Members that cannot reach the chain prove nothing above their ledger's chain height.
+    long maxHeight =
         Math.max(
-            minReadHeight,
-            expiry - (Limits.MAX_EXPIRY_BLOCKS + client.getOptions().expiryBlocks()) / 2);
+            expiry - Limits.MAX_EXPIRY_BLOCKS,
+            client.getLagDetector().getLedgerHeight(wallet.address().ledger(), preferredHeight));
+    long height = Math.max(minReadHeight, Math.min(preferredHeight, maxHeight));
     for (int start = 0; start < slots.size(); start += MAX_OPEN_CALLS) {
       List<Slot> group = slots.subList(start, Math.min(slots.size(), start + MAX_OPEN_CALLS));
       long deadlineNs = client.computeDeadlineNs();

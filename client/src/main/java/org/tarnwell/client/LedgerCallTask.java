@@ -381,6 +381,8 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
     }
     if (code == ProblemCode.EXPIRED && !(call instanceof Call.Submit)) {
       caller.renewClock(directory.getLedger()); // The credential has expired.
+    } else if (code == ProblemCode.EXPIRY_TOO_FAR && !(call instanceof Call.Submit)) {
+      caller.getLagDetector().onCredentialRefused(directory.getLedger());
     }
     Retry retry =
         needsConfirmation || code == ProblemCode.MALFORMED

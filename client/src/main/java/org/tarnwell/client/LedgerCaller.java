@@ -35,6 +35,7 @@ final class LedgerCaller {
   private final NodeUrlPolicy urlPolicy;
   private final ProofVerifier proofs;
   private final MemberPoller memberPoller;
+  private final LagDetector lagDetector = new LagDetector(this);
   private final Map<Integer, LedgerDirectory> directories = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<Boolean>> clockRenewals = new ConcurrentHashMap<>();
   private final Map<String, NodeBatcher> directBatchers = new ConcurrentHashMap<>();
@@ -111,20 +112,24 @@ final class LedgerCaller {
     return renewal;
   }
 
+  /** Returns a vote that ends once a majority of the members has sent a verified head. */
+  MemberVote createHeadVote(int ledger) {
+    return new MemberVote(
+        this,
+        ledger,
+        new Call.GetHead(),
+        answer -> {
+          try {
+            verifyHead(ledger, answer);
+            return true;
+          } catch (VerificationException _) {
+            return null;
+          }
+        });
+  }
+
   private CompletableFuture<Boolean> pollHeight(int ledger, long deadlineNs) {
-    MemberVote vote =
-        new MemberVote(
-            this,
-            ledger,
-            new Call.GetHead(),
-            answer -> {
-              try {
-                verifyHead(ledger, answer);
-                return true;
-              } catch (VerificationException _) {
-                return null;
-              }
-            });
+    MemberVote vote = createHeadVote(ledger);
     // A route that a node relays does not renew the clock.
     getDirectory(ledger)
         .refreshRoute()
@@ -190,7 +195,8 @@ final class LedgerCaller {
         route.fact().ledger().id(),
         escalate,
         call,
-        credentials.findCredential(node.id(), chainHeight));
+        credentials.findCredential(
+            node.id(), lagDetector.limitCredentialHeight(route.fact().ledger().id(), chainHeight)));
   }
 
   /**
@@ -202,6 +208,7 @@ final class LedgerCaller {
     EpochRecord epoch = directory.findEpoch(header.epoch());
     if (epoch != null && epoch.end() == null) {
       clock.observeHeader(header.ledger(), header.chainHeight());
+      lagDetector.observeHeader(header);
     }
     directory.recordCertificate(certificate);
   }
@@ -241,6 +248,10 @@ final class LedgerCaller {
 
   MemberPoller getMemberPoller() {
     return memberPoller;
+  }
+
+  LagDetector getLagDetector() {
+    return lagDetector;
   }
 
   ChainClient getChain() {

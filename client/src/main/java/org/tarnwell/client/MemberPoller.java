@@ -157,6 +157,8 @@ final class MemberPoller {
         failure = Texts.describeProblem(problem);
         if (code == ProblemCode.EXPIRED) {
           caller.renewClock(epoch.ledger());
+        } else if (code == ProblemCode.EXPIRY_TOO_FAR) {
+          caller.getLagDetector().onCredentialRefused(epoch.ledger());
         }
       } else {
         try {

@@ -262,13 +262,22 @@ public final class NetworkClient implements AutoCloseable {
 
   /**
    * Returns the expiry for a request signed now. A stale estimate is first renewed from the chain
-   * or the ledger's members.
+   * or the ledger's members. It is lower while the ledger's nodes cannot reach the chain.
    */
   public CompletableFuture<Long> chooseExpiry(int ledger) {
     return chooseExpiry(ledger, computeDeadlineNs());
   }
 
   CompletableFuture<Long> chooseExpiry(int ledger, long deadlineNs) {
+    return estimateExpiry(ledger, deadlineNs)
+        .thenCompose(expiry -> getLagDetector().limitExpiry(ledger, expiry, deadlineNs));
+  }
+
+  LagDetector getLagDetector() {
+    return caller.getLagDetector();
+  }
+
+  private CompletableFuture<Long> estimateExpiry(int ledger, long deadlineNs) {
     if (clock.isFresh(ledger)) {
       return CompletableFuture.completedFuture(
           clock.estimateHeightForExpiry(ledger) + options.expiryBlocks());

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.client.RequestResult.Status;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.update.Receipt;
@@ -48,31 +47,6 @@ class AvailabilityLimitTest extends NetworkFixture {
     expectFailure(
         "first-payment-needs-chain",
         () -> assertThat(status).isCompletedWithValue(Status.COMPLETED));
-  }
-
-  @Test
-  void paymentCompletesWhileOnlyTheClientReachesTheChain() {
-    // The mock chain has the height of ledger 0, so the payer is on ledger 1.
-    long ledgerHeight = network.ledgers.get(1).chainHeight;
-    for (int node : List.of(1, 2, 3, 4)) {
-      network.behaviors.put(
-          node,
-          call ->
-              call.call() instanceof Call.Submit submit
-                      && submit.request().request().expiry()
-                          > ledgerHeight + Limits.MAX_EXPIRY_BLOCKS
-                  ? FakeNetwork.createProblem(ProblemCode.EXPIRY_TOO_FAR)
-                  : network.answerByRole(node, call));
-    }
-    source.chainHeight = ledgerHeight + 35;
-    openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS.withExpiryBlocks(15));
-    assertThat(client.getWallet(1, SENDER).sendPayment(RECIPIENT, 5, "").join().status())
-        .isEqualTo(Status.COMPLETED);
-    openClient(SHORT_BLOCK_MS, SHORT_TIMEOUT);
-    Status status = client.getWallet(1, SENDER).sendPayment(RECIPIENT, 5, "").join().status();
-    expectFailure(
-        "nodes-without-chain-refuse-all-payments",
-        () -> assertThat(status).isEqualTo(Status.COMPLETED));
   }
 
   @Test

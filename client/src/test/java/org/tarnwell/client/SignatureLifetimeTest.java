@@ -79,7 +79,7 @@ class SignatureLifetimeTest extends NetworkFixture {
     source.saveHeader(Hash.ZERO, Hash.ZERO, Hash.ZERO);
     source.saveHeader(Hash.ZERO, Hash.ZERO, Hash.ZERO);
     source.startEpoch(0, List.of(1, 4, 5));
-    source.chainHeight = 200;
+    network.ledgers.forEach(ledger -> ledger.chainHeight = 200);
     Header forged =
         new Header(
             0,
