@@ -8,11 +8,13 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +73,8 @@ class ChainStartClockTest {
       fixture.stopServer(thread);
       Files.createFile(skipFile);
       fixture.launchChain();
+      requireWaitForClocks("is asking the nodes");
+      Files.setLastModifiedTime(skipFile, FileTime.fromMillis(1000));
     } else {
       majorityOffsetMs = 0;
     }
@@ -95,6 +99,33 @@ class ChainStartClockTest {
     waitUntilReadinessContains("clocks of operators=[0, 1, 2]");
     majorityOffsetMs = 0;
     waitUntilReadinessContains(" 200 ");
+  }
+
+  @Test
+  void skippingANodeDoesNotConfirmTheClock() throws Exception {
+    fixture = new ServerFixture(directory, 5);
+    Path skipFile = directory.resolve("chain-data").resolve(ChainRuntime.SKIP_FILE);
+    BlockPage page = new BlockPage(0, List.of());
+    startNode(
+        fixture.apiPort,
+        page,
+        () -> new Liveness(0, System.currentTimeMillis() + majorityOffsetMs));
+    startNode(fixture.lastApiPort, page, () -> new Liveness(1_000_000));
+
+    fixture.launchChain();
+    waitUntilReadinessContains("nodes of operators=[3]");
+    Files.setLastModifiedTime(skipFile, FileTime.fromMillis(1000));
+    requireWaitForClocks("nodes of operators=[3]");
+    Files.setLastModifiedTime(skipFile, FileTime.fromMillis(2000));
+    waitUntilReadinessContains(" 200 ");
+  }
+
+  private void requireWaitForClocks(String previousStatus) {
+    waitUntil(
+        "the status changes",
+        () -> !ServerFixture.readPath(fixture.chainPort, "/ready").contains(previousStatus));
+    assertThat(ServerFixture.readPath(fixture.chainPort, "/ready"))
+        .contains("clocks of operators=[0, 1, 2]");
   }
 
   private void waitUntilReadinessContains(String text) {

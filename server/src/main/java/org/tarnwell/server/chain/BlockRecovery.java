@@ -73,6 +73,11 @@ final class BlockRecovery {
 
   private long lastSkipTimeMs;
 
+  /** The operators for which the chain was waiting when skipFile was written. */
+  private final Set<Integer> skippedOperators = new TreeSet<>();
+
+  private boolean isWaitingForClocks;
+
   private final ArrayDeque<OperatorRecord> downloads = new ArrayDeque<>();
   private long provenHeight;
   private long roundStartHeight;
@@ -249,7 +254,13 @@ final class BlockRecovery {
     List<Integer> unsettled = listUnsettled().stream().map(OperatorRecord::id).toList();
     boolean hasGap = provenHeight > log.getHeight();
     long skipTimeMs = skipFile.toFile().lastModified();
-    boolean skipsNodes = canSkipNodes(unsettled, skipTimeMs);
+    boolean isTouched = skipTimeMs != lastSkipTimeMs && skipTimeMs != 0;
+    if (isTouched) {
+      skippedOperators.addAll(lastUnsettled);
+    }
+    boolean skipsNodes = canSkipNodes(unsettled);
+    boolean skipsClocks = isTouched && isWaitingForClocks;
+    isWaitingForClocks = false;
     lastUnsettled = unsettled;
     lastSkipTimeMs = skipTimeMs;
     if (hasGap && (Files.exists(skipFile) || heights.keySet().containsAll(unsettled))) {
@@ -259,25 +270,24 @@ final class BlockRecovery {
                   + " restore a newer backup with `tarnwell chain restore`")
               .formatted(log.getHeight(), provenHeight);
       loop.reportFailure(new UncheckedIOException(reason, new IOException(reason)));
-    } else if (skipsNodes) {
-      onRecovered.run();
-    } else if (!log.isCurrent() && !unsettled.isEmpty()) {
+    } else if (!skipsNodes && !log.isCurrent() && !unsettled.isEmpty()) {
       waitForNodes(
           describeMissingNodes(
               "the host has rebooted, or the data directory is empty or older than the last block"
                   + " that this host published",
               "all",
               unsettled));
-    } else if (2 * heights.size() < listWitnesses().size()) {
+    } else if (!skipsNodes && 2 * heights.size() < listWitnesses().size()) {
       waitForNodes(
           describeMissingNodes(
               "under half of the participants have answered", "enough", unsettled));
-    } else if (!isClockConfirmed()) {
+    } else if (!skipsClocks && !isClockConfirmed()) {
+      isWaitingForClocks = true;
       waitForNodes(
           ("the clocks of operators=%s differ from this host's by over %d minutes, and this host's"
                   + " clock is %d hours ahead of the newest block; every ledger takes its time from"
                   + " the blocks, so the chain signs nothing until most nodes show the same time;"
-                  + " correct the clocks, or, if this host's is right, create the file %s in the data"
+                  + " correct the clocks, or, if this host's is right, create or touch the file %s in the data"
                   + " directory")
               .formatted(
                   differingClocks,
@@ -293,10 +303,10 @@ final class BlockRecovery {
    * A node may be running unless its host refuses the connection. Only a file that was written
    * while the chain waited for that node refers to it.
    */
-  private boolean canSkipNodes(List<Integer> unsettled, long skipTimeMs) {
+  private boolean canSkipNodes(List<Integer> unsettled) {
     return Files.exists(skipFile)
-        && (unreachable.containsAll(unsettled)
-            || (skipTimeMs != lastSkipTimeMs && lastUnsettled.containsAll(unsettled)));
+        && unsettled.stream()
+            .allMatch(id -> unreachable.contains(id) || skippedOperators.contains(id));
   }
 
   private String describeMissingNodes(String cause, String quantity, List<Integer> operators) {
