@@ -8,6 +8,8 @@ A developer's random seeds with a majority of wiped disks showed it. Leader chan
 certificate survives. The members that lost their disks log `recovery_waiting` for one of the two, although every node runs. An administrator ends the wait
 by listing one of the two in `lost_operators`, at the risk of choosing the wrong one.
 
+In seed 8100192 on `8939771`, the conflict arose after three of 5 disks were lost, when the lead returned to the operator. Neither log was committed, but the members do not know when they were signed.
+
 ## Why no fix is possible
 
 With 5 members, either update may have been committed by its holder and the three that lost their disks, and acknowledged to a wallet. The surviving disks
