@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -93,6 +94,46 @@ class DamagedHistoryIT {
       long usedBytes = measureArchiveBytes(data);
       expectFailure(
           "recovery-fills-disk", () -> assertThat(usedBytes).isLessThanOrEqualTo(capacityBytes));
+    }
+  }
+
+  /** Sparse files make the damaged store so large that no free space covers its reserve. */
+  @Test
+  void backfillPausesBeforeTheDiskIsFull() throws Exception {
+    try (TestCluster cluster =
+            TestCluster.startCluster(
+                directory, ClusterSpec.createSpec(4, 3).withBlockIntervalMs(1000));
+        NetworkClient client = cluster.openClient()) {
+      Wallet payer = cluster.openWallet(client, 0, 10_000);
+      Wallet payee = cluster.openWallet(client, 0, 0);
+      ManagedProcess node = cluster.processes.getNode(0);
+      Path data = node.getFiles().getDataDirectory();
+      node.stopProcess();
+      Path damaged = Files.move(data.resolve("store"), data.resolve("store-corrupt-1"));
+      long fileBytes = 1L << 40;
+      for (int index = 0; index * fileBytes < 10 * data.toFile().getTotalSpace(); index++) {
+        try (RandomAccessFile file =
+            new RandomAccessFile(damaged.resolve(index + ".sparse").toFile(), "rw")) {
+          file.setLength(fileBytes);
+        }
+      }
+      Supplier<CommandRun> status =
+          () -> CommandRun.runMain("operator", "status", "--dir", node.getFiles().directory());
+      try {
+        node.startProcess();
+        TestCluster.waitUntil(
+            status::get,
+            run -> run.errors().lines().allMatch(line -> line.contains("store-corrupt-*")));
+        assertThat(payer.sendPayment(payee.getAddress(), 1, "").join().status())
+            .isEqualTo(RequestResult.Status.COMPLETED);
+
+        assertThat(status.get().requireFailure("the disk is nearly full").output())
+            .contains("missing up to")
+            .doesNotContain("complete");
+      } finally {
+        FileTrees.deleteTree(damaged);
+      }
+      TestCluster.waitUntil(status::get, run -> run.exitCode() == 0 && hasWholeHistory(node));
     }
   }
 

@@ -45,6 +45,11 @@ public interface Store {
     return List.of();
   }
 
+  /** Returns false if a second copy of a replaced store's history could fill the disk. */
+  default boolean hasBackfillSpace() {
+    return true;
+  }
+
   /** One key and its value. */
   record Row(Bytes key, Bytes value) {}
 }

@@ -81,7 +81,7 @@ public final class Backfill {
 
   private void requestPage() {
     long height = log.getStorage().getState().backfillHeight();
-    if (height == 0 || log.isClosed()) {
+    if (height == 0 || log.isClosed() || !context.store().hasBackfillSpace()) {
       scale.resetFactor();
       return;
     }

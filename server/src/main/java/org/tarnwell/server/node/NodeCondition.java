@@ -30,7 +30,8 @@ final class NodeCondition {
     ISOLATED,
     DISK_STALLED,
     CERTIFICATE_EXPIRY,
-    READING_CHAIN
+    READING_CHAIN,
+    BACKFILL_PAUSED
   }
 
   private static final String READING_CHAIN_TEXT =
@@ -102,8 +103,15 @@ final class NodeCondition {
           "the certificate of api_tls is valid until %s; renew it and restart the node"
               .formatted(certificateExpiry));
     }
-    if (node.getStatus().isReadingChain()) {
+    NodeStatus status = node.getStatus();
+    if (status.isReadingChain()) {
       problems.put(Problem.READING_CHAIN, READING_CHAIN_TEXT);
+    }
+    if (status.replicas().stream().anyMatch(replica -> replica.backfillHeight() > 0)
+        && !store.hasBackfillSpace()) {
+      problems.put(
+          Problem.BACKFILL_PAUSED,
+          "the node fetches no history, because the disk is nearly full; grow it, or move store-corrupt-* and before-restore-* to another disk");
     }
     return problems;
   }

@@ -47,6 +47,16 @@ public final class QuarantinedStores implements AutoCloseable {
     return List.copyOf(stores);
   }
 
+  /**
+   * Returns whether these stores exist, and the free space is less than workingBytes plus a tenth
+   * of their size, which is the reserve for new updates.
+   */
+  boolean isDiskNearlyFull(long workingBytes) {
+    long storedBytes = listDirectories().stream().mapToLong(QuarantinedStores::measureBytes).sum();
+    return storedBytes > 0
+        && liveDirectory.toFile().getUsableSpace() < workingBytes + storedBytes / 10;
+  }
+
   private List<Path> listDirectories() {
     Path parent = liveDirectory.resolveSibling(".");
     String name = String.valueOf(liveDirectory.getFileName());

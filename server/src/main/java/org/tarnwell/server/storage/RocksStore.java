@@ -44,6 +44,11 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
+  /** What the logs of the engine and of RocksDB, and a flush, can add without any new row. */
+  private static final int WORKING_SPACE_MEMTABLES = 8;
+
+  private static final long SPACE_CHECK_INTERVAL_NANOS = 250_000_000;
+
   private record Batch(
       NavigableMap<byte[], byte[]> writes,
       List<Runnable> callbacks,
@@ -63,6 +68,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private final CoreLoop loop;
   private final StorageEngine engine;
   private final QuarantinedStores quarantined;
+  private final long workingBytes;
   private final Store tolerantView = new TolerantView();
   private final LatencyHistogram syncLatency = new LatencyHistogram();
   private NavigableMap<byte[], byte[]> writes = createWriteMap();
@@ -76,11 +82,14 @@ public final class RocksStore implements Store, AutoCloseable {
   private boolean unsyncedInEngine;
   private String lastToleratedDamage = "";
   private int abortableReaderCount;
+  private long spaceCheckDueNanos = System.nanoTime();
+  private boolean hasBackfillSpace;
 
   /** Opens or creates the store; throws {@link CorruptStoreException} if synced data is damaged. */
   public RocksStore(Path directory, ResourceLimits limits, CoreLoop loop) throws IOException {
     this.loop = loop;
     quarantined = new QuarantinedStores(directory, loop);
+    workingBytes = ((long) limits.getMemtableMib() << 20) * WORKING_SPACE_MEMTABLES;
     try {
       engine = new StorageEngine(directory, limits, loop::reportFailure);
     } catch (StoreRefusedException refusal) {
@@ -250,6 +259,15 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public List<Store> listQuarantinedStores() {
     return quarantined.listStores();
+  }
+
+  @Override
+  public boolean hasBackfillSpace() {
+    if (System.nanoTime() - spaceCheckDueNanos >= 0) {
+      hasBackfillSpace = !quarantined.isDiskNearlyFull(workingBytes + getTableBytes());
+      spaceCheckDueNanos = System.nanoTime() + SPACE_CHECK_INTERVAL_NANOS;
+    }
+    return hasBackfillSpace;
   }
 
   private final class TolerantView implements ReadOnlyStore {
