@@ -60,7 +60,9 @@ final class RequestSender {
             signed ->
                 tracker
                     .sendRequest(wallet, signed, failsIfRationed, deadlineNs)
-                    .thenCompose(result -> cancelIfExpired(signed.request(), result, deadlineNs)))
+                    .thenCompose(result -> cancelIfExpired(signed.request(), result, deadlineNs))
+                    .thenCompose(
+                        result -> tracker.confirmTerms(signed.request(), result, deadlineNs)))
         .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 
@@ -258,7 +260,9 @@ final class RequestSender {
                         storedSendCount.decrementAndGet();
                       }
                     });
-    return result.exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
+    return result
+        .thenCompose(sent -> tracker.confirmTerms(createRequest(id, 0, action), sent, deadlineNs))
+        .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 
   /** As {@link #sendOnce}, without storing the request. */

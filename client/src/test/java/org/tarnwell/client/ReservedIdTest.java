@@ -92,6 +92,8 @@ class ReservedIdTest extends NetworkFixture {
             List.of(
                 client.sendRequest(signed).join(),
                 client.sendIfAbsent(signed).join(),
+                wallet.submitOnce(id, signed.request().action()).join(),
+                wallet.submitAction(id, signed.request().action()).join(),
                 client.getStatus(signed.request()).join()))
         .allSatisfy(
             result -> {
