@@ -8,7 +8,7 @@
 
 **Cause.** The leader answers the payer before it sends the certificate to the members. Until then they hold the credit in an uncommitted update, for which `CallHandler.getIncoming` answered `not_found`. Both SDKs take that answer from a majority of the members as final.
 
-**Fix.** A node whose index has the credit or refund answers `unavailable` until it holds the certificate. A majority of the members has indexed each committed update, so no majority of honest members denies it.
+**Fix.** A node whose index has the credit or refund answers `unavailable` until it holds the certificate. That did not cover former members, so [every denial now follows a linearizable read](bug-stale-nodes-deny-completed-payment.md).
 The other lookups already count uncommitted updates: `get_outcome` and `get_credit` wait, `get_absence` omits the id, and `read`, `watch` and `check_open` look for the wallet at the head.
 
 **Failed attempts.** None.

@@ -50,8 +50,8 @@ export type RequestResult = {
 );
 
 /**
- * The chain height through which a majority must state an id's absence. With "current", the leader
- * is also asked, because the members learn of a commit after its client does.
+ * The chain height through which a majority must state an id's absence. With "current", a node must
+ * also answer not_found, which follows a linearizable read. The members' statements may be of any age.
  */
 export type AbsenceBound = bigint | "current";
 
@@ -152,14 +152,15 @@ export class OutcomeReader {
       return new Promise((resolve, reject) => {
         let isRequested = false;
         let isAbsent = false;
-        let awaitsLeader = bound === "current";
-        const resolveIfAbsent = () => isAbsent && !awaitsLeader && resolve(undefined);
+        let awaitsDenial = bound === "current";
+        const resolveIfAbsent = () => isAbsent && !awaitsDenial && resolve(undefined);
         const onAbsent = () => {
           isAbsent = true;
           resolveIfAbsent();
         };
-        const onFailure = () => {
-          awaitsLeader = false;
+        const onFailure = (error: unknown) => {
+          if (!hasProblemCode(error, "not_found")) return;
+          awaitsDenial = false;
           resolveIfAbsent();
         };
         const requestOutcome = () => {
@@ -178,7 +179,7 @@ export class OutcomeReader {
           { id, minChainHeight, onAbsent, onOmitted: requestOutcome, onError: reject },
           signal,
         );
-        if (awaitsLeader) requestOutcome();
+        if (awaitsDenial) requestOutcome();
       });
     });
   }

@@ -23,7 +23,7 @@ import {
 } from "../src/index.js";
 import type { OutcomeReader } from "../src/outcome-reader.js";
 import { derivePublicKey, signHash } from "../src/signatures.js";
-import { getProvenHeader } from "../src/verification.js";
+import { getProvenHeader, type Posting } from "../src/verification.js";
 import { waitUntil } from "./cluster.js";
 import {
   CHAIN_ID,
@@ -264,6 +264,22 @@ test("a liar and a member that lacks a required update prove no absence", async 
   } finally {
     controller.abort();
   }
+});
+
+test("absences of any age do not end a list of refunds while no node denies the id", async () => {
+  const key = createKey(ledger);
+  const wallet = getKeyAddress(key);
+  const { client } = createClient(
+    () => currentRoute,
+    (_, call) => {
+      if (call.kind !== "get_absence") throw new TypeError("fetch failed");
+      return { kind: "absence", wallet, chainHeight: 1000n, ids: call.ids };
+    },
+  );
+  const credit = { ...receipt.credit.result, wallet: derivePublicKey(key.seed) } as Posting;
+  await assert.rejects(new Wallet(client, key).listRefunds(credit, { timeoutMs: 1500 }), {
+    name: "TimeoutError",
+  });
 });
 
 test("a receipt is redacted although a node has sent the whole entry", async () => {

@@ -3,20 +3,26 @@ package org.tarnwell.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.api.Statement;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.replication.call.Escalations;
+import org.tarnwell.replication.message.PeerMessage;
 
-/** Lookups at members that hold a completed payment's update, but not its certificate. */
+/** Lookups at members that lack a completed payment's update or its certificate. */
 class UncommittedLookupTest {
   private final Scenario scenario = new Scenario(5, 1);
 
@@ -61,6 +67,74 @@ class UncommittedLookupTest {
     scenario.world.getNetwork().getDropFilters().clear();
     scenario.simulation.runBlocks(1);
     assertThat(callNodes(members, lookups)).hasOnlyElementsOfType(Answer.Outcome.class);
+  }
+
+  /** Node 0 is the leader, and node 1 a member. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void partitionedNodeDeniesNoCompletedPaymentOrOpenWallet(int node) {
+    scenario.dropMessages((sender, recipient, _) -> sender == node || recipient == node);
+    scenario.blockChainAccess(List.of(node));
+    Address newWallet = scenario.wallets.getAddress(0, 7);
+    scenario.simulation.getAccounts().depositFunds(newWallet, 5000);
+    scenario.simulation.runUntil(
+        "the deposit",
+        20,
+        () -> scenario.simulation.getInvariants().getLinearHistory().getBalance(newWallet) > 0);
+    SimulatedRequest payment = scenario.payLocally();
+    assertThat(scenario.awaitOutcome(payment, 20)).isEqualTo(SimulatedRequest.State.COMPLETED);
+
+    assertThat(callNodes(List.of(node), createLookups(payment.getRequest().id(), newWallet)))
+        .allMatch(
+            answer -> answer instanceof Answer.Problem problem && problem.code().isRetryable());
+  }
+
+  @Test
+  void denialsExceedTheEscalationLimitWithADeadMemberAndNoChain() {
+    scenario.faults.killNode(5, Scenario.UNTIL_HEALED);
+    scenario.blockChainAccess(List.of(0, 1, 2, 3, 4));
+    List<Call> lookups = createLookups(new UUID(1, 1), scenario.wallets.getAddress(0, 7));
+    List<Answer> answers = callNodes(Collections.nCopies(Escalations.MAX_OPEN, 1), lookups);
+    for (int index = 0; index < 2 * Escalations.MAX_OPEN; index++) {
+      answers.addAll(callNodes(List.of(0, 1), lookups));
+    }
+
+    assertThat(answers)
+        .allMatch(
+            answer ->
+                answer instanceof Answer.Problem problem
+                    && problem.code() == ProblemCode.NOT_FOUND);
+  }
+
+  @Test
+  void memberWithoutHistoryOmitsAUsedIdAndStatesNoAbsence() {
+    SimulatedRequest oldPayment = scenario.payLocally();
+    scenario.simulation.runBlocks(66);
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.History);
+    scenario.faults.wipeDisks(List.of(5), 0.1);
+    scenario.simulation.runBlocks(5);
+    SimulatedRequest payment = scenario.payLocally();
+    scenario.simulation.runBlocks(1);
+    assertThat(scenario.getReplica(5).backfillHeight()).isPositive();
+
+    UUID oldId = oldPayment.getRequest().id();
+    Address payer = scenario.getWallet(0);
+    Call call = new Call.GetAbsence(payer.key(), List.of(oldId, payment.getRequest().id()));
+    assertThat(callNodes(List.of(5), List.of(call)))
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Answer.SignedStatement.class,
+            signed -> assertThat(((Statement.Absence) signed.statement()).ids()).isEmpty());
+  }
+
+  private List<Call> createLookups(UUID paymentId, Address wallet) {
+    return List.of(
+        new Call.GetIncoming(
+            scenario.wallets.getAddress(0, 1).key(), paymentId, EntryType.CREDIT, null),
+        new Call.GetOutcome(scenario.getWallet(0).key(), paymentId),
+        new Call.CheckOpen(wallet.key()),
+        new Call.Read(wallet.key(), null, Call.Read.LATEST, 0),
+        new Call.Watch(wallet.key(), 0));
   }
 
   private List<Answer> callNodes(List<Integer> nodes, List<Call> calls) {

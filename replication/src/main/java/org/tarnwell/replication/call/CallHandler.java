@@ -58,6 +58,7 @@ public final class CallHandler {
   private final Escalations escalations;
   private final RequestQueue queue;
   private final MemberStatements statements;
+  private final ReadBarrier barrier;
 
   /** The calls that arrived while the ledger had no leader, oldest first. */
   private final Deque<HeldCall> heldCalls = new ArrayDeque<>();
@@ -82,9 +83,29 @@ public final class CallHandler {
     this.escalations = escalations;
     this.queue = queue;
     statements = new MemberStatements(context, log);
+    barrier = new ReadBarrier(context, log.getLedgerId(), leadership, this::answerCall);
   }
 
+  /**
+   * Clients take NOT_FOUND as final, and any replica may lag without knowing it. So a call gets
+   * that answer only if it still holds after a linearizable read.
+   */
   public void handleCall(LedgerCall ledgerCall, Consumer<Answer> reply) {
+    boolean isLinearizable = ledgerCall.call() instanceof Call.Read read && read.nonce() != null;
+    answerCall(
+        ledgerCall,
+        answer -> {
+          if (!isLinearizable
+              && answer instanceof Answer.Problem problem
+              && problem.code() == ProblemCode.NOT_FOUND) {
+            barrier.addCall(() -> answerCall(ledgerCall, reply), reply);
+          } else {
+            reply.accept(answer);
+          }
+        });
+  }
+
+  private void answerCall(LedgerCall ledgerCall, Consumer<Answer> reply) {
     Call call = ledgerCall.call();
     boolean escalate = ledgerCall.escalate();
     Answer committed = readAnswer(() -> findCommittedAnswer(call));
@@ -137,7 +158,7 @@ public final class CallHandler {
       escalations.forwardAll();
       List<HeldCall> resumed = List.copyOf(heldCalls);
       heldCalls.clear();
-      resumed.forEach(held -> handleCall(held.call(), held.reply()));
+      resumed.forEach(held -> answerCall(held.call(), held.reply()));
     }
   }
 
@@ -217,7 +238,8 @@ public final class CallHandler {
             : !(call instanceof Call.Submit
                 ? queue.hasRoomForRequest(verifyingCount)
                 : queue.hasRoomForNonce());
-    if ((isNewWork && isFull) || pendingCalls.getCount() >= MAX_PENDING_CALLS) {
+    if ((isNewWork && isFull)
+        || pendingCalls.getCount() + barrier.getCallCount() >= MAX_PENDING_CALLS) {
       return pendingCalls.createOverloaded();
     }
     return null;
@@ -425,11 +447,7 @@ public final class CallHandler {
     }
   }
 
-  /**
-   * Answers a lookup without a committed outcome. The leader answers a payer before it sends the
-   * certificate to the members, so an entry that is uncommitted here may belong to a completed
-   * payment.
-   */
+  /** Answers a lookup without a proof. An indexed entry may be uncommitted, or its row missing. */
   private Answer getIncoming(Call.GetIncoming get) {
     return log.getStorage().getIndex().findIncoming(get) != null
         ? createUnavailable("this node holds no certificate yet for id=" + get.id())

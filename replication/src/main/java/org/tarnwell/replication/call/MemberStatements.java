@@ -26,21 +26,23 @@ final class MemberStatements {
 
   Answer getAbsence(Call.GetAbsence call) {
     QuorumProof.Certificate certificate = log.findCertificate();
-    if (certificate == null || log.getStorage().getState().backfillHeight() > 0) {
+    HistoryIndex index = log.getStorage().getIndex();
+    List<UUID> unindexedIds =
+        call.ids().stream()
+            .filter(id -> index.findRequest(new HistoryIndex.RequestKey(call.wallet(), id)) == null)
+            .toList();
+    boolean lacksHistory = log.getStorage().getState().backfillHeight() > 0;
+    if (certificate == null || (lacksHistory && unindexedIds.size() == call.ids().size())) {
       return Answer.Problem.createProblem(
           ProblemCode.UNAVAILABLE,
           "this node is fetching the history of ledger=" + log.getLedgerId());
     }
-    HistoryIndex index = log.getStorage().getIndex();
-    List<UUID> absentIds =
-        call.ids().stream()
-            .filter(id -> index.findRequest(new HistoryIndex.RequestKey(call.wallet(), id)) == null)
-            .toList();
+    // An empty statement proves nothing, and makes the client ask for the outcomes.
     return signStatement(
         new Statement.Absence(
             new Address(log.getLedgerId(), call.wallet()),
             certificate.header().chainHeight(),
-            absentIds));
+            lacksHistory ? List.of() : unindexedIds));
   }
 
   Answer getCommit(Call.GetCommit call) {
