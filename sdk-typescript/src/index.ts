@@ -32,7 +32,7 @@ export {
 } from "./errors.js";
 export type { HistoryPage } from "./history-reader.js";
 export { HttpTransport } from "./http.js";
-export { computeRefundId, createRequestId, deriveId } from "./ids.js";
+export { computeBatchUuid, computeRefundId, createRequestId, deriveId } from "./ids.js";
 export { decodeJson, formatJson, parseJson } from "./json.js";
 export {
   createKey,

@@ -177,7 +177,7 @@ test("stored batch: it outlasts the unlock of a replaced key, and the new key pa
   const key = createKeyForWallet(wallet.address, "signing");
   await wallet.rotateKey(key);
   // The balance's read stays unanswered, so the panel remains and shows when the run has ended.
-  await blockCalls(page, '"limit":25');
+  await blockCalls(page, '"after":"0","limit":0');
   await unlockWallet(page);
   await waitForText(panel, "The batch has stopped. This key no longer has access");
   await reloadUnblocked(page);
@@ -242,3 +242,64 @@ test("stored batch: Do not continue also stops the run of another tab", async ()
   assert.equal(await payee.getBalance(), 5n);
   await page.context().close();
 });
+
+for (const isKeyedByName of [false, true]) {
+  test(`stored batch: a name in another case replaces it, with isKeyedByName=${isKeyedByName}`, async () => {
+    const [{ page }, payee] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
+    const panel = page.locator("#batch");
+    const text = `${HEADER}${payee.address},10,\n`;
+    await reviewFile(panel, `${text}${payee.address},700,\n`);
+    await waitForText(panel, "2 to pay");
+    await page.clock.install();
+    await blockCalls(page, '"kind"');
+    await confirmPayment(panel);
+    await advanceClockUntil(panel.getByText("This batch is unfinished"));
+    await page.clock.setSystemTime(Date.now());
+    const listKeys = () =>
+      page.evaluate(() => Object.keys(localStorage).filter((key) => key.includes("/batch/")));
+    const [key, ...otherKeys] = await listKeys();
+    assert.ok(key && otherKeys.length === 0);
+    if (isKeyedByName) {
+      await page.evaluate((key) => {
+        const record = `${localStorage.getItem(key)}`;
+        localStorage.removeItem(key);
+        localStorage.setItem(key.replace(/[^/]+$/, "Payroll January"), record);
+      }, key);
+    }
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await reviewFile(panel, text, "payroll  january");
+    await confirmPayment(panel);
+    await waitForText(panel, /^1 paid/);
+    assert.deepEqual(await listKeys(), []);
+    assert.equal(await panel.locator(".batch-run").count(), 1);
+    assert.equal(await payee.getBalance(), 10n);
+    await page.context().close();
+  });
+}
+
+for (const names of [["May"], ["May", "may"]]) {
+  test(`stored batch: only an unambiguous record of an earlier page continues, with names=${names}`, async () => {
+    const [{ page, wallet }, payee] = await Promise.all([
+      openFundedWallet(900n),
+      createSdkWallet(),
+    ]);
+    await clickButton(page, "Lock");
+    await page.evaluate(
+      ({ names, from, to }) => {
+        const prefix = Object.keys(localStorage)
+          .find((key) => key.endsWith("/key"))
+          ?.slice(0, -3);
+        for (const [index, name] of names.entries()) {
+          const record = { name, maxFee: "1", rows: [[2, to, `${10 + index}`, ""]] };
+          localStorage.setItem(`${prefix}batch/${from}/${name}`, JSON.stringify(record));
+        }
+      },
+      { names, from: wallet.address, to: payee.address },
+    );
+    await unlockWallet(page);
+    const isAmbiguous = names.length > 1;
+    await waitForText(page.locator("#batch"), isAmbiguous ? "several versions" : /^1 paid/);
+    assert.equal(await payee.getBalance(), isAmbiguous ? 0n : 10n);
+    await page.context().close();
+  });
+}

@@ -191,11 +191,14 @@ test("a recovery key from elsewhere is a warning, and blocks a rotation until it
 test("a key is replaced although the wallet's first entry is unavailable", async () => {
   const { page, wallet } = await openFundedWallet(5n);
   await page.route("**/v1/batch", (route) =>
-    /"after":"0","limit":[1-9]/.test(`${route.request().postData()}`)
+    /"after":"(0|-1)","limit":[1-9]/.test(`${route.request().postData()}`)
       ? route.abort()
       : route.continue(),
   );
+  await page.reload();
+  await unlockWallet(page);
   const replacePanel = await expandPanel(page, "#replace-key");
+  await page.getByText("Waiting for earlier entries.").waitFor();
   await replacePanel.getByLabel("Passphrase").fill(PASSPHRASE);
   await clickButton(replacePanel, "Replace key");
   await waitUntil(() => wallet.getBalance().then(() => false, isUnauthorized));

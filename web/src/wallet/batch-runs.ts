@@ -1,12 +1,14 @@
 // A batch is stored while it is being paid, so that any unlocked tab continues it after a reload.
 import {
   BatchInUseError,
+  computeBatchUuid,
   FormatError,
   InsufficientFundsError,
   InvalidRowError,
   type RequestResult,
 } from "@tarnwell/sdk";
 import { useEffect, useMemo, useState } from "preact/hooks";
+import { InputError } from "../messages.js";
 import type { BatchRow } from "./batch-file.js";
 import type { Session } from "./session.js";
 import { useStorageVersion, type WalletStorage } from "./wallet-storage.js";
@@ -85,12 +87,26 @@ function parseBatch(id: string, text: string): PendingBatch {
   };
 }
 
-/** Returns each batch's id and text. */
-export function loadPendingBatches(storage: WalletStorage, address: string) {
+/** An earlier page may have stored a name that is now invalid. Its run reports that error. */
+function normalizeBatchId(id: string): string {
+  try {
+    return computeBatchUuid(id);
+  } catch {
+    return id;
+  }
+}
+
+/** Earlier pages keyed a record by the typed name, so one batch may have several. */
+function listBatchRecords(storage: WalletStorage, address: string) {
   return storage
     .listRecords("batch")
     .filter(([key]) => key.startsWith(`${address}/`))
-    .map(([key, text]) => [key.slice(address.length + 1), text] as const);
+    .map(([key, text]) => ({ key, text, id: normalizeBatchId(key.slice(address.length + 1)) }));
+}
+
+/** Returns a record's text for each batch UUID. */
+export function loadPendingBatches(storage: WalletStorage, address: string): Map<string, string> {
+  return new Map(listBatchRecords(storage, address).map(({ id, text }) => [id, text]));
 }
 
 export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
@@ -103,12 +119,20 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
     () => new BroadcastChannel(`tarnwell/abandon/${wallet.address}`),
     [],
   );
-  const getRecordKey = (id: string) => `${wallet.address}/${id}`;
   const dismissFinishedRuns = () =>
     setRuns((current) => current.filter(({ id }) => startedIds.has(id)));
 
+  function listOwnRecords(id: string) {
+    return listBatchRecords(storage, wallet.address).filter((record) => record.id === id);
+  }
+
+  function removeRecords(id: string, retainedKey?: string) {
+    for (const { key } of listOwnRecords(id))
+      if (key !== retainedKey) storage.removeRecord("batch", key);
+  }
+
   function abandonRun({ id }: BatchRun) {
-    storage.removeRecord("batch", getRecordKey(id));
+    removeRecords(id);
     abandonChannel.postMessage(id);
     abortRun(id);
   }
@@ -133,6 +157,8 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
     startedIds.add(id);
     updateRun({});
     try {
+      if (listOwnRecords(id).length > 1)
+        throw new InputError("This browser holds several versions of it. Review the current file.");
       await storage.flushWrites();
       const results = await wallet.sendBatch(
         {
@@ -152,8 +178,7 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
       updateRun({ error });
     }
     if (runSignal.aborted || isInterrupted(run)) return;
-    if (storage.loadRecord("batch", getRecordKey(id)) === text)
-      storage.removeRecord("batch", getRecordKey(id));
+    if (loadPendingBatches(storage, wallet.address).get(id) === text) removeRecords(id);
     startedIds.delete(id);
   }
 
@@ -174,8 +199,11 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
   function startRun(batch: PendingBatch) {
     const text = formatBatch(batch);
     storage.requireKeyFile(keyFile);
-    storage.saveRecord("batch", getRecordKey(batch.id), text);
-    runBatch(batch, text, false);
+    const id = computeBatchUuid(batch.id);
+    const key = `${wallet.address}/${id}`;
+    storage.saveRecord("batch", key, text);
+    removeRecords(id, key);
+    runBatch({ ...batch, id }, text, false);
   }
 
   return { runs, startRun, abandonRun, dismissFinishedRuns };

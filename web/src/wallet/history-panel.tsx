@@ -23,7 +23,7 @@ interface Search {
   error?: unknown;
 }
 
-export function HistoryPanel(context: RefundContext) {
+export function HistoryPanel({ isPending, ...context }: RefundContext & { isPending: boolean }) {
   const { newestEntries } = context;
   const { wallet, signal } = context.session;
   /** The page that the user has turned back to. */
@@ -105,6 +105,7 @@ export function HistoryPanel(context: RefundContext) {
           <HistoryEntry key={`${entry.sequence}`} entry={entry} {...context} />
         ))}
       </ul>
+      {isPending && !search && <p class="muted">Waiting for earlier entries.</p>}
       <p class="controls">
         {(search || olderEntries) && (
           <button

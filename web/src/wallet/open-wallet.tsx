@@ -117,6 +117,7 @@ export function OpenWallet({ session, ledgers, parameters, onKey, children }: Pr
       <HistoryPanel
         session={session}
         newestEntries={state.newestEntries}
+        isPending={state.isHistoryPending === true}
         fee={fee}
         balance={balance}
         onRefund={attempts.startAttempt}

@@ -9,7 +9,7 @@ export function describeUnfinishedWork(storage: WalletStorage, address: string) 
   const attempts = loadAttempts(storage, address).filter((attempt) => !isFinished(attempt));
   const parts = [
     formatCount(attempts.length, "payment", "payments"),
-    formatCount(loadPendingBatches(storage, address).length, "batch", "batches"),
+    formatCount(loadPendingBatches(storage, address).size, "batch", "batches"),
   ].filter(Boolean);
   return parts.length > 0
     ? `This wallet has ${parts.join(" and ")} in this browser. Do not pay again: paying continues whenever the wallet is unlocked here.`

@@ -89,6 +89,9 @@ class WalletRepeatIT {
     private final Transport network = new JdkTransport();
     private final CompletableFuture<Boolean> refusal = new CompletableFuture<>();
 
+    /** Whether a page of several newest entries includes a lost one. */
+    private volatile boolean isHistoryShort;
+
     @Override
     public void sendExchange(Exchange exchange, ResponseHandler handler) {
       if (exchange.uri().getPath().equals("/v1/batch")
@@ -97,7 +100,10 @@ class WalletRepeatIT {
                   call ->
                       call.call() instanceof Call.GetAbsence
                           || (call.call() instanceof Call.Read read
-                              && read.after() == 0
+                              && (read.after() == 0
+                                  || (isHistoryShort
+                                      && read.after() == Call.Read.LATEST
+                                      && read.limit() > 1))
                               && read.limit() > 0))) {
         refusal.complete(true);
         handler.onFailure(new IOException("history gap"));
@@ -679,6 +685,19 @@ class WalletRepeatIT {
           wallet.depositFunds(RequestIds.createId(), wallet.getSigner(), 100);
       CompletableFuture.anyOf(deposit, transport.refusal).join();
       expectFailure("gap-blocks-deposit-with-id", () -> assertThat(deposit).isCompleted());
+    }
+  }
+
+  @Test
+  void depositOfAShortHistoryAndItsRepeatCompleteDuringAGap() throws Exception {
+    cluster.runWallet("withdraw", payer, "--amount", 200).requireSuccess();
+    HistoryGapTransport transport = new HistoryGapTransport();
+    transport.isHistoryShort = true;
+    try (NetworkClient client = transport.openClient()) {
+      Wallet wallet = client.loadWallet(payer);
+      var entry = wallet.depositFunds(wallet.getSigner(), 100).join();
+      assertThat(wallet.depositFunds(entry.id(), wallet.getSigner(), 100).join()).isEqualTo(entry);
+      assertThat(transport.refusal).isNotDone();
     }
   }
 

@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
@@ -33,7 +35,7 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
     HistoryReader history = client.getHistoryReader();
     boolean isOrderApplied = false;
     try {
-      WalletView latest = history.readLatest(wallet, deadlineNs);
+      WalletView state = readNewestEntries(0, deadlineNs);
       AccountOrder.Deposit deposit = new AccountOrder.Deposit(wallet.address(), amount);
       PublicKey key = account.getPublicKey();
       AppliedOrder earlier = null;
@@ -51,15 +53,24 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
               ? earlier
               : new AppliedOrder(key, chain.applyOrder(id, account, deposit, deadlineNs));
       isOrderApplied = true;
-      return history.followUntil(
-          wallet,
-          history.findCursor(
-              wallet, latest, deadlineNs, entry -> entry.chainHeight() >= order.height),
-          deadlineNs,
+      Predicate<Result.WalletEntry> isDeposit =
           entry ->
               entry.type() == EntryType.DEPOSIT
                   && entry.id().equals(id)
-                  && Objects.requireNonNull(entry.counterparty()).key().equals(order.account));
+                  && Objects.requireNonNull(entry.counterparty()).key().equals(order.account);
+      long cursor = state.cursor();
+      if (state.header().chainHeight() >= order.height) {
+        for (Result.WalletEntry newest : readNewestEntries(1, deadlineNs).entries()) {
+          if (isDeposit.test(newest)) {
+            return newest;
+          }
+        }
+        WalletView latest = history.readLatest(wallet, deadlineNs);
+        cursor =
+            history.findCursor(
+                wallet, latest, deadlineNs, entry -> entry.chainHeight() >= order.height);
+      }
+      return history.followUntil(wallet, cursor, deadlineNs, isDeposit);
     } catch (ClientException exception) {
       // A key that was replaced during the call cannot read the entry, so the outcome is unknown.
       throw exception.getCode() == ProblemCode.TIMEOUT
@@ -70,6 +81,12 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
                   .formatted(id, exception.getMessage()))
           : exception;
     }
+  }
+
+  /** A node refuses the whole page if one of its entries is lost. */
+  private WalletView readNewestEntries(int count, long deadlineNs) throws InterruptedException {
+    return Scheduler.awaitResult(
+        client.getHistoryReader().readPage(wallet, true, Call.Read.LATEST, count, deadlineNs));
   }
 
   /**
