@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.wallet.Action;
@@ -51,6 +53,28 @@ class ForgottenIdTest {
     assertThat(scenario.getBalance(0)).isEqualTo(balance);
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 8))
         .isEqualTo(SimulatedRequest.State.COMPLETED);
+  }
+
+  @Test
+  void membersWithADamagedHeaderOfThePaymentCommitNoRepeatAndRepairIt() {
+    Scenario scenario = new Scenario(3, 1);
+    SignedRequest first = signPayment(scenario);
+    scenario.awaitOutcome(scenario.wallets.submitRequest(first), 1);
+    Bytes key = Bytes.wrapArray(Table.HEADER.createKey(0, scenario.getCommittedHead().height()));
+    DamagedHeaderTest.sendPaymentsPastASnapshot(scenario);
+    scenario.simulation.runBlocks(BLOCKS_PAST_REPLAY_WINDOW);
+    List<Set<Bytes>> damagedKeys =
+        Stream.of(2, 3)
+            .map(node -> scenario.world.getNode(node).getDisk().getDamagedKeys())
+            .toList();
+    damagedKeys.forEach(keys -> keys.add(key));
+    long balance = scenario.getBalance(0);
+
+    proposeRepeat(scenario, first);
+    scenario.simulation.runBlocks(8);
+
+    assertThat(scenario.getBalance(0)).isEqualTo(balance);
+    assertThat(damagedKeys).allMatch(Set::isEmpty);
   }
 
   /**

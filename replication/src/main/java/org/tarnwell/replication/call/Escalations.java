@@ -192,11 +192,7 @@ public final class Escalations {
   private Admission checkRequest(SignedRequest signed) {
     Ledger ledger = log.findLedger();
     // The state forgets an id after its replay window, but the leader's index does not.
-    if (ledger == null
-        || log.getStorage()
-                .getIndex()
-                .findRequest(HistoryIndex.RequestKey.createKey(signed.request()))
-            != null) {
+    if (ledger == null || log.mayHaveOutcome(HistoryIndex.RequestKey.createKey(signed.request()))) {
       return Admission.DUPLICATE;
     }
     return ledger.checkEscalation(signed, context.chain());

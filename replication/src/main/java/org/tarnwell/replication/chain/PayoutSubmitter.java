@@ -4,10 +4,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.PayoutApproval;
@@ -48,6 +52,9 @@ public final class PayoutSubmitter {
   /** The factor by which each search for older entries reaches further back. */
   private static final int LOOKBACK_FACTOR = 8;
 
+  /** The total of a damaged header. */
+  private static final long UNKNOWN_TOTAL = -1;
+
   /** foundAt is the chain height at which this process first saw the entry. */
   private record Payout(Location location, long amount, long chainHeight, long foundAt) {}
 
@@ -65,6 +72,9 @@ public final class PayoutSubmitter {
   private final Map<Hash, Payout> untracked = new HashMap<>();
 
   private final Set<Hash> submitted = new HashSet<>();
+
+  /** The scanned heights whose results await a repair, least recently read first. */
+  private final SequencedSet<Long> damagedHeights = new LinkedHashSet<>();
 
   /** The entries of the updates with scanFloor < height <= scannedHeight have been read. */
   private long scanFloor = Long.MAX_VALUE;
@@ -104,6 +114,7 @@ public final class PayoutSubmitter {
       submitted.clear();
       unpaid.keySet().removeIf(hash -> chain.isPaid(ledger, hash));
       untracked.keySet().removeIf(hash -> chain.isPaid(ledger, hash));
+      retryDamagedUpdates();
     }
     if (unpaidAmount <= 0) {
       return;
@@ -175,6 +186,14 @@ public final class PayoutSubmitter {
     }
   }
 
+  private void retryDamagedUpdates() {
+    int retryCount = Math.min(damagedHeights.size(), MAX_SCANNED_UPDATES_PER_CALL);
+    for (int count = 0; count < retryCount; count++) {
+      addEntries(damagedHeights.removeFirst());
+      dropExcessEntries();
+    }
+  }
+
   private boolean isDroppedEntryDue() {
     return droppedAmount > 0
         && (unpaid.size() < MAX_SUBMISSIONS_PER_BLOCK || chainHeight >= droppedAt + RESCAN_BLOCKS);
@@ -184,16 +203,17 @@ public final class PayoutSubmitter {
     scanFloor = floor;
     scannedHeight = floor;
     droppedAmount = 0;
+    damagedHeights.clear();
   }
 
-  /** Returns the first update after scannedHeight that raises the total, or else lastHeight. */
+  /** Returns the first update after scannedHeight that may raise the total, or else lastHeight. */
   private long findNextWithdrawalHeight(long lastHeight) {
     long total = getWithdrawnTotal(scannedHeight);
     long low = scannedHeight + 1;
     long high = lastHeight;
     while (low < high) {
       long middle = (low + high) >>> 1;
-      if (getWithdrawnTotal(middle) > total) {
+      if (total == UNKNOWN_TOTAL || getWithdrawnTotal(middle) != total) {
         high = middle;
       } else {
         low = middle + 1;
@@ -202,18 +222,33 @@ public final class PayoutSubmitter {
     return low;
   }
 
-  /** Returns the ledger's total at height, or 0 below the stored updates. */
+  /** Returns the ledger's total at height, 0 below the stored updates, or UNKNOWN_TOTAL. */
   private long getWithdrawnTotal(long height) {
-    LedgerLog.SignedHeader stored = log.findHeader(height);
-    return stored == null ? 0 : stored.header().totals().withdrawn();
+    return log.getDamagedUpdates()
+        .readOrDefault(
+            () -> {
+              LedgerLog.SignedHeader stored = log.findHeader(height);
+              return stored == null ? 0 : stored.header().totals().withdrawn();
+            },
+            UNKNOWN_TOTAL);
+  }
+
+  /** Returns null, and requests a repair, if reader meets a damaged update. */
+  private <T> @Nullable T readIfIntact(Supplier<@Nullable T> reader) {
+    return log.getDamagedUpdates().<@Nullable T>readOrDefault(reader, null);
   }
 
   /** Returns the number of withdrawals in the update. */
   private int addEntries(long height) {
-    if (getWithdrawnTotal(height) == getWithdrawnTotal(height - 1)) {
+    long total = getWithdrawnTotal(height);
+    if (total != UNKNOWN_TOTAL && total == getWithdrawnTotal(height - 1)) {
       return 0;
     }
-    List<Result> results = log.getResults().listResults(height);
+    List<Result> results = readIfIntact(() -> log.getResults().listResults(height));
+    if (results == null) {
+      damagedHeights.add(height);
+      return 0;
+    }
     int entryCount = 0;
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index) instanceof Result.WalletEntry entry
@@ -254,9 +289,11 @@ public final class PayoutSubmitter {
 
   /** Submits the entry's proof if the chain would accept it, or else this member's approval. */
   private void submitPayout(Location location) {
-    HeaderProof header = log.findHeaderProof(location.height());
+    HeaderProof header = readIfIntact(() -> log.findHeaderProof(location.height()));
     ResultProof proof =
-        header == null || !isAccepted(header) ? null : log.getResults().findProof(location, header);
+        header == null || !isAccepted(header)
+            ? null
+            : readIfIntact(() -> log.getResults().findProof(location, header));
     Transaction withdrawal = proof == null ? null : new Transaction.Withdrawal(proof.redact());
     if (withdrawal != null
         && Encoding.encodeValue(Transaction.class, withdrawal).length
@@ -265,7 +302,7 @@ public final class PayoutSubmitter {
       return;
     }
     EpochRecord epoch = Objects.requireNonNull(chain.findCurrentEpoch(ledger));
-    Result entry = log.getResults().findResult(location);
+    Result entry = readIfIntact(() -> log.getResults().findResult(location));
     if (entry != null && epoch.findSeat(self) != null) {
       Signature signature =
           signer.signRecord(new PayoutApproval(ledger, epoch.epoch(), entry.computeHash()));

@@ -70,7 +70,7 @@ public final class LedgerHead implements LogView {
     this.unchecked = new UncheckedSignatures(context.host());
     this.epochs = new LedgerEpochs(context, ledgerId);
     this.log = new LedgerLog(context.store(), ledgerId, createIndexSeed(context));
-    this.damagedUpdates = new DamagedUpdates(context.store(), log, ledgerId);
+    this.damagedUpdates = log.getDamagedUpdates();
     this.snapshots = new SnapshotStore(context.store(), ledgerId);
     this.lastCommitMicros = context.getTimeMicros();
   }
@@ -296,9 +296,23 @@ public final class LedgerHead implements LogView {
     if (execution != null) {
       return execution.header();
     }
-    LedgerLog.SignedHeader signed =
-        height < 1 || height > getHeight() ? null : log.findHeader(height);
+    LedgerLog.SignedHeader signed = height < 1 || height > getHeight() ? null : readHeader(height);
     return signed == null ? null : signed.header();
+  }
+
+  /**
+   * Until its repair, a damaged header below the snapshot is absent, like one that awaits a
+   * backfill. Callers rely on every later header, so its damage stops the node.
+   */
+  private LedgerLog.@Nullable SignedHeader readHeader(long height) {
+    LedgerLog.SignedHeader signed =
+        damagedUpdates.<LedgerLog.@Nullable SignedHeader>readOrDefault(
+            () -> log.findHeader(height), null);
+    if (signed != null) {
+      return signed;
+    }
+    SnapshotManifest manifest = snapshots.findManifest();
+    return manifest != null && height < manifest.header().height() ? null : log.findHeader(height);
   }
 
   /** Returns whether the state is at update or a descendant of it. */
@@ -313,7 +327,7 @@ public final class LedgerHead implements LogView {
 
   /** Returns the proposal of the stored update at height. It costs a check per participant. */
   public @Nullable SignedAttestation findProposal(long height) {
-    LedgerLog.SignedHeader signed = height < 1 ? null : log.findHeader(height);
+    LedgerLog.SignedHeader signed = height < 1 ? null : readHeader(height);
     EpochRecord epoch = signed == null ? null : epochs.findEpoch(signed.header().epoch());
     return signed == null || epoch == null
         ? null

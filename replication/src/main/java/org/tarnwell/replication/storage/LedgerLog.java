@@ -48,6 +48,7 @@ public final class LedgerLog {
   private final Rows rows;
   private final int ledger;
   private final ResultStore results;
+  private final DamagedUpdates damagedUpdates;
   private final long indexSeed;
   private final LruCache<Long, HeaderProof> headerProofs = new LruCache<>(16);
   private @Nullable HistoryIndex index;
@@ -68,6 +69,7 @@ public final class LedgerLog {
     this.rows = new Rows(store);
     this.ledger = ledger;
     this.results = new ResultStore(rows, ledger);
+    this.damagedUpdates = new DamagedUpdates(store, this, ledger);
     this.indexSeed = indexSeed;
     State stored = rows.findRow(State.class, Table.LOG_STATE.createKey(ledger));
     this.state = stored == null ? new State(0, 0, 0, Hash.ZERO, 0, 0) : stored;
@@ -120,6 +122,10 @@ public final class LedgerLog {
   /** Stores or merges a part of the index, in about a millisecond. */
   public void runMaintenance() {
     getIndex().getLocations().runMaintenance();
+  }
+
+  public DamagedUpdates getDamagedUpdates() {
+    return damagedUpdates;
   }
 
   public ResultStore getResults() {

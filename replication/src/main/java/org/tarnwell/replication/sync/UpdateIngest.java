@@ -34,6 +34,7 @@ import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.UncheckedSignatures;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.HistoryIndex.RequestKey;
+import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.Location;
 
 /** Verifies updates from peers, several at a time, and executes them in order. */
@@ -382,7 +383,9 @@ public final class UpdateIngest {
       isAwaitingIdCheck = true;
       return false;
     }
-    if (candidate.stage == Stage.VERIFIED && repeatsForgottenId(candidate.update)) {
+    if (candidate.stage == Stage.VERIFIED
+        && log.getDamagedUpdates()
+            .readOrDefault(() -> repeatsForgottenId(candidate.update), true)) {
       candidate.stage = Stage.REPEATED_ID;
       context.host().logEvent("repeated_id", log.getLedgerId(), "height=" + header.height());
       return false;
@@ -459,8 +462,10 @@ public final class UpdateIngest {
     for (SignedRequest signed : UncheckedSignatures.listRequests(update)) {
       Location first =
           log.getStorage().getIndex().findRequest(RequestKey.createKey(signed.request()));
-      Header applied = first == null ? null : log.findHeader(first.height());
-      if (applied != null && applied.chainHeight() < minRememberedHeight) {
+      // LedgerHead.findHeader would report a damaged header as absent.
+      LedgerLog.SignedHeader applied =
+          first == null ? null : log.getStorage().findHeader(first.height());
+      if (applied != null && applied.header().chainHeight() < minRememberedHeight) {
         return true;
       }
     }

@@ -62,7 +62,9 @@ public final class CertificateSubmitter {
     int currentEpoch = log.getEpochs().getRecord().currentEpoch();
     // Once a pending epoch has committed an update, the handover is not the newest certificate.
     return log.getId().epoch() > currentEpoch
-        ? log.getStorage().findLastCertificate(currentEpoch)
+        ? log.getDamagedUpdates()
+            .<@Nullable Certificate>readOrDefault(
+                () -> log.getStorage().findLastCertificate(currentEpoch), null)
         : log.findCertificate();
   }
 

@@ -18,6 +18,7 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
@@ -136,6 +137,49 @@ class PayoutSubmitterTest {
   private void retireEpoch() {
     fixture.requestEpoch(0, EpochRequest.Kind.RENEW);
     fixture.runSubmitters(Limits.ENDED_EPOCH_BLOCKS + 3, _ -> false, _ -> true);
+  }
+
+  private void damageUpdates(long fromHeight, long toHeight) {
+    for (long height = fromHeight; height <= toHeight; height++) {
+      for (byte[] key :
+          List.of(
+              Table.HEADER.createKey(0, height),
+              Table.CERTIFICATE.createKey(0, height),
+              Table.RESULT_BLOCK.beginKey(0, 12).putLong(height).putInt(0).array())) {
+        fixture.store.getDamagedKeys().add(Bytes.wrapArray(key));
+      }
+    }
+  }
+
+  @Test
+  void damagedUpdatesDelayOnlyTheirOwnWithdrawalsUntilTheRepair() {
+    for (long amount : List.of(1L, 10L, 100L)) {
+      appendUpdate(1, amount, true);
+      appendEmptyUpdates(49);
+    }
+    damageUpdates(2, 100);
+    startNodes();
+
+    runBlocks(8, 0);
+    assertThat(getPaidAmount()).isEqualTo(101);
+    assertThat(log.getDamagedUpdates().pollHeight()).isEqualTo(100);
+
+    fixture.store.getDamagedKeys().clear();
+    runBlocks(5, 0);
+    assertThat(getPaidAmount()).isEqualTo(111);
+  }
+
+  @Test
+  void withdrawalWithADamagedCertificateIsPaidByApproval() {
+    appendUpdate(1, false);
+    appendEmptyUpdates(1);
+    appendEmptyUpdates(1);
+    damageUpdates(2, 2);
+    startNodes();
+
+    runBlocks(5, 0);
+
+    assertThat(getPaidAmount()).isEqualTo(1);
   }
 
   @Test
