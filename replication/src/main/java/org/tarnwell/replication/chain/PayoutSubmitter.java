@@ -10,8 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.PayoutApproval;
@@ -233,18 +231,14 @@ public final class PayoutSubmitter {
             UNKNOWN_TOTAL);
   }
 
-  /** Returns null, and requests a repair, if reader meets a damaged update. */
-  private <T> @Nullable T readIfIntact(Supplier<@Nullable T> reader) {
-    return log.getDamagedUpdates().<@Nullable T>readOrDefault(reader, null);
-  }
-
   /** Returns the number of withdrawals in the update. */
   private int addEntries(long height) {
     long total = getWithdrawnTotal(height);
     if (total != UNKNOWN_TOTAL && total == getWithdrawnTotal(height - 1)) {
       return 0;
     }
-    List<Result> results = readIfIntact(() -> log.getResults().listResults(height));
+    List<Result> results =
+        log.getDamagedUpdates().readIfIntact(() -> log.getResults().listResults(height));
     if (results == null) {
       damagedHeights.add(height);
       return 0;
@@ -289,11 +283,13 @@ public final class PayoutSubmitter {
 
   /** Submits the entry's proof if the chain would accept it, or else this member's approval. */
   private void submitPayout(Location location) {
-    HeaderProof header = readIfIntact(() -> log.findHeaderProof(location.height()));
+    HeaderProof header =
+        log.getDamagedUpdates().readIfIntact(() -> log.findHeaderProof(location.height()));
     ResultProof proof =
         header == null || !isAccepted(header)
             ? null
-            : readIfIntact(() -> log.getResults().findProof(location, header));
+            : log.getDamagedUpdates()
+                .readIfIntact(() -> log.getResults().findProof(location, header));
     Transaction withdrawal = proof == null ? null : new Transaction.Withdrawal(proof.redact());
     if (withdrawal != null
         && Encoding.encodeValue(Transaction.class, withdrawal).length
@@ -302,7 +298,8 @@ public final class PayoutSubmitter {
       return;
     }
     EpochRecord epoch = Objects.requireNonNull(chain.findCurrentEpoch(ledger));
-    Result entry = readIfIntact(() -> log.getResults().findResult(location));
+    Result entry =
+        log.getDamagedUpdates().readIfIntact(() -> log.getResults().findResult(location));
     if (entry != null && epoch.findSeat(self) != null) {
       Signature signature =
           signer.signRecord(new PayoutApproval(ledger, epoch.epoch(), entry.computeHash()));

@@ -305,9 +305,7 @@ public final class LedgerHead implements LogView {
    * backfill. Callers rely on every later header, so its damage stops the node.
    */
   private LedgerLog.@Nullable SignedHeader readHeader(long height) {
-    LedgerLog.SignedHeader signed =
-        damagedUpdates.<LedgerLog.@Nullable SignedHeader>readOrDefault(
-            () -> log.findHeader(height), null);
+    LedgerLog.SignedHeader signed = damagedUpdates.readIfIntact(() -> log.findHeader(height));
     if (signed != null) {
       return signed;
     }

@@ -108,7 +108,13 @@ public final class PeerRequests {
     if (admitRequest(peer)) {
       List<PeerMessage.History> pages = archive.listHistoryPages(fetch);
       if (replica != null) {
-        replica.parts.log.getDamagedUpdates().recordFetch(fetch.throughHeight(), !pages.isEmpty());
+        replica
+            .parts
+            .log
+            .getDamagedUpdates()
+            .recordFetch(
+                fetch.throughHeight(),
+                pages.stream().map(page -> page.updates().getFirst().update().header()).toList());
       }
       for (PeerMessage page : pages) {
         chargeResponse(peer, page);

@@ -1,7 +1,9 @@
 package org.tarnwell.replication.storage;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,12 +45,22 @@ public final class DamagedUpdates {
         });
   }
 
-  /** Records whether a peer's request for the history through height got a response. */
-  public void recordFetch(long height, boolean isServed) {
+  /** As {@link #readOrDefault} with the fallback null. */
+  public <T> @Nullable T readIfIntact(Supplier<@Nullable T> reader) {
+    return readOrDefault(() -> Optional.<T>ofNullable(reader.get()), Optional.<T>empty())
+        .orElse(null);
+  }
+
+  /**
+   * Records whether a peer's request for the history through height got the update of this log. A
+   * quarantined store may have supplied a fork's, which the peer discards.
+   */
+  public void recordFetch(long height, List<Header> servedHeaders) {
     if (height < unservedHeight) {
       return;
     }
-    if (isServed) {
+    if (servedHeaders.stream()
+        .anyMatch(header -> Hashing.hashRecord(header).equals(findHash(height)))) {
       unservedHeight = 0;
     } else if (height > log.getState().backfillHeight()
         && height <= log.getState().certifiedHeight()) {

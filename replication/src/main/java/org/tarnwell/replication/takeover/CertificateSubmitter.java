@@ -63,8 +63,7 @@ public final class CertificateSubmitter {
     // Once a pending epoch has committed an update, the handover is not the newest certificate.
     return log.getId().epoch() > currentEpoch
         ? log.getDamagedUpdates()
-            .<@Nullable Certificate>readOrDefault(
-                () -> log.getStorage().findLastCertificate(currentEpoch), null)
+            .readIfIntact(() -> log.getStorage().findLastCertificate(currentEpoch))
         : log.findCertificate();
   }
 

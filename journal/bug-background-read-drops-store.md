@@ -1,0 +1,24 @@
+# A node's own read of a damaged old update dropped its store
+
+**Status:** fixed.
+
+**Found by** a reviewer, from the code of the payout scan. A developer repeated it on real processes, and found the other reads.
+
+**How it showed.** A quarter of the operator's archive was zeroed, below its snapshot. If that range held an unpaid withdrawal, or the start of the current epoch, the node moved its whole store aside and recovered from its peers.
+With damage on several nodes, each would do so.
+
+**Cause.** [Calls and peers' requests](bug-history-read-drops-every-store.md) tolerate damage, but these reads did not:
+
+| read | now, on damage |
+| --- | --- |
+| `PayoutSubmitter`: headers, results and proofs | Pays the other withdrawals, and reads up to 32 damaged updates again per block. Without a proof, members approve. |
+| `LedgerHead.findHeader` and `findProposal`: an epoch's start at every block, and any height that a peer names | A header below the snapshot is absent, as it is during a backfill. |
+| `UpdateIngest` and `Escalations`: the first use of a request id | The id counts as used. |
+| `CertificateSubmitter`: a binary search of all certificates | Submits nothing in that call. |
+
+**Fix.** As in the table. Each of these reads also starts the update's repair from a peer.
+
+**Cost.** A withdrawal waits while its results are damaged on the leader and most members. A damaged header at or above the snapshot still replaces the store.
+
+**Test.** `PayoutSubmitterTest.damagedUpdatesDelayOnlyTheirOwnWithdrawalsUntilTheRepair` and `withdrawalWithADamagedCertificateIsPaidByApproval`, `DamagedHeaderTest` and `ForgottenIdTest.membersWithADamagedHeaderOfThePaymentCommitNoRepeatAndRepairIt` fail without the fix.
+The guards in `Escalations` and `CertificateSubmitter` have no test with damage.
