@@ -5,8 +5,10 @@ import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 
 final class SeatScenariosTest {
@@ -47,5 +49,25 @@ final class SeatScenariosTest {
 
     expectFailure(
         "j28-minority-pauses-ledger", () -> assertThat(scenario.listOutcomes()).isEmpty());
+  }
+
+  @Test
+  void deadMemberIsReplacedAfterMostOperatorsWereDeposed() {
+    Topology topology = Topology.createTopology(3);
+    Scenario scenario = new Scenario(topology, 1);
+    for (int node = 3; node < topology.operatorCount(); node++) {
+      scenario.faults.stopNode(node, 45);
+      scenario.simulation.runBlocks(55);
+    }
+    assertThat(scenario.listMembers()).containsExactly(0, 1, 2);
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 2))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+
+    scenario.faults.killNode(2, Scenario.UNTIL_HEALED);
+    scenario.simulation.runBlocks(15);
+
+    expectFailure(
+        "depositions-leave-no-candidate",
+        () -> assertThat(scenario.listMembers()).doesNotContain(2));
   }
 }
