@@ -52,8 +52,9 @@ export type RequestResult = {
 /**
  * The chain height through which a majority must state an id's absence. With "current", a node must
  * also answer not_found, which follows a linearizable read. The members' statements may be of any age.
+ * With "confirmed", a majority must answer not_found. Use it to report an absence as definite.
  */
-export type AbsenceBound = bigint | "current";
+export type AbsenceBound = bigint | "current" | "confirmed";
 
 function isDirectlyBefore(first: ResultProof, second: ResultProof): boolean {
   return (
@@ -148,6 +149,8 @@ export class OutcomeReader {
   ): Promise<Answer_Outcome | undefined> {
     const { getCredential } = this;
     const call: Call = { kind: "get_outcome", wallet: this.#walletKey, id };
+    const specification = { ...this.specifyOutcomeCall(call, id), getCredential, verifyAnswer };
+    if (bound === "confirmed") return this.#findConfirmedAnswer(specification, parent);
     return runWithTimeout(Number.POSITIVE_INFINITY, parent, (signal) => {
       return new Promise((resolve, reject) => {
         let isRequested = false;
@@ -167,10 +170,7 @@ export class OutcomeReader {
           if (isRequested) return;
           isRequested = true;
           this.client.dispatcher
-            .sendUntilVerified(
-              { ...this.specifyOutcomeCall(call, id), getCredential, verifyAnswer, onFailure },
-              signal,
-            )
+            .sendUntilVerified({ ...specification, onFailure }, signal)
             .then(resolve, reject);
         };
         addAbortCallback(signal, () => reject(signal.reason));
@@ -190,13 +190,17 @@ export class OutcomeReader {
     payer: string | undefined,
     signal: AbortSignal,
   ): Promise<Posting | undefined> {
+    const specification = this.#specifyIncomingCall(id, "credit", payer);
+    const outcome = await this.#findConfirmedAnswer(specification, signal);
+    return outcome?.proof.result as Posting | undefined;
+  }
+
+  async #findConfirmedAnswer(specification: CallSpecification<"outcome">, signal: AbortSignal) {
     try {
-      const specification = this.#specifyIncomingCall(id, "credit", payer);
-      const { proof } = await this.client.dispatcher.sendUntilVerified(
+      return await this.client.dispatcher.sendUntilVerified(
         { ...specification, finalCodes: ["not_found", "unauthorized"] },
         signal,
       );
-      return proof.result as Posting;
     } catch (error) {
       if (hasProblemCode(error, "not_found")) return undefined;
       throw error;
@@ -206,7 +210,7 @@ export class OutcomeReader {
   /** Returns the credit that paid this wallet's request, unless `payer` is given and did not pay it. */
   async findRequestCredit(id: string, payer: string | undefined, signal: AbortSignal) {
     if (!isPaymentRequestId(id)) return undefined;
-    const payment = await this.findRequestPayment(id, "current", signal);
+    const payment = await this.findRequestPayment(id, "confirmed", signal);
     if (!payment || (payer && (payment.result as Result_RequestPayment).payer !== payer))
       return undefined;
     return this.fetchRequestCredit(payment, signal);

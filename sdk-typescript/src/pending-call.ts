@@ -229,12 +229,14 @@ export class PendingCall<Kind extends Answer["kind"]> {
     this.#escalationRetryAtMs.set(member, performance.now() + delayMs);
     const route = this.router.findRoute();
     if (!hasProblemCode(error, ...(this.specification.finalCodes ?? [])) || !route) return;
-    const { members = [] } =
-      route.epochs.find(({ epoch }) => epoch === route.ledger.currentEpoch) ?? {};
-    const agreeingCount = members.filter(({ operator }) =>
-      hasProblemCode(this.#escalationFailures.get(operator), error.code),
-    ).length;
-    if (agreeingCount > members.length / 2) this.#failCall(error);
+    for (const { epoch, members } of listOpenEpochs(route)) {
+      // After a handover that no block has recorded, only the pending epoch can answer not_found.
+      if (epoch !== route.ledger.currentEpoch && error.code !== "not_found") continue;
+      const agreeingCount = members.filter(({ operator }) =>
+        hasProblemCode(this.#escalationFailures.get(operator), error.code),
+      ).length;
+      if (agreeingCount > members.length / 2) this.#failCall(error);
+    }
   }
 
   #failCall(error: unknown): void {

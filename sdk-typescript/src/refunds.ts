@@ -69,6 +69,7 @@ export class RefundSlots implements RefundList {
     private readonly outcomes: OutcomeReader,
     address: string,
     private readonly credit: Posting,
+    private readonly bound: "current" | "confirmed" = "current",
   ) {
     const { id, type, wallet, counterparty } = credit;
     if (type !== "credit" || !counterparty || wallet !== parseAddress(address).key)
@@ -97,10 +98,10 @@ export class RefundSlots implements RefundList {
 
   async #findNextResult(signal: AbortSignal) {
     const id = this.#slotId;
-    const bound = this.#recoveryKeyHeight === undefined ? "current" : this.#recoveryKeyHeight + 1n;
+    const bound = this.#recoveryKeyHeight === undefined ? this.bound : this.#recoveryKeyHeight + 1n;
     const saved = await this.outcomes.findResult(id, bound, signal);
     if (saved || !hasRecoveryPrefix(id)) return saved;
-    return this.outcomes.findResult(getAlternateId(id), "current", signal);
+    return this.outcomes.findResult(getAlternateId(id), this.bound, signal);
   }
 
   /** Stops at a slot without an outcome, or after one that is unknown or has `lastName`. */

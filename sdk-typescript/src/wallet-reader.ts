@@ -266,7 +266,7 @@ export class WalletReader {
 
   /** Returns what Wallet.refundPayment has sent for a credit of this wallet. */
   async listRefunds(credit: Posting, options: CallOptions = {}): Promise<RefundList> {
-    const slots = new RefundSlots(this.outcomes, this.address, credit);
+    const slots = new RefundSlots(this.outcomes, this.address, credit, "confirmed");
     await runWithOptions(options, (signal) => slots.readSlots(signal));
     return { refunds: slots.refunds, refundedAmount: slots.refundedAmount };
   }

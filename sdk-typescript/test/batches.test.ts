@@ -237,7 +237,7 @@ test("an edit of a paid row is refused although a majority states its absence", 
   const context = ledger.createContext();
   const { findResult } = context.outcomes;
   context.outcomes.findResult = async (id, bound, signal) =>
-    bound !== "current" && bound > chainHeight ? findResult(id, bound, signal) : undefined;
+    typeof bound === "bigint" && bound > chainHeight ? findResult(id, bound, signal) : undefined;
   context.wallet.readStatement = async function* () {
     const debit = { ...SALARY, type: "debit", counterparty: recipient, salt: "00000000" };
     yield { ...debit, id: paid?.id, sequence: 1n, chainHeight } as WalletEntry;

@@ -41,7 +41,7 @@ import {
 
 function createClient(
   getFact: (path: string) => ChainFact,
-  getStatement?: (member: number, call: Call) => Statement,
+  getStatement?: (member: number, call: Call) => Statement | "not_found",
   blockIntervalMs = 100,
 ) {
   const transactions: Transaction[] = [];
@@ -59,6 +59,10 @@ function createClient(
           const signer = Number(/\d/.exec(hostname)?.[0]);
           const [{ call }] = parseJson("Batch", `${init?.body}`).calls as [LedgerCall];
           const statement = getStatement(signer, call);
+          if (statement === "not_found") {
+            const answer = { kind: "problem", code: statement, detail: "" } as const;
+            return new Response(formatJson("Batch.Item", { index: 0, answer }));
+          }
           const signature = signHash(
             getSeed(signer),
             networkId,
@@ -266,20 +270,46 @@ test("a liar and a member that lacks a required update prove no absence", async 
   }
 });
 
-test("absences of any age do not end a list of refunds while no node denies the id", async () => {
+test("absences of any age deny nothing, and one node's not_found only leaves a status unknown", async () => {
   const key = createKey(ledger);
-  const wallet = getKeyAddress(key);
+  const createWallet = (denyingNodes: number[]) => {
+    const { client } = createClient(
+      () => currentRoute,
+      (node, call) => {
+        if (call.kind === "get_absence")
+          return { kind: "absence", wallet: getKeyAddress(key), chainHeight: 1000n, ids: call.ids };
+        if (call.kind === "get_incoming" || denyingNodes.includes(node)) return "not_found";
+        throw new TypeError("fetch failed");
+      },
+    );
+    return new Wallet(client, key);
+  };
+  const credit = { ...receipt.credit.result, wallet: derivePublicKey(key.seed) } as Posting;
+  const [options, timeout] = [{ timeoutMs: 1000 }, { name: "TimeoutError" }];
+  assert.ok("cause" in (await createWallet([]).getStatus(createRequestId(), options)));
+  assert.ok(!("cause" in (await createWallet([1]).getStatus(createRequestId()))));
+  await assert.rejects(createWallet([1]).listRefunds(credit, options), timeout);
+  assert.deepEqual((await createWallet([1, 2]).listRefunds(credit)).refunds, []);
+  const refund = { payment: "00000000-0000-8000-8000-000000010000" };
+  await assert.rejects(createWallet([1, 2]).refundPayment(refund), { code: "not_found" });
+  await assert.rejects(createWallet([1]).refundPayment(refund, options), timeout);
+});
+
+test("a majority of the pending epoch denies a refund after the other members have left", async () => {
+  assert.ok(currentRoute.kind === "route");
+  const [current] = currentRoute.epochs;
+  assert.ok(current);
+  const pending = { ...current, epoch: current.epoch + 1, members: current.members.slice(0, 1) };
   const { client } = createClient(
-    () => currentRoute,
-    (_, call) => {
-      if (call.kind !== "get_absence") throw new TypeError("fetch failed");
-      return { kind: "absence", wallet, chainHeight: 1000n, ids: call.ids };
+    () => ({ ...currentRoute, epochs: [current, pending] }),
+    (node) => {
+      if (node === pending.members[0]?.operator) return "not_found";
+      throw new TypeError("fetch failed");
     },
   );
+  const key = createKey(ledger);
   const credit = { ...receipt.credit.result, wallet: derivePublicKey(key.seed) } as Posting;
-  await assert.rejects(new Wallet(client, key).listRefunds(credit, { timeoutMs: 1500 }), {
-    name: "TimeoutError",
-  });
+  assert.deepEqual((await new Wallet(client, key).listRefunds(credit)).refunds, []);
 });
 
 test("a receipt is redacted although a node has sent the whole entry", async () => {

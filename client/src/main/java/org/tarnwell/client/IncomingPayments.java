@@ -49,7 +49,13 @@ final class IncomingPayments {
       return findEarlierFormatCredit(id, deadlineNs);
     }
     Result.Posting credit =
-        RequestTerms.isRequestId(id) ? findRequestCredit(id, 0, deadlineNs) : null;
+        RequestTerms.isRequestId(id)
+            ? fetchRequestCredit(
+                id,
+                tracker.findConfirmedOutcome(
+                    wallet, RequestTerms.computeLookupId(id), createPaymentHandler(id), deadlineNs),
+                deadlineNs)
+            : null;
     if (payer == null || (credit != null && payer.equals(credit.counterparty()))) {
       return credit;
     }
@@ -92,17 +98,28 @@ final class IncomingPayments {
   /** Returns the CREDIT that paid requestId, or null if no update below minChainHeight has it. */
   Result.@Nullable Posting findRequestCredit(UUID requestId, long minChainHeight, long deadlineNs)
       throws InterruptedException {
-    Address address = wallet.address();
-    AnswerHandler<Answer.Outcome> handler =
-        answer -> {
-          Answer.Outcome outcome = AnswerHandler.requireType(Answer.Outcome.class, answer);
-          OutcomeChecks.verifyRequestPayment(
-              caller.getProofs(), address, requestId, outcome.proof());
-          return outcome;
-        };
     Optional<Answer.Outcome> outcome =
         tracker.findCurrentOutcome(
-            wallet, RequestTerms.computeLookupId(requestId), minChainHeight, handler, deadlineNs);
+            wallet,
+            RequestTerms.computeLookupId(requestId),
+            minChainHeight,
+            createPaymentHandler(requestId),
+            deadlineNs);
+    return fetchRequestCredit(requestId, outcome, deadlineNs);
+  }
+
+  private AnswerHandler<Answer.Outcome> createPaymentHandler(UUID requestId) {
+    return answer -> {
+      Answer.Outcome outcome = AnswerHandler.requireType(Answer.Outcome.class, answer);
+      OutcomeChecks.verifyRequestPayment(
+          caller.getProofs(), wallet.address(), requestId, outcome.proof());
+      return outcome;
+    };
+  }
+
+  private Result.@Nullable Posting fetchRequestCredit(
+      UUID requestId, Optional<Answer.Outcome> outcome, long deadlineNs)
+      throws InterruptedException {
     if (outcome.isEmpty()) {
       return null;
     }

@@ -11,6 +11,7 @@ import org.tarnwell.client.LedgerRoute.Node;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.verification.UnknownEpochException;
 import org.tarnwell.protocol.verification.VerificationException;
@@ -247,12 +248,12 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
   }
 
   /**
-   * A member answers GetIncoming from its index, without an escalation slot. Confirming the
-   * leader's NOT_FOUND is the normal path of that call, and must not use up the permits of
-   * payments.
+   * A member's concurrent lookups share one escalation slot. Confirming the leader's NOT_FOUND is
+   * their normal path, and must not use up the permits of payments.
    */
   private synchronized boolean needsEscalationPermit() {
-    return !(call instanceof Call.GetIncoming && awaitsConfirmation);
+    return !((call instanceof Call.GetIncoming || call instanceof Call.GetOutcome)
+        && awaitsConfirmation);
   }
 
   /** Returns whether an attempt may go to the leader now. Otherwise the window will call back. */
@@ -425,7 +426,10 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
     }
   }
 
-  /** Returns whether a majority of the current members has now answered with code. */
+  /**
+   * Returns whether a majority of the current members has now answered with code. After a handover
+   * that no block has recorded, only the pending epoch's members can answer NOT_FOUND.
+   */
   private synchronized boolean addConfirmation(Target target, ProblemCode code) {
     awaitsConfirmation = true;
     if (target.isEscalation) {
@@ -433,11 +437,17 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
     }
     LedgerRoute route = directory.findRoute();
     return route != null
-        && finalCodesByMember.entrySet().stream()
-                .filter(answer -> answer.getValue() == code)
-                .filter(answer -> route.getCurrentEpoch().findSeat(answer.getKey().id()) != null)
-                .count()
-            >= route.getCurrentEpoch().getThresholds().majority();
+        && route.fact().epochs().stream()
+            .filter(epoch -> code == ProblemCode.NOT_FOUND || epoch.equals(route.getCurrentEpoch()))
+            .anyMatch(epoch -> hasMajority(epoch, code));
+  }
+
+  private synchronized boolean hasMajority(EpochRecord epoch, ProblemCode code) {
+    return finalCodesByMember.entrySet().stream()
+            .filter(answer -> answer.getValue() == code)
+            .filter(answer -> epoch.findSeat(answer.getKey().id()) != null)
+            .count()
+        >= epoch.getThresholds().majority();
   }
 
   private synchronized void recordFailure(Target target, String description, Retry retry) {

@@ -175,7 +175,7 @@ final class RequestSender {
   Optional<RequestResult> findRepeat(UUID id, Action.Transfer payment, long deadlineNs)
       throws InterruptedException {
     Request request = createRequest(id, 0, payment);
-    Optional<Answer.Outcome> outcome = tracker.findCurrentOutcome(wallet, id, deadlineNs);
+    Optional<Answer.Outcome> outcome = tracker.findConfirmedOutcome(wallet, id, deadlineNs);
     if (outcome.isPresent()) {
       return Optional.of(
           Scheduler.awaitResult(tracker.finishRequest(wallet, request, outcome.get(), deadlineNs)));

@@ -184,6 +184,21 @@ final class RequestTracker {
             wallet.outcomes().findOutcome(id, minChainHeight, handler, deadlineNs));
   }
 
+  /** Returns the verified outcome, or nothing if none was committed before this call. */
+  Optional<Answer.Outcome> findConfirmedOutcome(WalletReader wallet, UUID id, long deadlineNs)
+      throws InterruptedException {
+    return findConfirmedOutcome(
+        wallet, id, answer -> caller.verifyOutcome(wallet.address(), id, answer), deadlineNs);
+  }
+
+  /** A majority's NOT_FOUND includes an honest one, which follows a linearizable read. */
+  Optional<Answer.Outcome> findConfirmedOutcome(
+      WalletReader wallet, UUID id, AnswerHandler<Answer.Outcome> handler, long deadlineNs)
+      throws InterruptedException {
+    return Scheduler.awaitResult(
+        requestOutcome(wallet, id, handler, Disposition.FAIL_IF_CONFIRMED, deadlineNs));
+  }
+
   /** Returns the verified outcome, or nothing on one node's word. */
   CompletableFuture<Optional<Answer.Outcome>> askLeader(
       WalletReader wallet, UUID id, long deadlineNs) {
@@ -193,6 +208,15 @@ final class RequestTracker {
 
   private CompletableFuture<Optional<Answer.Outcome>> askLeader(
       WalletReader wallet, UUID id, AnswerHandler<Answer.Outcome> handler, long deadlineNs) {
+    return requestOutcome(wallet, id, handler, Disposition.FAIL, deadlineNs);
+  }
+
+  private CompletableFuture<Optional<Answer.Outcome>> requestOutcome(
+      WalletReader wallet,
+      UUID id,
+      AnswerHandler<Answer.Outcome> handler,
+      Disposition notFoundDisposition,
+      long deadlineNs) {
     Address address = wallet.address();
     return mapNotFound(
         caller.startCall(
@@ -201,7 +225,7 @@ final class RequestTracker {
             wallet.credentials(),
             deadlineNs,
             handler
-                .withDisposition(Disposition.FAIL, ProblemCode.NOT_FOUND)
+                .withDisposition(notFoundDisposition, ProblemCode.NOT_FOUND)
                 .withDisposition(Disposition.FAIL_IF_CONFIRMED, ProblemCode.UNAUTHORIZED)));
   }
 

@@ -45,6 +45,30 @@ class DishonestNodeTest extends NetworkFixture {
     assertFailsWith(wallet.getBalance(), ProblemCode.UNAUTHORIZED);
   }
 
+  /** The leader and member 2 lie. Member 3 lags, so it states an old absence and denies nothing. */
+  @Test
+  void liarsAndALaggingMemberDenyNoPaidRequestOrUsedId() {
+    PaymentRequest request = network.createRequest(wallet.getAddress(), 100);
+    client.getWallet(1, RECIPIENT_KEY).payRequest(request).join();
+    wallet.sendPayment(ID, RECIPIENT, 5, "").join();
+    for (int node : List.of(0, 2, 3)) {
+      network.behaviors.put(
+          node,
+          call ->
+              switch (call.call()) {
+                case Call.GetAbsence get ->
+                    FakeLedger.signStatement(
+                        node, new Statement.Absence(wallet.getAddress(), 99, get.ids()));
+                case Call.GetOutcome _ ->
+                    FakeNetwork.createProblem(
+                        node == 3 ? ProblemCode.TIMEOUT : ProblemCode.NOT_FOUND);
+                default -> network.answerByRole(node, call);
+              });
+    }
+    assertThat(wallet.findCredit(request.id(), null).join().amount()).isEqualTo(100);
+    assertThat(wallet.checkPaymentId(ID, new Payment(RECIPIENT, 5, "")).join()).isPresent();
+  }
+
   /** Leaves a client that has only stored routes, which are 60 blocks older than the ledger. */
   private void restartDuringChainOutage(Path routeDirectory) {
     ClientOptions options = ClientOptions.DEFAULTS.withRouteDirectory(routeDirectory);
