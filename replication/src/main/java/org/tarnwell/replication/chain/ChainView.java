@@ -59,6 +59,7 @@ public final class ChainView implements ChainReader {
   private final long untrackedHeight;
   private NetworkParameters parameters;
   private long forkHeight;
+  private long tipTimestampMs;
   private long firstTipHeight = Long.MAX_VALUE;
 
   public ChainView(Store store, NodeSettings settings) {
@@ -125,8 +126,14 @@ public final class ChainView implements ChainReader {
       rows.deleteRow(Table.BLOCK.createKey(0, block.height() - RELAY_BLOCKS));
     }
     tip = new Tip(block.height(), hash, block.poolBalance());
+    tipTimestampMs = block.timestampMs();
     rows.putRow(Tip.class, Table.BLOCK.createKey(1), tip);
     return true;
+  }
+
+  /** Returns the timestamp of the newest block that this process has applied, or 0. */
+  public long getTipTimestampMs() {
+    return tipTimestampMs;
   }
 
   /** Returns the next height if the chain signed a block there with another parent, or 0. */

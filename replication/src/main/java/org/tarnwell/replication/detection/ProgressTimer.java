@@ -19,6 +19,7 @@ public final class ProgressTimer {
    * @param isRunning whether the epoch has begun, has not handed over, and a majority is heard
    * @param signableHeight the highest update of the epoch that members can have signed, or 0
    * @param isAtCertificate whether the log ends with the newest certified update
+   * @param chainHeight the height of the newest block that showed a running chain
    * @param stallMicros the time without progress that counts as a stall
    */
   public record Observation(

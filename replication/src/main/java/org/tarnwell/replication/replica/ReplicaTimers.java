@@ -14,6 +14,7 @@ import org.tarnwell.replication.context.Deadline;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.context.RunClock;
 import org.tarnwell.replication.detection.CensorshipCheck;
+import org.tarnwell.replication.detection.ChainLiveness;
 import org.tarnwell.replication.detection.ProgressTimer;
 import org.tarnwell.replication.detection.SilenceTimer;
 import org.tarnwell.replication.log.LedgerHead;
@@ -41,9 +42,10 @@ final class ReplicaTimers {
   private final FirstCommitTimeout firstCommit;
   private final Rows rows;
 
-  /** Expires while no block arrives. A restored operator stays silent until it reads the chain. */
+  /** Expires without new blocks. A restored operator stays silent until it reads the chain. */
   private final Deadline chainOutage;
 
+  private final ChainLiveness chainLiveness;
   private long seenChainHeight;
   private SilenceTimer.State storedSilence;
   private long tickAtMicros;
@@ -81,6 +83,7 @@ final class ReplicaTimers {
     censorship = new CensorshipCheck(clock, context.chain()::getHeight);
     firstCommit = new FirstCommitTimeout(context.self(), context.getTimeouts(), log, clock);
     chainOutage = new Deadline(clock, 0);
+    chainLiveness = new ChainLiveness(context.getBlockMicros() / 1000);
     tickAtMicros = clock.getTimeMicros();
   }
 
@@ -109,7 +112,7 @@ final class ReplicaTimers {
         context.clock().isSynchronized() ? context.clock().getEpochMillis() : 0);
   }
 
-  /** Returns whether no block has arrived for the absence timeout, or none ever has. */
+  /** Returns whether no new block has arrived for the absence timeout, or none ever has. */
   boolean isChainUnavailable() {
     return seenChainHeight == context.chain().getHeight() && chainOutage.isExpired();
   }
@@ -139,7 +142,22 @@ final class ReplicaTimers {
         && !rules.isFrozen();
   }
 
+  /** The first tip starts the timeout at any age, so that a start does not count as an outage. */
+  private void observeChain() {
+    long height = context.chain().getHeight();
+    boolean isLive =
+        chainLiveness.recordTip(
+            height,
+            context.clock().getEpochMillis() - context.chain().getTipTimestampMs(),
+            context.clock().isSynchronized());
+    if (isLive || (seenChainHeight == 0 && height > 0)) {
+      chainOutage.restartTimeout(context.getTimeouts().getAbsenceMicros());
+    }
+    seenChainHeight = height;
+  }
+
   void onTick(EpochSession live, boolean isFarBehind) {
+    observeChain();
     SigningRules rules = live.rules;
     int epoch = rules.getRecord().epoch();
     int operator = rules.getRecord().operator();
@@ -156,7 +174,7 @@ final class ReplicaTimers {
             log.getId().epoch() == epoch ? signableHeight : 0,
             rules.getCertifiedHeight(),
             rules.isMember() && log.getHeight() == rules.getCertifiedHeight(),
-            context.chain().getHeight(),
+            chainLiveness.getLiveHeight(),
             progress.hasCommitted(epoch)
                 ? context.getTimeouts().getBlocksMicros(1)
                 : firstCommit.computeMicros(live)),
@@ -171,10 +189,6 @@ final class ReplicaTimers {
       censoredThroughHeight = context.chain().getHeight() + CENSORSHIP_MEMORY_BLOCKS;
     }
     long now = clock.getTimeMicros();
-    if (seenChainHeight != context.chain().getHeight()) {
-      seenChainHeight = context.chain().getHeight();
-      chainOutage.restartTimeout(context.getTimeouts().getAbsenceMicros());
-    }
     silence.onTick(
         isConnected && !chainOutage.isExpired() ? now - tickAtMicros : 0,
         epoch,
