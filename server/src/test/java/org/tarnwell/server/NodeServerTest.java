@@ -22,6 +22,9 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -219,6 +222,28 @@ class NodeServerTest {
                     fixture.adminPort, "POST", "/admin/v1/ledgers/8/resign", new byte[0], token)
                 .statusCode())
         .isEqualTo(421);
+  }
+
+  @Test
+  void acceptsAResignationOnlyAfterItsSync() throws Exception {
+    fixture.startNode();
+    RocksStore store = (RocksStore) fixture.node.store;
+    LongSupplier countSyncs = () -> LongStream.of(store.getSyncLatency().getCounts()).sum();
+    AtomicLong syncCountAtWrite = new AtomicLong();
+    fixture.node.resignHandler =
+        () -> {
+          store.putValue(new byte[] {2}, new byte[1]);
+          syncCountAtWrite.set(countSyncs.getAsLong());
+        };
+    String[] token = {"authorization", "Bearer " + ServerFixture.TOKEN};
+
+    assertThat(
+            fixture
+                .sendRequest(
+                    fixture.adminPort, "POST", "/admin/v1/ledgers/7/resign", new byte[0], token)
+                .statusCode())
+        .isEqualTo(202);
+    assertThat(countSyncs.getAsLong()).isGreaterThan(syncCountAtWrite.get());
   }
 
   @Test

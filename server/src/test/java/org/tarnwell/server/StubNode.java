@@ -46,6 +46,7 @@ final class StubNode implements NodeEvents, NodeQueries {
   volatile boolean ignoresBlocks;
   volatile List<NodeStatus.ReplicaStatus> formerReplicas = List.of();
   volatile Consumer<Runnable> stopHandler = Runnable::run;
+  volatile Runnable resignHandler = () -> {};
   volatile long oldestKeptHeight;
   volatile BiFunction<PublicKey, PublicKey, ReadAccess> readPolicy =
       (wallet, key) -> wallet.equals(key) ? ReadAccess.GRANTED : ReadAccess.DENIED;
@@ -93,6 +94,7 @@ final class StubNode implements NodeEvents, NodeQueries {
 
   @Override
   public boolean resignLedger(int ledger) {
+    resignHandler.run();
     return ledger == 7;
   }
 

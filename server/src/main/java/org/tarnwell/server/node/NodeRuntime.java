@@ -222,7 +222,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
       throw new ApiException(
           ProblemCode.NOT_OPERATOR, "this node does not operate ledger=" + ledger);
     }
-    exchange.respondEmpty(202);
+    store.syncWrites(() -> exchange.respondEmpty(202));
   }
 
   /**
