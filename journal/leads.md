@@ -36,6 +36,5 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 ## Not tried
 
 - The repair of a damaged update repeats its request on every tick, which may fill a slow link, as [the fetching of recent updates](bug-repeated-fetches-fill-slow-link.md) does.
-- Seen once: during a rolling upgrade, a resigned node listed a ledger as `former` for over 90 blocks.
 - Seen once: a quorum of 3 froze again with the same dead member, apparently for lack of a staked candidate.
 - Seen in two runs: `reviewBatch` threw `TimeoutError` while another run paid its row and the recipient's operator was paused. The timeout was a tenth of a block.
