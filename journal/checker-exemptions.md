@@ -36,7 +36,7 @@ With these changes, seeds 1 to 5,000 pass.
 | The deadline stops across a partition. | Stays. | Only for ledgers whose majorities are on different sides, and only then: J23. |
 | The deadline needs both ledgers live. | Stays. | That is the brief's condition. Pauses under a live operator are J27 and J28, and are now bounded. |
 | A majority of false accusers may depose an operator (`aff7804`). | Stays. | It has no honest majority. It is limited to that epoch, that time and two causes, and [J20](bug-j20-redraw-seats-false-accusers.md) has a test. |
-| Any payment credential opens a refusal (`aff7804`). | Stays. | The brief promises no privacy, but the API's page did. It is limited to that result and that credential, and [J44](bug-j44-public-refusal.md) has a test. |
+| Any payment credential opens a refusal (`aff7804`). | **Removed.** | [J44](bug-j44-public-refusal.md) is fixed. |
 | A silent operator may keep its ledger if most seats changed. | Stays. | [J39](bug-j39-redraw-restarts-silence.md) is fixed, but faults can still [lose the count](bug-silence-count-lost.md). |
 | A payment may be refunded for `no_headroom`. | Stays. | The brief allows a refusal, and [J37](bug-j37-missing-headroom.md) has a test. |
 | An operator that has cheated may lose its stake and answer wrongly. | Stays. | The promises are to the honest. |

@@ -429,11 +429,7 @@ class TakeoverScenariosTest {
         .forEach(
             member ->
                 scenario.world.getNode(member).setBehavior(Behavior.CRASH_BEFORE_CLAIM, false));
-    scenario.simulation.runUntil(
-        "a window that awaits only the newcomers' presence",
-        6.9,
-        () -> scenario.world.getChain().getLedger(0).isRemovalPending(4));
-    scenario.simulation.runBlocks(1);
+    scenario.simulation.runUntil("a successor", 6.9, () -> scenario.getEpoch().operator() != 0);
     assertThat(scenario.getEpoch().operator()).isEqualTo(3);
     assertThat(scenario.simulation.getModel().isCaptured(0)).isTrue();
     scenario.finishScenario();
