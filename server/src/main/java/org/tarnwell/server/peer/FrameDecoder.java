@@ -60,7 +60,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
         // The core loop closes the connection if the first frame is not a valid hello.
         boolean isEstablished = hasFirstFrame && connection.isHelloSent();
         int length = input.getInt(input.readerIndex());
-        int limit = isEstablished ? Limits.MAX_PEER_FRAME_BYTES : MAX_UNAUTHENTICATED_FRAME_BYTES;
+        int limit = isEstablished ? connection.getMaxFrameBytes() : MAX_UNAUTHENTICATED_FRAME_BYTES;
         if (length < 1 || length > limit) {
           throw new MalformedException("frame length=" + length + " is outside 1.." + limit);
         }

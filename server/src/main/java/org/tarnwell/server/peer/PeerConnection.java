@@ -123,6 +123,11 @@ final class PeerConnection {
     return link != null && link.isThrottled();
   }
 
+  /** Thread-safe once the hello is sent. */
+  int getMaxFrameBytes() {
+    return getLink().getMaxFrameBytes();
+  }
+
   void submitEvent(Runnable event) {
     if (transport.getThrottle().isThrottling(this)) {
       transport.getThrottle().addEvent(this, event);

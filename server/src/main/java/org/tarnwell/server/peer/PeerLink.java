@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.server.runtime.Sockets;
@@ -20,6 +21,9 @@ import org.tarnwell.server.runtime.Sockets;
  */
 @SuppressWarnings("ReferenceEquality")
 final class PeerLink {
+  /** The frame limit of a throttled peer that has no ledger data to send. */
+  static final int MAX_UNSOLICITED_FRAME_BYTES = 1 << 20;
+
   private static final int MAX_QUEUED_BYTES = 256 * 1024;
   private static final int MIN_BACKOFF_MS = 25;
   private static final int MAX_BACKOFF_MS = 400;
@@ -45,6 +49,9 @@ final class PeerLink {
   private @Nullable String dialFailure;
   private long probeCount;
   private volatile boolean throttled;
+
+  /** Never cleared, because a slow link can delay a large frame for any time. */
+  private volatile boolean acceptsLargeFrames;
 
   /** While set, later messages are dropped too, until the reset is reported. */
   private boolean dropping;
@@ -103,7 +110,21 @@ final class PeerLink {
   }
 
   void setThrottled(boolean throttled) {
+    if (!throttled) {
+      allowLargeFrames();
+    }
     this.throttled = throttled;
+  }
+
+  void allowLargeFrames() {
+    acceptsLargeFrames = true;
+  }
+
+  /** Thread-safe. */
+  int getMaxFrameBytes() {
+    return throttled && !acceptsLargeFrames
+        ? MAX_UNSOLICITED_FRAME_BYTES
+        : Limits.MAX_PEER_FRAME_BYTES;
   }
 
   void setOperator(OperatorRecord operator) {

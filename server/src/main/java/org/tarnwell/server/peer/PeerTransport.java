@@ -229,6 +229,13 @@ public final class PeerTransport implements AutoCloseable {
               + lastFrame.bytes().length);
       return;
     }
+    // These go only to a ledger's present and former participants. Any peer can cause a
+    // FetchBlocks or a ChannelPull by a false claim, so those permit nothing.
+    if (message instanceof PeerMessage.FetchUpdates
+        || message instanceof PeerMessage.FetchHistory
+        || message instanceof PeerMessage.FetchSnapshot) {
+      getLink(peer).allowLargeFrames();
+    }
     sentMessages.computeIfAbsent(message.getClass(), _ -> new long[1])[0]++;
     sentBytes += lastFrame.bytes().length;
     getLink(peer).sendFrame(lastFrame);

@@ -427,6 +427,8 @@ class PeerTransportTest {
     introducePeers(hub, honest);
     introducePeers(hub, faulty);
     hub.setParticipants(0);
+    hub.sendMessage(1, new PeerMessage.FetchHistory(0, 1));
+    waitUntil("the request arrives", () -> honest.received.size() == 1);
     PeerMessage large = createLargeMessage(4 << 20);
     honest.sendMessage(0, large);
     waitUntil("the message arrives", () -> hub.received.contains(large));
@@ -672,12 +674,14 @@ class PeerTransportTest {
   }
 
   /** A valid message has one tag list per destination ledger. Decoding is not preemptible. */
-  @Test
-  void peerWithoutALedgerCannotHaveAMillionItemsDecodedInOneEvent() throws Exception {
+  private int countReceivedMillionItemMessages(int... participants) throws Exception {
     TestPeer hub = new TestPeer(0);
     TestPeer faulty = new TestPeer(1);
     introducePeers(hub, faulty);
-    hub.setParticipants(0);
+    hub.setParticipants(participants);
+    hub.sendMessage(1, new PeerMessage.FetchBlocks(-1, 1));
+    hub.sendMessage(1, new PeerMessage.ChannelPull(1, 0, 0));
+    waitUntil("the requests arrive", () -> faulty.received.size() == 2);
     Attestation vote = new Attestation(Attestation.Kind.VOTE, UpdateId.createOrigin(0));
     faulty.sendMessage(
         0,
@@ -687,8 +691,41 @@ class PeerTransportTest {
             Collections.nCopies(1_000_000, new ChannelTags(1, Bytes.EMPTY))));
     waitUntil(
         "the message arrives or is refused", () -> hub.received.size() + hub.getRejections() > 0);
+    return hub.received.size();
+  }
 
-    expectFailure("j40-large-peer-frame", () -> assertThat(hub.received.size()).isZero());
+  @Test
+  void peerWithoutALedgerCannotHaveAMillionItemsDecodedInOneEvent() throws Exception {
+    assertThat(countReceivedMillionItemMessages(0)).isZero();
+  }
+
+  @Test
+  void participantCannotHaveAMillionItemsDecodedInOneEvent() throws Exception {
+    int receivedCount = countReceivedMillionItemMessages(0, 1);
+
+    expectFailure("j40-large-peer-frame", () -> assertThat(receivedCount).isZero());
+  }
+
+  @Test
+  void formerParticipantsMaySendLargeFrames() throws Exception {
+    TestPeer hub = new TestPeer(0);
+    List<TestPeer> senders =
+        List.of(new TestPeer(1), new TestPeer(2), new TestPeer(3), new TestPeer(4));
+    for (TestPeer sender : senders) {
+      introducePeers(hub, sender);
+    }
+    hub.setParticipants(0, 4);
+    hub.setParticipants(0);
+    hub.sendMessage(1, new PeerMessage.FetchUpdates(0, 1));
+    hub.sendMessage(2, new PeerMessage.FetchHistory(0, 1));
+    hub.sendMessage(3, new PeerMessage.FetchSnapshot(0, 0, 0));
+    hub.sendMessage(4, new PeerMessage.ChannelPull(1, 0, 0));
+    for (TestPeer sender : senders) {
+      waitUntil("the request arrives", () -> sender.received.size() == 1);
+      sender.sendMessage(0, createLargeMessage(2 * PeerLink.MAX_UNSOLICITED_FRAME_BYTES));
+    }
+    waitUntil("the answers arrive", () -> hub.received.size() == senders.size());
+    assertThat(hub.getRejections()).isZero();
   }
 
   @Test
