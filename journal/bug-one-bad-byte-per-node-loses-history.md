@@ -14,4 +14,4 @@
 
 **Test.** `DamagedHistoryIT` waited in vain for the history before the fix. `ArchiveTest` and `DamagedRowsTest` cover the stores that were moved aside. The second tester's script passes.
 
-**Cost.** A damaged update stays until a wallet's call meets it, the node reads it for itself or its operator moves the store aside. Until then its backups fail, and an audit needs another node with a whole history. A node's own read still moves its store aside, and such a store serves no snapshot. Its `*.wal` files are read since [a later fix](bug-status-overlooks-last-copy.md). One participant must keep its state.
+**Cost.** A damaged update stays until a wallet's call meets it, the node reads it for itself or its operator moves the store aside. Until then its backups fail, and an audit needs another node with a whole history. A node's own read still moves its store aside. Later fixes made such a store serve [its `*.wal` files](bug-status-overlooks-last-copy.md) and [its snapshot and newest updates](bug-restore-voids-payments.md).

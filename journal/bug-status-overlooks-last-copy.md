@@ -15,9 +15,9 @@
 **Fix.** `QuarantinedStore` reads the intact records of the write-ahead log too, even if the database does not open. Beside such a store, every ledger in which the chain shows the node as a past participant is listed as `former`
 until a majority of its members holds the history. An operator's, member's or newcomer's history is `complete` only if its log has certified the last certified header of each such store.
 
-**Not covered.** Restoring every participant at once is outside the fault model, and still rolls the ledger back; the status now protects the evidence. A former member takes the members' word, and compares no hashes with them.
+**Not covered.** Restoring every participant at once still rolled the ledger back, which was [a bug of its own](bug-restore-voids-payments.md). A former member takes the members' word, and compares no hashes with them.
 A newcomer runs the same check as a member, but was not tried on real processes.
 
-**Cost.** After such a rollback the status exits with 1 until the store is moved out of `data/`, and shows the history as missing until the next restart. Beside such a store, a start reads every epoch's record.
+**Cost.** If a store returns to `data/` after the ledger has continued without its updates, the status exits with 1 until the store is moved out of `data/`, and shows the history as missing until the next restart. Beside such a store, a start reads every epoch's record.
 
-**Test.** `OperatorStatusIT.statusFailsWhileAQuarantinedStoreMayHoldTheLastCopy`, now without the checkpoint and with an unreadable store, `statusFailsAfterEveryNodeIsRestoredAtOnce`, and `DamagedRowsTest.quarantinedStoreServesItsWriteAheadLog`.
+**Test.** `OperatorStatusIT.statusFailsWhileAQuarantinedStoreMayHoldTheLastCopy`, now without the checkpoint and with an unreadable store, `statusAfterEveryNodeIsRestoredShowsWhetherUpdatesWereLost`, and `DamagedRowsTest.quarantinedStoreServesItsWriteAheadLog`.

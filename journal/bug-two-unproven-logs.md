@@ -9,6 +9,7 @@ certificate survives. The members that lost their disks log `recovery_waiting` f
 by listing one of the two in `lost_operators`, at the risk of choosing the wrong one.
 
 In seed 8100192 on `8939771`, the conflict arose after three of 5 disks were lost, when the lead returned to the operator. Neither log was committed, but the members do not know when they were signed.
+Since [a later fix](bug-restore-voids-payments.md), a leader that knows of such a loss proposes nothing, and a store that was moved aside can be one of the two logs.
 
 ## Why no fix is possible
 

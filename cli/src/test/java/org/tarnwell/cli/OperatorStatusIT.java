@@ -11,9 +11,11 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.ManagedProcess;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.Wallet;
 
 /** The status by which an operator decides to stop its node, or to delete a store. */
 class OperatorStatusIT {
@@ -75,8 +77,10 @@ class OperatorStatusIT {
     }
   }
 
-  @Test
-  void statusFailsAfterEveryNodeIsRestoredAtOnce() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statusAfterEveryNodeIsRestoredShowsWhetherUpdatesWereLost(boolean areStoresRemoved)
+      throws Exception {
     try (TestCluster cluster = startCluster(4, 3);
         NetworkClient client = cluster.openClient()) {
       List<ManagedProcess> nodes = cluster.processes.getNodes();
@@ -85,17 +89,33 @@ class OperatorStatusIT {
         CommandRun.runMain("operator", "backup", "--dir", path, "--output", path + ".zip")
             .requireSuccess();
       }
-      cluster.openWallet(client, 0, 1000);
+      Wallet wallet = cluster.openWallet(client, 0, 1000);
       ManagedProcess node = nodes.getFirst();
       for (ManagedProcess process : nodes) {
         process.stopProcess();
       }
       for (Path path : directories) {
         CommandRun.runMain("operator", "restore", "--dir", path, path + ".zip").requireSuccess();
+        if (areStoresRemoved) {
+          try (DirectoryStream<Path> stores =
+              Files.newDirectoryStream(path.resolve("data"), "before-restore-*")) {
+            Files.move(stores.iterator().next(), path.resolve("removed"));
+          }
+        }
       }
       cluster.runCluster("up").requireSuccess();
+      TestCluster.waitUntil(() -> runOperator(node, "status"), run -> run.exitCode() == 0);
+      if (!areStoresRemoved) {
+        assertThat(wallet.getBalance().join().getBalance()).isEqualTo(1000);
+        return;
+      }
 
       // The ledger continues from the backups, and reuses the heights of the lost updates.
+      node.stopProcess();
+      Files.move(
+          directories.getFirst().resolve("removed"),
+          node.getFiles().getDataDirectory().resolve("before-restore-1"));
+      node.startProcess();
       TestCluster.waitUntil(
               () -> runOperator(node, "status"),
               run ->

@@ -1,6 +1,7 @@
 package org.tarnwell.replication.log;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ public final class Archive {
   public static final int MAX_HISTORY_UPDATES = 64;
 
   private final NodeContext context;
+  private final Map<Integer, QuarantinedArchive> quarantinedArchives = new HashMap<>();
 
   public Archive(NodeContext context) {
     this.context = context;
@@ -64,18 +66,25 @@ public final class Archive {
 
   public PeerMessage getUpdates(PeerMessage.FetchUpdates fetch) {
     LedgerLog log = new LedgerLog(context.store().getTolerantView(), fetch.ledger());
+    return getQuarantinedArchive(fetch.ledger())
+        .selectPage(readUpdates(log, fetch.ledger(), fetch.fromHeight()), fetch.fromHeight());
+  }
+
+  private QuarantinedArchive getQuarantinedArchive(int ledger) {
+    return quarantinedArchives.computeIfAbsent(ledger, id -> new QuarantinedArchive(context, id));
+  }
+
+  static PeerMessage.Updates readUpdates(LedgerLog log, int ledger, long fromHeight) {
     LedgerLog.State state = log.getState();
-    List<Update> updates =
-        listUpdates(log, fetch.fromHeight(), state.headHeight(), LedgerHead.WINDOW);
+    List<Update> updates = listUpdates(log, fromHeight, state.headHeight(), LedgerHead.WINDOW);
     Certificate certificate = log.findCertificate(state.certifiedHeight());
     if (updates.isEmpty()) {
-      return new PeerMessage.Updates(fetch.ledger(), updates, certificate);
+      return new PeerMessage.Updates(ledger, updates, certificate);
     }
     long lastHeight = updates.getLast().header().height();
-    List<Certificate> within =
-        log.listCertificates(fetch.fromHeight(), lastHeight, LedgerHead.WINDOW);
+    List<Certificate> within = log.listCertificates(fromHeight, lastHeight, LedgerHead.WINDOW);
     if (!within.isEmpty()) {
-      return new PeerMessage.Updates(fetch.ledger(), updates, within.getLast());
+      return new PeerMessage.Updates(ledger, updates, within.getLast());
     }
     // A peer executes a committed update only with the hash chain that proves it.
     HeaderProof proof = log.findHeaderProof(lastHeight);
@@ -87,7 +96,7 @@ public final class Archive {
             .map(LedgerLog.SignedHeader::header)
             .toList();
     return new PeerMessage.Updates(
-        fetch.ledger(), updates, laterHeaders, proof == null ? certificate : proof.certificate());
+        ledger, updates, laterHeaders, proof == null ? certificate : proof.certificate());
   }
 
   private static List<Update> listUpdates(LedgerLog log, long from, long through, int maxCount) {
@@ -154,17 +163,21 @@ public final class Archive {
   }
 
   public @Nullable PeerMessage findSnapshotChunk(PeerMessage.FetchSnapshot fetch) {
+    PeerMessage quarantined = getQuarantinedArchive(fetch.ledger()).findSnapshotChunk(fetch);
     SnapshotStore snapshots = new SnapshotStore(context.store(), fetch.ledger());
     SnapshotManifest manifest = snapshots.findManifest();
-    int index = fetch.chunkIndex();
-    if (manifest == null
-        || (fetch.height() != 0 && fetch.height() != manifest.header().height())
-        || index < 0
-        || index >= manifest.chunkCount()) {
-      return null;
+    if (quarantined != null || manifest == null || !hasChunk(manifest, fetch)) {
+      return quarantined;
     }
+    int index = fetch.chunkIndex();
     return new PeerMessage.SnapshotChunk(
         fetch.ledger(), manifest, index, snapshots.getChunk(index));
+  }
+
+  static boolean hasChunk(SnapshotManifest manifest, PeerMessage.FetchSnapshot fetch) {
+    return (fetch.height() == 0 || fetch.height() == manifest.header().height())
+        && fetch.chunkIndex() >= 0
+        && fetch.chunkIndex() < manifest.chunkCount();
   }
 
   public Answer getUpdates(int ledger, long fromHeight) {

@@ -397,6 +397,7 @@ final class EpochSession {
       fraud.repeatEvidence();
       member.shareAttestation();
       failover.requestLeadIfDue();
+      recovery.pollQuarantinedStores();
       recovery.pollOutsideHolders();
       recovery.logAwaitedPeers();
     }

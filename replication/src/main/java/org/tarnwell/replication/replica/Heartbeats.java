@@ -116,11 +116,16 @@ final class Heartbeats {
    *
    * <p>If every participant has a floor, only a freeze resumes the ledger. So without the chain,
    * the members drop theirs. They vote at those heights in any case.
+   *
+   * <p>No proposal commits once a majority has lost its state, and one could fork from an update
+   * that those members have yet to recover, which would block their reports.
    */
   private void updateProposalFloor() {
     Thresholds thresholds = rules.getRecord().getThresholds();
     int answerCount = peers.countAnswers();
-    if (answerCount == thresholds.memberCount()
+    if (countMembersWithLostState() >= thresholds.majority()) {
+      rules.setProposalFloor(Long.MAX_VALUE);
+    } else if (answerCount == thresholds.memberCount()
         || context.chain().isRegisteredSinceStart(rules.getRecord())
         || (hasSetProposalFloor
             && rules.getRecord().operator() != context.self()
@@ -136,6 +141,13 @@ final class Heartbeats {
       rules.setProposalFloor(
           Math.min(headHeight, Long.MAX_VALUE / 2) + LeaderSession.MAX_UPDATES_IN_FLIGHT);
     }
+  }
+
+  private long countMembersWithLostState() {
+    return rules.getRecord().listMembers().stream()
+        .map(peers::findAnswer)
+        .filter(answer -> answer != null && answer.hasLostState())
+        .count();
   }
 
   /**
@@ -185,14 +197,19 @@ final class Heartbeats {
       int recipient, boolean canLead, Capacity capacity, long roundTripMicros) {
     boolean isParticipant = peers.isParticipant(recipient);
     PeerMessage.Status heard = isParticipant ? peers.findStatus(recipient) : null;
+    // A recovering member must also catch up with the stores that this node has moved aside.
+    boolean includesQuarantined =
+        isParticipant && rules.getState().hasLostState() && (heard == null || heard.hasLostState());
     return new PeerMessage.Status(
         log.getLedgerId(),
         session.epoch,
         context.settings().incarnation(),
         heard == null ? 0 : heard.incarnation(),
         context.chain().getHeight(),
-        log.getId(),
-        log.getCertifiedHeight(),
+        includesQuarantined ? session.recovery.getOwnHead() : log.getId(),
+        includesQuarantined
+            ? parts.quarantinedHistory.getCertifiedHeight()
+            : log.getCertifiedHeight(),
         session.isReady(),
         rules.getState().hasLostState(),
         canLead,

@@ -39,7 +39,6 @@ public final class Replica {
 
   final ReplicaParts parts;
   private final NodeContext context;
-  private final QuarantinedHistory quarantinedHistory;
   private final LedgerHead log;
   private final EpochSessions sessions;
   private final MessageRouter router;
@@ -51,7 +50,6 @@ public final class Replica {
 
   public Replica(NodeContext context, int id) {
     this.context = context;
-    quarantinedHistory = new QuarantinedHistory(context.store(), id);
     parts = new ReplicaParts(context, id, this::finishEvent);
     log = parts.log;
     sessions = parts.sessions;
@@ -149,6 +147,7 @@ public final class Replica {
     boolean isHeartbeat = ++tickCount % 2 == 0;
     parts.clock.onTimer();
     parts.timeBounds.onTick();
+    parts.quarantinedHistory.offerProofs();
     EpochSession live = getLiveSession();
     parts.timers.onTick(live, parts.download.isFarBehind());
     sessions.listSessions().forEach(session -> session.onTick(isHeartbeat));
@@ -273,7 +272,7 @@ public final class Replica {
   }
 
   public NodeStatus.ReplicaStatus getStatus() {
-    return quarantinedHistory.addMissingHeight(
+    return parts.quarantinedHistory.addMissingHeight(
         StatusReader.createStatus(
             context, log, getLiveSession(), sessions.getLeader(), liquidity.getMissingLiquidity()));
   }

@@ -47,6 +47,7 @@ final class ReplicaParts {
   final ReplicaTimers timers;
   final CapacityMeter meter;
   final TimeBounds timeBounds;
+  final QuarantinedHistory quarantinedHistory;
 
   ReplicaParts(NodeContext node, int ledger, Runnable finishEvent) {
     context = node.withHost(new DrivenHost(node.host(), finishEvent));
@@ -78,6 +79,7 @@ final class ReplicaParts {
     handoverPolicy = new HandoverPolicy(context, log, clock);
     timeBounds = new TimeBounds(timeouts.convertToTicks(timeouts.getQueueingMicros()));
     timers = new ReplicaTimers(context, log, clock, escalations, handoverPolicy, timeBounds);
+    quarantinedHistory = new QuarantinedHistory(this, ledger);
   }
 
   private Synchronizer.@Nullable CertifiedHead findCertifiedHead(int peer) {

@@ -16,7 +16,8 @@ import org.tarnwell.replication.sync.Synchronizer;
 /**
  * Decides when a member that lost its state may report (docs/protocol.md, "Restart and disk loss").
  * A majority of intact members holds every committed update. With fewer, any participant, newcomer
- * or former participant may hold the last copy of one, so the member waits for all of them.
+ * or former participant may hold the last copy of one, so the member waits for all of them. The
+ * stores that it has moved aside count as one more peer.
  */
 final class StateRecovery {
   /** Where a peer's log ends, relative to this node's. */
@@ -66,10 +67,30 @@ final class StateRecovery {
   }
 
   private List<Integer> listAwaitedPeers() {
-    return Stream.concat(
+    return Stream.of(
+            Stream.of(context.self()).filter(_ -> !isCaughtUpWithQuarantinedStores()),
             listPeers().stream().filter(peer -> !isCaughtUp(peer) || isContested(peer)),
             listOutsideHolders().stream().filter(holder -> !isCaughtUpWithHolder(holder)))
+        .flatMap(awaited -> awaited)
         .toList();
+  }
+
+  /** Returns the head of a store that was moved aside if that may be committed, else the log's. */
+  UpdateId getOwnHead() {
+    UpdateId head = parts.quarantinedHistory.findMissingHead(rules.getState().proof());
+    if (head == null) {
+      return log.getId();
+    }
+    boolean isRuledOut =
+        getPosition(context.self(), head) == Position.FORKED
+            && (head.height() <= rules.getProofHeight()
+                || rulesOutCommit(countIntactMembers(Position.CONTAINED)));
+    return isRuledOut ? log.getId() : head;
+  }
+
+  private boolean isCaughtUpWithQuarantinedStores() {
+    return getOwnHead().equals(log.getId())
+        && !parts.quarantinedHistory.hasProofAbove(rules.getProofHeight());
   }
 
   private List<Integer> listPeers() {
@@ -114,6 +135,17 @@ final class StateRecovery {
             || (head.height() <= rules.getProofHeight() && log.containsUpdate(head)));
   }
 
+  /** Fetches from this node's stores that were moved aside, once the peers supply no commit. */
+  void pollQuarantinedStores() {
+    if (rules.getState().hasLostState()
+        && log.isCertificateOverdue()
+        && getOwnHead().height() > log.getHeight()
+        && !hasIntactMajority()
+        && !defersFetch(context.self())) {
+      parts.synchronizer.fetchUpdates(context.self());
+    }
+  }
+
   /** Asks the nodes that send no heartbeats in this epoch for their certificates and updates. */
   void pollOutsideHolders() {
     if (!isRecovering() || hasIntactMajority()) {
@@ -146,10 +178,10 @@ final class StateRecovery {
 
   private Position getPosition(int peer) {
     PeerMessage.Status status = peers.findAnswer(peer);
-    if (status == null) {
-      return Position.UNKNOWN;
-    }
-    UpdateId head = status.head();
+    return status == null ? Position.UNKNOWN : getPosition(peer, status.head());
+  }
+
+  private Position getPosition(int peer, UpdateId head) {
     if (head.height() > log.getHeight()) {
       return parts.synchronizer.isForked(peer) ? Position.FORKED : Position.AHEAD;
     }

@@ -66,12 +66,17 @@ public final class SnapshotStore {
   }
 
   public Bytes getChunk(int chunkIndex) {
-    byte[] chunk =
-        committed == null ? null : store.getValue(createKey(committed.slot(), chunkIndex));
+    Bytes chunk = findChunk(chunkIndex);
     if (chunk == null) {
       throw new IllegalStateException("ledger=" + ledger + " lacks snapshot chunk=" + chunkIndex);
     }
-    return Bytes.wrapArray(chunk);
+    return chunk;
+  }
+
+  public @Nullable Bytes findChunk(int chunkIndex) {
+    byte[] chunk =
+        committed == null ? null : store.getValue(createKey(committed.slot(), chunkIndex));
+    return chunk == null ? null : Bytes.wrapArray(chunk);
   }
 
   public Draft createDraft() {

@@ -24,6 +24,15 @@ final class LogReader {
 
   /** Indexes the records of segment, up to the first that is torn or from an earlier use. */
   static void readRecords(LogSegment segment) throws IOException {
+    indexRecords(segment, false);
+  }
+
+  /** Also indexes the records after a damaged one, unless its length is damaged. */
+  static void readIntactRecords(LogSegment segment) throws IOException {
+    indexRecords(segment, true);
+  }
+
+  private static void indexRecords(LogSegment segment, boolean skipsDamaged) throws IOException {
     ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(segment.file.channel().size()));
     LogSegment.readFully(segment.file.channel(), segment.file.path(), content, 0);
     content.position(WriteAheadLog.HEADER_BYTES);
@@ -36,10 +45,11 @@ final class LogReader {
       int end = content.position() + length;
       CRC32C checksum = WriteAheadLog.beginChecksum(segment);
       checksum.update(content.array(), start, end - start);
-      if ((int) checksum.getValue() != content.getInt(end)) {
+      boolean isIntact = (int) checksum.getValue() == content.getInt(end);
+      if (!isIntact && (!skipsDamaged || length == 0)) {
         return;
       }
-      while (content.position() < end) {
+      while (isIntact && content.position() < end) {
         indexWrite(segment, content);
       }
       segment.endOffset = content.position(end + Integer.BYTES).position();

@@ -54,7 +54,7 @@ final class QuarantinedStore implements ReadOnlyStore, AutoCloseable {
       channels.add(FileChannel.open(file));
       LogSegment segment = LogReader.readHeader(new LogSegment.File(file, channels.getLast()));
       if (segment != null && segment.firstSequence > appliedSequence) {
-        LogReader.readRecords(segment);
+        LogReader.readIntactRecords(segment);
         segments.add(segment);
       }
     } catch (IOException | CorruptStoreException exception) {

@@ -1,9 +1,11 @@
 package org.tarnwell.server.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -94,6 +96,26 @@ class DamagedRowsTest {
       assertThat(view.scanRange(createKey(3), createKey(9), 1))
           .map(row -> row.key().getArray())
           .containsExactly(createKey(4));
+    }
+  }
+
+  @Test
+  void quarantinedStoreServesTheRecordsAfterADamagedOne() throws IOException {
+    String damagedValue = "the value of the damaged record";
+    try (StorageEngine engine = new StorageEngine(directory, ResourceLimits.DEFAULTS, _ -> {})) {
+      engine.writeBatch(Map.of(createKey(4), damagedValue.getBytes(ISO_8859_1)), true).join();
+      engine.writeBatch(Map.of(createKey(5), value), true).join();
+    }
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.wal")) {
+      for (Path file : files) {
+        String content = Files.readString(file, ISO_8859_1);
+        Files.writeString(
+            file, content.replace(damagedValue, damagedValue.replace('v', 'w')), ISO_8859_1);
+      }
+    }
+    try (QuarantinedStore store = new QuarantinedStore(directory)) {
+      assertThat(store.getValue(createKey(4))).isNull();
+      assertThat(store.getValue(createKey(5))).isEqualTo(value);
     }
   }
 

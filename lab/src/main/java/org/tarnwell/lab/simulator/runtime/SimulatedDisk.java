@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator.runtime;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +20,7 @@ public final class SimulatedDisk implements Store {
 
   private final SortedRows rows = new SortedRows();
   private final ArrayDeque<Undo> unsyncedWrites = new ArrayDeque<>();
+  private final List<Store> quarantinedStores = new ArrayList<>();
   private final RowPool pool;
   private final Set<Bytes> damagedKeys = new HashSet<>();
   private byte @Nullable [] readDamagedKey;
@@ -73,6 +75,17 @@ public final class SimulatedDisk implements Store {
   @Override
   public List<Row> scanRange(byte[] fromKey, byte[] toKey, int limit) {
     return rows.listRows(fromKey, toKey, limit);
+  }
+
+  @Override
+  public List<Store> listQuarantinedStores() {
+    return List.copyOf(quarantinedStores);
+  }
+
+  /** Keeps replaced, and the stores that it replaced, as a restore in the old directory does. */
+  public void addQuarantinedStore(SimulatedDisk replaced) {
+    quarantinedStores.addAll(replaced.quarantinedStores);
+    quarantinedStores.add(replaced);
   }
 
   /** Returns a disk with the current content, all of it durable. */

@@ -1,0 +1,328 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
+import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
+import org.tarnwell.lab.simulator.runtime.SimulatedNode;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.SnapshotStore;
+import org.tarnwell.replication.storage.Table;
+
+/** Recoveries in which only stores that were moved aside hold the newest committed updates. */
+class QuarantinedStoreRecoveryTest {
+  private static List<DiskImage> captureBackups(Scenario scenario) {
+    return scenario.world.getNodes().stream()
+        .map(node -> scenario.faults.captureDisk(node.getId()))
+        .toList();
+  }
+
+  private static SimulatedDisk getDisk(Scenario scenario, int node) {
+    return scenario.world.getNode(node).getDisk();
+  }
+
+  private static long getCertifiedHeight(Scenario scenario, int node) {
+    return new LedgerLog(getDisk(scenario, node), 0).getState().certifiedHeight();
+  }
+
+  private static long getSnapshotHeight(Scenario scenario, int node) {
+    return Objects.requireNonNull(new SnapshotStore(getDisk(scenario, node), 0).findManifest())
+        .header()
+        .height();
+  }
+
+  /** No other ledger learns of the certificate. */
+  private static SimulatedRequest sendLocalPayment(Scenario scenario) {
+    return scenario.wallets.sendPayment(
+        scenario.getWallet(0), scenario.wallets.getAddress(0, 1), 1);
+  }
+
+  private static UpdateId completePayments(Scenario scenario, int paymentCount) {
+    for (int index = 0; index < paymentCount; index++) {
+      assertThat(scenario.awaitOutcome(sendLocalPayment(scenario), 25)).isEqualTo(State.COMPLETED);
+    }
+    return scenario.getCommittedHead();
+  }
+
+  /** Bypasses the fault injector, which ends all faults while any report window is at risk. */
+  private static void killNodes(Scenario scenario) {
+    for (SimulatedNode node : scenario.world.getNodes()) {
+      scenario.simulation.getModel().markImpaired(node.getId());
+      node.killNode();
+    }
+    scenario.world.getNetwork().getDropFilters().clear();
+  }
+
+  private static void startNodes(Scenario scenario) {
+    scenario.simulation.runBlocks(0.1);
+    scenario.world.getNodes().forEach(SimulatedNode::startNode);
+  }
+
+  private static void replaceStore(Scenario scenario, int node, SimulatedDisk replacement) {
+    replacement.addQuarantinedStore(getDisk(scenario, node));
+    scenario.world.getNode(node).replaceDisk(replacement, true);
+  }
+
+  private static void restoreNodes(Scenario scenario, List<DiskImage> backups) {
+    killNodes(scenario);
+    backups.forEach(backup -> replaceStore(scenario, backup.node(), backup.disk().createCopy()));
+    startNodes(scenario);
+  }
+
+  private static void damageUpdate(Scenario scenario, int node, long height) {
+    getDisk(scenario, node).deleteKey(Table.BODY.createKey(0, height));
+  }
+
+  /** Makes the log of ledger 0 unreadable on every stopped node but holder. */
+  private static void damageOtherLogs(Scenario scenario, int holder) {
+    scenario.world.getNodes().stream()
+        .filter(node -> node.getId() != holder)
+        .forEach(node -> node.getDisk().deleteKey(Table.LOG_STATE.createKey(0)));
+  }
+
+  /** The invariants check that no base or cancellation drops a committed update. */
+  private static void assertResumes(Scenario scenario) {
+    UpdateId committed = scenario.getCommittedHead();
+    scenario.simulation.runUntil(
+        "a commit after " + committed,
+        45,
+        () -> scenario.getCommittedHead().epoch() > committed.epoch());
+    completePayments(scenario, 1);
+    scenario.finishScenario();
+    assertThat(scenario.simulation.getModel().isCaptured(0)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,1", "3,2", "5,1", "5,2", "7,1"})
+  void everyNodeIsRestoredUnderLoad(int quorumSize, long seed) {
+    Scenario scenario = new Scenario(quorumSize, seed);
+    List<DiskImage> backups = captureBackups(scenario);
+    completePayments(scenario, 1);
+    for (int index = 0; index < 100; index++) {
+      sendLocalPayment(scenario);
+      scenario.sendPayment(0, 1, 1);
+      scenario.simulation.runBlocks(0.002);
+    }
+    restoreNodes(scenario, backups);
+    assertResumes(scenario);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oneStoreHoldsTheLastCopy(int holder) {
+    Scenario scenario = new Scenario(3, 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Certified);
+    UpdateId committed = completePayments(scenario, 5);
+    killNodes(scenario);
+    // Only the leader has the certificate of the unanimous path.
+    assertThat(getCertifiedHeight(scenario, holder) == committed.height()).isEqualTo(holder == 0);
+    damageOtherLogs(scenario, holder);
+    restoreNodes(scenario, backups);
+    assertResumes(scenario);
+  }
+
+  /** The members need the operator's certificate, and get their updates from each other. */
+  @Test
+  void operatorFetchesFromItsOwnStore() {
+    Scenario scenario = new Scenario(3, 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    completePayments(scenario, 5);
+    restoreNodes(scenario, backups);
+    scenario.dropMessages(
+        (sender, _, message) -> sender == 0 && message instanceof PeerMessage.Updates);
+    assertResumes(scenario);
+  }
+
+  @Test
+  void updateOfTheLockedPathSurvives() {
+    Scenario scenario = new Scenario(5, 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    scenario.dropMessages((_, recipient, _) -> recipient == 5);
+    completePayments(scenario, 5);
+    killNodes(scenario);
+    damageOtherLogs(scenario, 1);
+    restoreNodes(scenario, backups);
+    assertResumes(scenario);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoverySurvivesAnInterruption(boolean isRestoredAgain) {
+    Scenario scenario = new Scenario(3, 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    UpdateId committed = completePayments(scenario, 200);
+    restoreNodes(scenario, backups);
+    scenario.dropMessages(
+        (_, _, message) ->
+            message instanceof PeerMessage.FetchUpdates fetch && fetch.fromHeight() > 50);
+    scenario.simulation.runUntil(
+        "a partly copied log", 10, () -> getCertifiedHeight(scenario, 1) > 50);
+    assertThat(getCertifiedHeight(scenario, 1)).isLessThan(committed.height());
+    restoreNodes(scenario, isRestoredAgain ? backups : List.of());
+    assertResumes(scenario);
+  }
+
+  @Test
+  void backupsAreSeveralEpochsAndOver4096UpdatesOld() {
+    Scenario scenario = new Scenario(3, 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    for (int index = 0; index < 3; index++) {
+      completePayments(scenario, 1400);
+      int epoch = scenario.getEpoch().epoch();
+      scenario.freezeLedger(0);
+      scenario.simulation.runUntil(
+          "a new epoch", 12, () -> scenario.getCommittedHead().epoch() > epoch);
+    }
+    assertThat(completePayments(scenario, 1).height()).isGreaterThan(4200);
+    restoreNodes(scenario, backups);
+    assertResumes(scenario);
+  }
+
+  /** The empty stores need a snapshot, which only the damaged ones have. */
+  @Test
+  void everyStoreIsDamagedInAnotherUpdate() {
+    Scenario scenario = new Scenario(3, 1);
+    UpdateId committed = completePayments(scenario, 20);
+    killNodes(scenario);
+    for (int node = 0; node < scenario.world.getNodes().size(); node++) {
+      damageUpdate(scenario, node, committed.height() - 10 + node);
+      replaceStore(scenario, node, new SimulatedDisk());
+    }
+    startNodes(scenario);
+    assertResumes(scenario);
+  }
+
+  @Test
+  void snapshotSkipsAnUpdateThatIsDamagedEverywhere() {
+    Scenario scenario = new Scenario(3, 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    long damagedHeight = completePayments(scenario, 5).height();
+    UpdateId committed = completePayments(scenario, 150);
+    killNodes(scenario);
+    assertThat(getSnapshotHeight(scenario, 0)).isGreaterThan(damagedHeight);
+    damageUpdate(scenario, 0, damagedHeight);
+    damageOtherLogs(scenario, 0);
+    restoreNodes(scenario, backups);
+
+    assertThat(scenario.awaitOutcome().base()).isEqualTo(committed);
+  }
+
+  @Test
+  void ledgerWaitsForADamagedUpdateUntilTheStoresAreRemoved() {
+    Scenario scenario = new Scenario(3, 1);
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    List<DiskImage> backups = captureBackups(scenario);
+    long damagedHeight = completePayments(scenario, 5).height();
+    completePayments(scenario, 20);
+    killNodes(scenario);
+    backups.forEach(backup -> damageUpdate(scenario, backup.node(), damagedHeight));
+    restoreNodes(scenario, backups);
+    scenario.simulation.runBlocks(30);
+    assertThat(scenario.listOutcomes()).isEmpty();
+    assertThat(events).contains("recovery_waiting");
+
+    killNodes(scenario);
+    scenario.world.getNodes().forEach(node -> node.replaceDisk(node.getDisk().createCopy(), false));
+    startNodes(scenario);
+    assertThatThrownBy(scenario::awaitOutcome).hasMessageContaining("drops committed update");
+    assertThat(Objects.requireNonNull(scenario.getEpoch().start()).height())
+        .isEqualTo(damagedHeight - 1);
+  }
+
+  /** Member 5 leaves in a rotation. Only it or the newcomer keeps the next epoch's updates. */
+  @ParameterizedTest
+  @CsvSource({"true,false", "true,true", "false,false", "false,true"})
+  void storeOutsideTheEpochHoldsTheLastCopy(boolean isNewcomer, boolean isHandoverRecorded) {
+    Scenario scenario = new Scenario(Topology.createTopology(12, 5), 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    backups.forEach(backup -> scenario.simulation.getModel().markImpaired(backup.node()));
+    scenario.world.getNode(5).killNode();
+    scenario.simulation.runUntil(
+        "a pending epoch", 15, () -> scenario.world.getChain().getLedger(0).pendingEpoch() != 0);
+    int holder = isNewcomer ? scenario.world.getChain().getEpoch(0, 2).listMembers().getLast() : 5;
+    scenario.world.getChain().crashChain();
+    scenario.world.getNode(5).startNode();
+    scenario.simulation.runUntil(
+        "an update of epoch=2", 5, () -> scenario.getCommittedHead().epoch() == 2);
+    scenario.simulation.runBlocks(2);
+    completePayments(scenario, 1);
+    scenario.dropMessages(
+        (_, recipient, message) ->
+            recipient != holder
+                && (message instanceof PeerMessage.Propose
+                    || message instanceof PeerMessage.Updates));
+    scenario.simulation.runUntil(
+        "the committed head on node=" + holder,
+        3,
+        () -> getCertifiedHeight(scenario, holder) == scenario.getCommittedHead().height());
+    if (isHandoverRecorded) {
+      scenario.world.getChain().startChain();
+      scenario.simulation.runUntil(
+          "epoch=2 on the chain", 4, () -> scenario.getEpoch().epoch() == 2);
+    }
+    killNodes(scenario);
+    damageOtherLogs(scenario, holder);
+    restoreNodes(scenario, backups);
+    if (!isHandoverRecorded) {
+      scenario.world.getChain().startChain();
+    }
+    assertResumes(scenario);
+  }
+
+  /** The operator missed view 1, which the restored members have forgotten. */
+  @Test
+  void restartedOperatorProposesNoFork() {
+    Scenario scenario = new Scenario(3, 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    completePayments(scenario, 5);
+    scenario.dropMessages(
+        (_, _, message) ->
+            message instanceof PeerMessage.Attest || message instanceof PeerMessage.Propose);
+    long height = scenario.getReplica(0).headHeight();
+    scenario.world.getNode(0).killNode();
+    scenario.simulation.runUntil(
+        "a proposal of view=1", 2, () -> scenario.getReplica(1).headHeight() > height);
+    restoreNodes(scenario, backups.subList(1, backups.size()));
+    scenario.dropMessages(
+        (sender, _, message) -> sender != 0 && message instanceof PeerMessage.Updates);
+    scenario.simulation.runBlocks(1);
+    scenario.world.getNetwork().getDropFilters().clear();
+    assertResumes(scenario);
+  }
+
+  /** The operator's store ends with proposals that nobody received. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedForkCausesNoWait(boolean isEpochEnded) {
+    Scenario scenario = new Scenario(3, 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    long forkHeight = completePayments(scenario, 5).height();
+    scenario.dropMessages((sender, _, _) -> sender == 0);
+    while (scenario.getReplica(0).headHeight() < forkHeight + 5) {
+      sendLocalPayment(scenario);
+      scenario.simulation.runBlocks(0.005);
+    }
+    scenario.world.getNode(0).killNode();
+    if (isEpochEnded) {
+      scenario.freezeLedger(0);
+    }
+    scenario.simulation.runUntil(
+        "a certificate of another fork", 12, () -> getCertifiedHeight(scenario, 1) > forkHeight);
+    assertThat(scenario.getCommittedHead().height()).isLessThan(forkHeight + 5);
+    restoreNodes(scenario, backups);
+    assertResumes(scenario);
+  }
+}
