@@ -24,4 +24,4 @@ The node then fetches the update from a peer, checks it along the hash chain fro
 Without the fix the statuses made nodes drop their stores; without the repair alone, the page timed out. In the tester's script all 4 nodes now keep their stores.
 
 **Cost.** Such a call waits for the repair, a few ticks, unless another node answers it. Rows that no call meets are not repaired, so the node's backups may still fail.
-A node still moves its store aside if it needs the damaged update itself, as for the replay at a start or to check a proposal that repeats an old id, or if the damage is outside the updates, as in the index.
+A node still moves its store aside if it needs the damaged update itself, as for the replay at a start, or if the damage is outside the updates, as in the index.

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
@@ -25,6 +26,11 @@ record NodeInspector(ChainView chain, IntFunction<@Nullable Replica> replicas)
       return ReadAccess.UNKNOWN;
     }
     return state.canRead(wallet, key) ? ReadAccess.GRANTED : ReadAccess.DENIED;
+  }
+
+  @Override
+  public boolean hasIdentity(Hash networkId, PublicKey nodeKey) {
+    return chain.hasIdentity(networkId, nodeKey);
   }
 
   @Override

@@ -5,13 +5,17 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Result;
@@ -31,6 +35,12 @@ final class StubNode implements NodeEvents, NodeQueries {
   static final byte[] STARTED_KEY = {1};
   static final Answer HEAD =
       new Answer.Head(new QuorumProof.Certificate(ServerFixture.HEADER, List.of()));
+
+  private static final List<PublicKey> OPERATOR_KEYS =
+      IntStream.range(0, 3)
+          .mapToObj(ServerFixture::createOperatorSeed)
+          .map(seed -> new Signer(Ed25519.SCHEME, ServerFixture.NETWORK, seed).getPublicKey())
+          .toList();
 
   final NodeSettings settings;
   final Store store;
@@ -111,6 +121,13 @@ final class StubNode implements NodeEvents, NodeQueries {
   @Override
   public ReadAccess getReadAccess(int ledger, PublicKey wallet, PublicKey key) {
     return readPolicy.apply(wallet, key);
+  }
+
+  /** The stub also stands in for operators 0 to 2. */
+  @Override
+  public boolean hasIdentity(Hash networkId, PublicKey nodeKey) {
+    return networkId.equals(ServerFixture.NETWORK)
+        && (nodeKey.equals(settings.signer().getPublicKey()) || OPERATOR_KEYS.contains(nodeKey));
   }
 
   @Override

@@ -226,6 +226,12 @@ public final class ChainView implements ChainReader {
     return tip.height();
   }
 
+  /** Returns whether this is the view of the node with nodeKey in networkId. */
+  public boolean hasIdentity(Hash networkId, PublicKey nodeKey) {
+    return networkId.equals(settings.network().networkId())
+        && nodeKey.equals(settings.signer().getPublicKey());
+  }
+
   /** Returns the newest published parameters. */
   public NetworkParameters getParameters() {
     return parameters;

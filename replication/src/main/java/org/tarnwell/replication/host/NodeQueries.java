@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
@@ -23,6 +24,9 @@ public interface NodeQueries {
 
   /** Returns whether the network names key as an auditor. */
   boolean isAuditor(PublicKey key);
+
+  /** Returns whether this node belongs to networkId and signs with nodeKey. */
+  boolean hasIdentity(Hash networkId, PublicKey nodeKey);
 
   /** Returns a few kept blocks from fromHeight on; none if that block is no longer kept. */
   List<SignedBlock> listBlocks(long fromHeight);

@@ -200,6 +200,10 @@ public final class BlockLog {
     return clock.getStartStepMillis(System.currentTimeMillis());
   }
 
+  Hash getNetworkId() {
+    return genesis.networkId();
+  }
+
   Chain getChain() {
     return chain;
   }

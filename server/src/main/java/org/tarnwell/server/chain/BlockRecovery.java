@@ -153,7 +153,7 @@ final class BlockRecovery {
       differingClocks.remove(operator.id());
       requestValue(
           operator,
-          "/health",
+          "/health?network_id=" + log.getNetworkId() + "&node_key=" + operator.key(),
           Liveness.class,
           MAX_HEIGHT_BYTES,
           HEIGHT_TIMEOUT_MS,

@@ -16,6 +16,7 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.server.admin.AdminListeners;
@@ -205,6 +206,9 @@ public final class ChainRuntime {
   }
 
   private void handleHealth(Exchange exchange) {
+    if (exchange.parseQueryParameter("node_key", PublicKey::parseHex).isPresent()) {
+      throw new ApiException(ProblemCode.NOT_FOUND, "this is a chain, which has no node_key");
+    }
     exchange.sendResponse(200, Liveness.class, new Liveness(log.getHeight()));
   }
 

@@ -20,6 +20,7 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.Update;
@@ -155,11 +156,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
             HttpListener.readCertificateExpiry(configFile, config.apiTls()));
     loop.setStopHandler(this::beginStop);
     new WalletApi(loop, calls).addRoutes(apiRouter);
-    apiRouter.addRoute(
-        "GET",
-        "/health",
-        exchange ->
-            exchange.sendResponse(200, Liveness.class, new Liveness(node.getChainHeight())));
+    apiRouter.addRoute("GET", "/health", this::handleHealth);
     apiRouter.addRoute("GET", "/ready", this::handleReady);
     apiRouter.addRoute("GET", "/metrics", this::handleMetrics);
     apiRouter.addRoute(
@@ -236,6 +233,24 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
       blocks = node.getQueries().listBlocks(tipHeight);
     }
     exchange.sendResponse(200, BlockPage.class, new BlockPage(tipHeight, blocks));
+  }
+
+  /** A starting chain takes the answer for the height of the node that the query names. */
+  private void handleHealth(Exchange exchange) {
+    Hash networkId = exchange.parseQueryParameter("network_id", Hash::parseHex).orElse(null);
+    PublicKey nodeKey = exchange.parseQueryParameter("node_key", PublicKey::parseHex).orElse(null);
+    if ((networkId == null) != (nodeKey == null)) {
+      throw new ApiException(
+          ProblemCode.MALFORMED, "network_id and node_key must be given together");
+    }
+    if (networkId != null
+        && nodeKey != null
+        && !node.getQueries().hasIdentity(networkId, nodeKey)) {
+      throw new ApiException(
+          ProblemCode.NOT_FOUND,
+          "this is not the node with node_key=" + nodeKey + " in network_id=" + networkId);
+    }
+    exchange.sendResponse(200, Liveness.class, new Liveness(node.getChainHeight()));
   }
 
   private void handleReady(Exchange exchange) {
