@@ -60,7 +60,7 @@ export interface BatchRowState {
   status: "paid" | "unpaid" | "failed" | "unknown";
   /** Absent exactly if the status is unpaid. */
   result?: RequestResult;
-  /** Only for an unpaid or failed row. */
+  /** Absent for a paid row. A later run may send an unknown one. */
   similarPayment?: SimilarPayment;
   /** Only for an unpaid or failed row, and if its recipient's ledger has answered. */
   isRecipientOpen?: boolean;
@@ -365,8 +365,8 @@ export class BatchPayer {
     const { allowsSimilarRows, reviewedSequence } = this.batch;
     const approvedSequence = allowsSimilarRows === true ? reviewedSequence : 0n;
     if (approvedSequence === undefined) return;
-    for (const [rowIndex, { similarPayment }] of rows.entries()) {
-      if (!similarPayment?.needsConfirmation) continue;
+    for (const [rowIndex, { status, similarPayment }] of rows.entries()) {
+      if (status === "unknown" || !similarPayment?.needsConfirmation) continue;
       const row = this.#transfers[rowIndex] as Transfer;
       const unapproved = this.#history.findSimilarPayment(row, approvedSequence);
       if (unapproved?.needsConfirmation)
@@ -459,16 +459,16 @@ export class BatchPayer {
     const rows = new Array<BatchRowState>(this.#transfers.length);
     for (const tree of this.#trees) {
       tree.finishBlockedRows();
-      for (const { rowIndex, failure } of tree.listOpenRows()) {
-        const similarPayment = history.findSimilarPayment(this.#transfers[rowIndex] as Transfer);
-        rows[rowIndex] = {
-          ...(failure ? { status: "failed", result: failure } : { status: "unpaid" }),
-          ...(similarPayment && { similarPayment }),
-        };
-      }
+      for (const { rowIndex, failure } of tree.listOpenRows())
+        rows[rowIndex] = failure ? { status: "failed", result: failure } : { status: "unpaid" };
     }
     for (const [rowIndex, result] of this.#results)
       rows[rowIndex] = { status: result.status === "completed" ? "paid" : "unknown", result };
+    for (const [rowIndex, row] of rows.entries()) {
+      if (row.status === "paid") continue;
+      const similarPayment = history.findSimilarPayment(this.#transfers[rowIndex] as Transfer);
+      if (similarPayment) row.similarPayment = similarPayment;
+    }
     return { rows, requiredAmount: this.#computeRequiredAmount() };
   }
 

@@ -2,7 +2,13 @@ import { parseAddress } from "./address.js";
 import { BoundedCache } from "./bounded-cache.js";
 import { CallDispatcher } from "./call-dispatcher.js";
 import { ChainClient } from "./chain-client.js";
-import { FormatError, hasProblemCode, requireProof, VerificationError } from "./errors.js";
+import {
+  FormatError,
+  hasProblemCode,
+  ProblemError,
+  requireProof,
+  VerificationError,
+} from "./errors.js";
 import { HttpTransport } from "./http.js";
 import { decodeJson, decodeScalar, normalizeRecord, parseJson } from "./json.js";
 import { parseJsonText } from "./json-text.js";
@@ -96,10 +102,16 @@ export class NetworkClient {
     const receipt = normalizeRecord("Receipt", untrustedReceipt);
     // A cached epoch may have ended since, which voids certificates past its end.
     await Promise.all(
-      [receipt.debit, receipt.credit].map(({ header }) =>
-        this.chain.fetchRoute(getProvenHeader(header).ledger, 0),
-      ),
-    );
+      [receipt.debit, receipt.credit].map(async ({ header }) => {
+        const { ledger } = getProvenHeader(header);
+        await this.chain.fetchRoute(ledger, 0);
+        await this.chain.findEpoch(ledger, header.certificate.header.epoch);
+      }),
+    ).catch((error) => {
+      // The caller takes these two types for a defect of the receipt.
+      if (!(error instanceof FormatError || error instanceof VerificationError)) throw error;
+      throw new ProblemError("unavailable", `the chain gave no valid answer: ${error.message}`);
+    });
     return this.verifier.verifyReceipt(receipt);
   }
 

@@ -116,7 +116,11 @@ export class OutcomeReader {
   /** Follows a saved outcome to its final status, whatever its content. */
   async findResult(id: string, bound: AbsenceBound, signal: AbortSignal) {
     const outcome = await this.findOutcome(id, bound, signal);
-    if (!outcome) return undefined;
+    return outcome && this.followOutcome(id, outcome, signal);
+  }
+
+  /** Like completeOutcome for an earlier call's outcome, but a failure is the status unknown. */
+  async followOutcome(id: string, outcome: Answer_Outcome, signal: AbortSignal) {
     const result = await this.completeOutcome(id, outcome, signal).then(
       (final): RequestResult => ({ ...final, isRepeat: true }),
       (cause): RequestResult => ({ id, status: "unknown", cause }),

@@ -5,17 +5,23 @@ import { escapeText, FormatError, ProblemError } from "./errors.js";
 import type { HistoryPage } from "./history-reader.js";
 import { computeRefundId, hasRecoveryPrefix } from "./ids.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
+import type { Answer_Outcome } from "./schema.generated.js";
 import { isPosting, type Posting } from "./verification.js";
 
 const SLOT_COUNT = 256;
 const NONCE_SEPARATOR = " #";
 const NONCE_BYTES = 6;
 
+interface UsedSlot {
+  id: string;
+  outcome: Answer_Outcome;
+}
+
 /** A refund that has been debited, and has not come back. */
 export interface SentRefund {
   amount: bigint;
   memo: string;
-  /** Completed; or unknown, which ends the list. */
+  /** Completed; or unknown, if the payer's ledger has not confirmed it. */
   result: RequestResult;
 }
 
@@ -96,29 +102,51 @@ export class RefundSlots implements RefundList {
     if (keys.recoveryKey !== undefined) this.#recoveryKeyHeight = chainHeight;
   }
 
-  async #findNextResult(signal: AbortSignal) {
+  async #findNextOutcome(signal: AbortSignal) {
     const id = this.#slotId;
     const bound = this.#recoveryKeyHeight === undefined ? this.bound : this.#recoveryKeyHeight + 1n;
-    const saved = await this.outcomes.findResult(id, bound, signal);
-    if (saved || !hasRecoveryPrefix(id)) return saved;
-    return this.outcomes.findResult(getAlternateId(id), this.bound, signal);
+    const outcome = await this.outcomes.findOutcome(id, bound, signal);
+    if (outcome || !hasRecoveryPrefix(id)) return outcome && { id, outcome };
+    const alternate = await this.outcomes.findOutcome(getAlternateId(id), this.bound, signal);
+    return alternate && { id: getAlternateId(id), outcome: alternate };
+  }
+
+  /** Yields the unread slots, up to the first without an outcome. */
+  async *#readOutcomes(signal: AbortSignal): AsyncGenerator<UsedSlot> {
+    while (this.#slotIndex < SLOT_COUNT) {
+      const slot = await this.#findNextOutcome(signal);
+      if (!slot) return;
+      this.#slotIndex++;
+      yield slot;
+    }
+  }
+
+  async #recordRefund({ id, outcome }: UsedSlot, signal: AbortSignal) {
+    const debit = outcome.proof.result;
+    if (!isPosting(debit) || debit.type !== "debit" || debit.counterparty !== this.payer)
+      return undefined;
+    const { result } = await this.outcomes.followOutcome(id, outcome, signal);
+    if (result.status === "refunded") return undefined;
+    const refund = { amount: debit.amount, memo: debit.memo, result };
+    this.refunds.push(refund);
+    this.refundedAmount += debit.amount;
+    return refund;
   }
 
   /** Stops at a slot without an outcome, or after one that is unknown or has `lastName`. */
-  async readSlots(signal: AbortSignal, lastName?: string): Promise<void> {
-    while (this.#slotIndex < SLOT_COUNT) {
-      const saved = await this.#findNextResult(signal);
-      if (!saved) return;
-      this.#slotIndex++;
-      const { result, outcome } = saved;
-      const debit = outcome.proof.result;
-      if (!isPosting(debit) || debit.type !== "debit" || debit.counterparty !== this.payer)
-        continue;
-      if (result.status === "refunded") continue;
-      this.refunds.push({ amount: debit.amount, memo: debit.memo, result });
-      this.refundedAmount += debit.amount;
-      if (result.status === "unknown" || hasRefundName(debit.memo, lastName)) return;
+  async readSlots(signal: AbortSignal, lastName: string): Promise<void> {
+    for await (const slot of this.#readOutcomes(signal)) {
+      const refund = await this.#recordRefund(slot, signal);
+      if (refund && (refund.result.status === "unknown" || hasRefundName(refund.memo, lastName)))
+        return;
     }
+  }
+
+  /** Finds every debit before it waits for a credit, so that a timeout omits no refund. */
+  async readAllSlots(signal: AbortSignal): Promise<void> {
+    const slots: UsedSlot[] = [];
+    for await (const slot of this.#readOutcomes(signal)) slots.push(slot);
+    for (const slot of slots) await this.#recordRefund(slot, signal);
   }
 
   requireFreeSlot(): void {

@@ -264,10 +264,10 @@ export class WalletReader {
     });
   }
 
-  /** Returns what Wallet.refundPayment has sent for a credit of this wallet. */
+  /** Returns all that Wallet.refundPayment has sent for a credit of this wallet, or throws. */
   async listRefunds(credit: Posting, options: CallOptions = {}): Promise<RefundList> {
     const slots = new RefundSlots(this.outcomes, this.address, credit, "confirmed");
-    await runWithOptions(options, (signal) => slots.readSlots(signal));
+    await runWithOptions(options, (signal) => slots.readAllSlots(signal));
     return { refunds: slots.refunds, refundedAmount: slots.refundedAmount };
   }
 

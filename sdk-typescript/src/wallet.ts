@@ -314,9 +314,33 @@ export class Wallet extends WalletReader {
     return this.revokeViewKey({ address: this.address, publicKey, role: "view" }, options);
   }
 
-  /** The signing key names the first recovery key. Only that key can replace itself. */
+  /**
+   * The signing key names the first recovery key. Only that key can replace itself. A repeat is
+   * completed, with the nil id. A replaced key cannot read the wallet, so its repeat needs the seed of `key`.
+   */
   setRecoveryKey(key: WalletKey | KeyInfo, options: CallOptions = {}): Promise<RequestResult> {
-    return this.#changeKey("set_recovery_key", key, "recovery", options);
+    const confirmRepeat = async (): Promise<RequestResult | undefined> => {
+      const reader = "seed" in key ? new WalletReader(this.client, key) : this;
+      try {
+        if ((await readKeys(reader, options)).recoveryKey === this.#parseWalletKey(key, "recovery"))
+          return { id: NIL, status: "completed", isRepeat: true };
+      } catch (cause) {
+        if (!hasProblemCode(cause, "unauthorized") && !hasProblemCode(cause, "not_found"))
+          return { id: NIL, status: "unknown", cause };
+      }
+      return undefined;
+    };
+    return this.#changeKey("set_recovery_key", key, "recovery", options).then(
+      async (result) => {
+        const isRefused =
+          result.status === "unknown"
+            ? hasProblemCode(result.cause, "unauthorized")
+            : result.status !== "completed";
+        return (isRefused && (await confirmRepeat())) || result;
+      },
+      async (error) =>
+        (hasProblemCode(error, "unauthorized") && (await confirmRepeat())) || Promise.reject(error),
+    );
   }
 
   /**

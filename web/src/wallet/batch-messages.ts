@@ -48,7 +48,7 @@ export function describeReviewedRow(row: BatchRowState): RowStatus {
         detail: detail ?? describeRowReason(row.result),
       };
     case "unknown":
-      return { color: "degraded", label: "Not confirmed yet" };
+      return { color: "degraded", label: "Not confirmed yet", detail };
   }
 }
 

@@ -52,7 +52,7 @@ export function useRefunds(
 }
 
 function hasUnconfirmedRefund({ refunds }: RefundList): boolean {
-  return refunds.at(-1)?.result.status === "unknown";
+  return refunds.some(({ result }) => result.status === "unknown");
 }
 
 export function canRefund(credit: Posting, list: RefundList): boolean {

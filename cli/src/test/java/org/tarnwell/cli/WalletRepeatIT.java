@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -742,6 +744,58 @@ class WalletRepeatIT {
     expectFailure(
         "deposit-in-flight-from-another-account",
         () -> assertThat(balance).isEqualTo("" + (OPENING_BALANCE - 100)));
+  }
+
+  @Test
+  void depositSignsNoOrderAfterItsAccountKeyIsReplaced() throws Exception {
+    cluster.runWallet("withdraw", payer, "--amount", 100).requireSuccess();
+    DelayingTransport transport = new DelayingTransport();
+    CountDownLatch queries = new CountDownLatch(2);
+    CompletableFuture<Path> rotation = new CompletableFuture<>();
+    UUID id = UUID.randomUUID();
+    transport.pathListener =
+        path -> {
+          if (path.endsWith(id.toString())) {
+            queries.countDown();
+            rotation.join();
+          }
+        };
+    try (NetworkClient delayed = transport.openClient(cluster)) {
+      Wallet wallet = delayed.loadWallet(payer);
+      // The recovery key can still read the wallet after the rotation.
+      var deposits =
+          Stream.of(wallet, delayed.loadWallet(recovery))
+              .map(reader -> reader.depositWithNewId(id, wallet.getSigner(), 100))
+              .toList();
+      assertThat(queries.await(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+      rotation.complete(recoverWallet("second.key"));
+      for (CompletableFuture<?> deposit : deposits) {
+        assertThatThrownBy(CompletableFuture.anyOf(deposit, transport.delayedTransaction)::join)
+            .hasMessageContaining("repeat it only with id=" + id);
+      }
+      assertThat(transport.delayedTransaction).isNotDone();
+    }
+  }
+
+  @Test
+  void repeatedRecoveryKeyChangeCompletesOnlyIfItsKeyIsInForce() throws Exception {
+    try (NetworkClient client = cluster.openClient()) {
+      Wallet wallet = client.loadWallet(payer);
+      PublicKey firstKey = KeyFiles.readPublicPart(recovery).publicKey();
+      RequestResult repeat = wallet.setRecoveryKey(firstKey).join();
+      assertThat(repeat.status()).isEqualTo(Status.COMPLETED);
+      assertThat(repeat.isRepeat()).isTrue();
+      Wallet recoveryWallet = client.loadWallet(recovery);
+      KeyFile secondKey = generateKey(KeyFile.Role.RECOVERY);
+      for (boolean isRepeat : List.of(false, true)) {
+        RequestResult result = recoveryWallet.setRecoveryKey(secondKey).join();
+        assertThat(result.status()).isEqualTo(Status.COMPLETED);
+        assertThat(result.isRepeat()).isEqualTo(isRepeat);
+      }
+      assertThat(wallet.setRecoveryKey(firstKey).join().status()).isEqualTo(Status.REJECTED);
+      assertThatThrownBy(recoveryWallet.setRecoveryKey(generateKey(KeyFile.Role.RECOVERY))::join)
+          .hasMessageContaining("UNAUTHORIZED");
+    }
   }
 
   @Test

@@ -30,7 +30,8 @@ public record BatchReview(List<Row> rows, BigInteger requiredAmount, long balanc
   public record SimilarPayment(Result.WalletEntry debit, boolean needsConfirmation) {}
 
   /**
-   * One row. similarPayment and isRecipientOpen are null unless status is UNPAID or FAILED.
+   * One row. similarPayment is null if status is PAID, and isRecipientOpen unless it is UNPAID or
+   * FAILED.
    *
    * @param result null exactly if status is UNPAID
    * @param isRecipientOpen null too if the recipient's ledger did not answer

@@ -375,8 +375,11 @@ final class BatchSender {
 
   static void refuseSimilarRows(BatchReview review) {
     for (int rowIndex = 0; rowIndex < review.rows().size(); rowIndex++) {
-      BatchReview.SimilarPayment similar = review.rows().get(rowIndex).similarPayment();
-      if (similar != null && similar.needsConfirmation()) {
+      BatchReview.Row row = review.rows().get(rowIndex);
+      BatchReview.SimilarPayment similar = row.similarPayment();
+      if (row.status() != BatchReview.Status.UNKNOWN
+          && similar != null
+          && similar.needsConfirmation()) {
         Result.WalletEntry debit = similar.debit();
         throw new InvalidRowException(
             rowIndex,
@@ -402,13 +405,12 @@ final class BatchSender {
     }
     for (int rowIndex : unreportedRowIndexes) {
       RequestResult result = Objects.requireNonNull(results[rowIndex]);
+      boolean isPaid = result.status() == Status.COMPLETED;
       rows[rowIndex] =
           new BatchReview.Row(
-              result.status() == Status.COMPLETED
-                  ? BatchReview.Status.PAID
-                  : BatchReview.Status.UNKNOWN,
+              isPaid ? BatchReview.Status.PAID : BatchReview.Status.UNKNOWN,
               result,
-              null,
+              isPaid ? null : history.findSimilarPayment(payments.get(rowIndex)),
               null);
     }
     return new BatchReview(List.of(rows), computeRequiredAmount(), balance);

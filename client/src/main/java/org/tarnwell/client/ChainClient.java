@@ -223,7 +223,7 @@ public final class ChainClient {
     return scheduler.runBlocking(
         () -> {
           try {
-            return applyOrder(id, account, instruction, deadlineNs);
+            return applyOrder(id, account, instruction, () -> {}, deadlineNs);
           } catch (ClientException exception) {
             throw exception.getCode() == ProblemCode.TIMEOUT
                 ? new ClientException(
@@ -238,7 +238,17 @@ public final class ChainClient {
         });
   }
 
-  long applyOrder(UUID id, Signer signer, AccountOrder.Instruction instruction, long deadlineNs)
+  /** Runs before each signature of an order, once its expiry is determined. */
+  interface SignatureCheck {
+    void requirePermission() throws InterruptedException;
+  }
+
+  long applyOrder(
+      UUID id,
+      Signer signer,
+      AccountOrder.Instruction instruction,
+      SignatureCheck check,
+      long deadlineNs)
       throws InterruptedException {
     OrderRequest order = null;
     ClientException refusal = null;
@@ -267,6 +277,7 @@ public final class ChainClient {
         wasQueued = submittedAtHeight >= 0;
         submittedAtHeight = status.chainHeight();
         if (order == null || order.expiry() <= submittedAtHeight) {
+          check.requirePermission();
           order =
               new OrderRequest(
                   signer.getPublicKey(), id, submittedAtHeight + expiryBlocks, instruction);

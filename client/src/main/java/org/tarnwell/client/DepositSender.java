@@ -48,10 +48,14 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
         deadlineNs += System.nanoTime() - scanStartNs;
         earlier = findFormerOrder(id, computeLastExpiries(keyHistory, key), deposit, deadlineNs);
       }
+      ChainClient.SignatureCheck check =
+          key.equals(state.state().getKeys().signingKey())
+              ? createRotationCheck(key, deadlineNs)
+              : () -> {};
       AppliedOrder order =
           earlier != null
               ? earlier
-              : new AppliedOrder(key, chain.applyOrder(id, account, deposit, deadlineNs));
+              : new AppliedOrder(key, chain.applyOrder(id, account, deposit, check, deadlineNs));
       isOrderApplied = true;
       Predicate<Result.WalletEntry> isDeposit =
           entry ->
@@ -81,6 +85,22 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
                   .formatted(id, exception.getMessage()))
           : exception;
     }
+  }
+
+  /** A repeat from the next key's account awaits only the orders that precede the rotation. */
+  private ChainClient.SignatureCheck createRotationCheck(PublicKey signingKey, long deadlineNs) {
+    return () -> {
+      try {
+        if (readNewestEntries(0, deadlineNs).state().getKeys().signingKey().equals(signingKey)) {
+          return;
+        }
+      } catch (ClientException exception) {
+        if (exception.getCode() != ProblemCode.UNAUTHORIZED) {
+          throw exception;
+        }
+      }
+      throw new ClientException(ProblemCode.TIMEOUT, "the wallet's keys changed during the call");
+    };
   }
 
   /** A node refuses the whole page if one of its entries is lost. */

@@ -1,5 +1,6 @@
 package org.tarnwell.client;
 
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
@@ -26,17 +27,53 @@ record KeyChanger(
     } else if (opening.status() != Status.COMPLETED) {
       return opening;
     }
-    return sendChange(new Action.SetRecoveryKey(recoveryKey));
+    return setRecoveryKey(recoveryKey, reader);
+  }
+
+  /**
+   * The change revokes its signer's right to repeat it, so laterReader checks whether a refused one
+   * is in force.
+   */
+  RequestResult setRecoveryKey(PublicKey key, WalletReader laterReader)
+      throws InterruptedException {
+    RequestResult result;
+    try {
+      result = sendChange(new Action.SetRecoveryKey(key));
+    } catch (ClientException exception) {
+      if (exception.getCode() != ProblemCode.UNAUTHORIZED) {
+        throw exception;
+      }
+      return confirmRecoveryKey(key, laterReader).orElseThrow(() -> exception);
+    }
+    return result.status() == Status.COMPLETED || result.status() == Status.UNKNOWN
+        ? result
+        : confirmRecoveryKey(key, laterReader).orElse(result);
+  }
+
+  /** Returns nothing if the recovery key is not key, or laterReader has no access. */
+  private Optional<RequestResult> confirmRecoveryKey(PublicKey key, WalletReader laterReader)
+      throws InterruptedException {
+    try {
+      return key.equals(readKeys(laterReader).recoveryKey())
+          ? Optional.of(UNCHANGED.markAsRepeat())
+          : Optional.empty();
+    } catch (ClientException exception) {
+      return exception.getCode() == ProblemCode.UNAUTHORIZED
+          ? Optional.empty()
+          : Optional.of(RequestTracker.createUnknown(UNCHANGED.id(), null, exception));
+    }
+  }
+
+  WalletReader createReader(KeyFile key) {
+    return new WalletReader(
+        reader.address(),
+        new ReadKey(key.createSigner(client.getNetwork().networkId()), reader.address().ledger()),
+        reader.outcomes());
   }
 
   RequestResult rotateKey(KeyFile newKey, boolean isNewKey, @Nullable PublicKey expectedRecoveryKey)
       throws InterruptedException {
-    WalletReader newReader =
-        new WalletReader(
-            reader.address(),
-            new ReadKey(
-                newKey.createSigner(client.getNetwork().networkId()), reader.address().ledger()),
-            reader.outcomes());
+    WalletReader newReader = createReader(newKey);
     PublicKey publicKey = newKey.getPublicKey();
     RequestResult result = UNCHANGED;
     try {

@@ -395,7 +395,21 @@ public final class Wallet {
    * Names the key that can replace the signing key. After that only the recovery key can call this.
    */
   public CompletableFuture<RequestResult> setRecoveryKey(PublicKey key) {
-    return changeKey(new Action.SetRecoveryKey(Ed25519.requireValidKey(key)));
+    PublicKey validKey = Ed25519.requireValidKey(key);
+    return client
+        .getScheduler()
+        .runBlocking(() -> createKeyChanger().setRecoveryKey(validKey, reader));
+  }
+
+  /**
+   * As {@link #setRecoveryKey(PublicKey)}. A recovery key that has replaced itself cannot read the
+   * wallet, so only this form can report its repeat as COMPLETED.
+   */
+  public CompletableFuture<RequestResult> setRecoveryKey(KeyFile key) {
+    KeyChanger changer = createKeyChanger();
+    return client
+        .getScheduler()
+        .runBlocking(() -> changer.setRecoveryKey(key.getPublicKey(), changer.createReader(key)));
   }
 
   /** As {@link #rotateKey(KeyFile, PublicKey)}, for the recovery key or a wallet without one. */

@@ -229,6 +229,29 @@ class BatchEditTest extends NetworkFixture {
   }
 
   @Test
+  void reviewShowsTheSimilarPaymentOfARowThatAnUnknownRowBlocks() {
+    sendRows("March", SALARY);
+    sendRawPayment(wallet, ID, BONUS.amount(), BONUS.memo());
+    for (int node = 0; node < 6; node++) {
+      int index = node;
+      network.behaviors.put(
+          node,
+          call -> call.call() instanceof Call.GetCredit ? null : network.answerByRole(index, call));
+    }
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(3)));
+    BatchReview.Row row =
+        wallet.reviewBatch("March", List.of(SALARY, BONUS)).join().rows().getLast();
+
+    assertThat(row.status()).isEqualTo(BatchReview.Status.UNKNOWN);
+    assertThat(row.similarPayment()).isNotNull();
+    assertThat(row.similarPayment().debit().id()).isEqualTo(ID);
+    assertThat(row.similarPayment().needsConfirmation()).isTrue();
+    assertThat(sendRows("March", SALARY, BONUS))
+        .extracting(RequestResult::status)
+        .containsExactly(Status.UNKNOWN, Status.UNKNOWN);
+  }
+
+  @Test
   void reviewClaimsNothingAboutARecipientWhoseLedgerIsSilent() {
     openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(3)));
     for (int node = 1; node < 5; node++) {

@@ -2,6 +2,7 @@ package org.tarnwell.cli.wallet;
 
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -32,14 +33,20 @@ record BatchFindings(Path file, BatchFile batch, BatchReview review) {
         _ -> "the recipient's ledger did not answer, so its wallet is unchecked");
   }
 
-  /** Throws if a row may have been paid under another id. */
+  /**
+   * Throws if a sendable row may have been paid under another id. The message also lists unknown
+   * rows, because --allow-similar covers them in a later run.
+   */
   void refuseSimilarRows() {
+    List<BatchReview.SimilarPayment> similarPayments =
+        review.rows().stream()
+            .filter(row -> BatchPreview.isSendable(row.status()))
+            .map(Row::similarPayment)
+            .filter(Objects::nonNull)
+            .toList();
     for (UUID implicitId : batch.listImplicitIds()) {
-      if (review.rows().stream()
-          .map(Row::similarPayment)
-          .anyMatch(
-              similar ->
-                  similar != null && BatchIds.canBeRowId(implicitId, similar.debit().id()))) {
+      if (similarPayments.stream()
+          .anyMatch(similar -> BatchIds.canBeRowId(implicitId, similar.debit().id()))) {
         throw new CommandException(
             "nothing was sent: an earlier release paid or began a batch of exactly these rows. To check or finish it, give --id %s. To pay the rows again on purpose, add --allow-similar."
                 .formatted(implicitId));
@@ -49,10 +56,10 @@ record BatchFindings(Path file, BatchFile batch, BatchReview review) {
         describeRows(
             row -> row.similarPayment() != null && row.similarPayment().needsConfirmation(),
             BatchFindings::describeSimilarPayment);
-    if (rows.isPresent()) {
+    if (similarPayments.stream().anyMatch(BatchReview.SimilarPayment::needsConfirmation)) {
       throw new CommandException(
           "nothing was sent: these rows may have been paid under other ids:\n%s\nRemove the paid rows, or give the id of the batch that paid them. If they are new payments, add --allow-similar."
-              .formatted(rows.get()));
+              .formatted(rows.orElseThrow()));
     }
   }
 

@@ -1,0 +1,102 @@
+// What calls return on a real cluster after a timeout, or while a server gives no valid answer.
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { createKey, createKeyForWallet, getKeyInfo, NetworkClient, Wallet } from "../src/index.js";
+import { Cluster } from "./cluster.js";
+
+const cluster = new Cluster();
+let client: NetworkClient;
+
+before(async () => {
+  await cluster.startCluster();
+  client = cluster.createClient();
+});
+
+after(() => cluster.deleteCluster());
+
+/** Its lookups of credits on other ledgers fail at once, as they otherwise do at the timeout. */
+function createClientWithoutCredits(): NetworkClient {
+  const limitedClient = cluster.createClient();
+  const { dispatcher } = limitedClient;
+  const sendCall = dispatcher.sendUntilVerified.bind(dispatcher);
+  dispatcher.sendUntilVerified = (specification, signal) =>
+    specification.call.kind === "get_credit"
+      ? Promise.reject(new Error("the recipient's ledger is unreachable"))
+      : sendCall(specification, signal);
+  return limitedClient;
+}
+
+async function createPaidWallets() {
+  const [payer, payee] = await Promise.all([
+    cluster.createWallet(client, 0, 10_000n),
+    cluster.createWallet(client, 1),
+  ]);
+  const result = await payer.wallet.sendPayment({ to: payee.wallet.address, amount: 900n });
+  assert.ok(result.status === "completed" && result.receipt);
+  return { payer, payee, receipt: result.receipt };
+}
+
+test("listRefunds counts the refunds that follow an unconfirmed one", async () => {
+  const { wallet, key } = (await createPaidWallets()).payee;
+  const credit = (await wallet.getHistory()).entries.at(-1);
+  assert.ok(credit);
+  for (const refundId of ["a", "b", "c"])
+    await wallet.refundPayment({ payment: credit, amount: 100n, refundId });
+  const list = await new Wallet(createClientWithoutCredits(), key).listRefunds(credit);
+  assert.equal(list.refundedAmount, 300n);
+  assert.deepEqual(
+    list.refunds.map(({ result }) => result.status),
+    ["unknown", "unknown", "unknown"],
+  );
+});
+
+test("a repeat of setRecoveryKey completes only if its key is the recovery key", async () => {
+  const { wallet } = await cluster.createWallet(client, 0);
+  const createRecoveryKey = () => createKeyForWallet(wallet.address, "recovery");
+  const [firstKey, secondKey] = [createRecoveryKey(), createRecoveryKey()];
+  const recoveryWallet = new Wallet(client, firstKey);
+  for (const [caller, key] of [
+    [wallet, firstKey],
+    [recoveryWallet, secondKey],
+  ] as const) {
+    for (const expectedIsRepeat of [undefined, true]) {
+      const { status, isRepeat } = await caller.setRecoveryKey(key);
+      assert.deepEqual([status, isRepeat], ["completed", expectedIsRepeat]);
+    }
+  }
+  assert.equal((await wallet.setRecoveryKey(firstKey)).status, "rejected");
+  await assert.rejects(recoveryWallet.setRecoveryKey(createRecoveryKey()), {
+    code: "unauthorized",
+  });
+});
+
+test("a review shows the similar payment of a row that an unknown row blocks", async () => {
+  const { payer, payee } = await createPaidWallets();
+  const rows = [500n, 900n].map((amount) => ({ to: payee.wallet.address, amount }));
+  await payer.wallet.sendBatch({ id: "payroll", rows: rows.slice(0, 1) });
+  const wallet = new Wallet(createClientWithoutCredits(), payer.key);
+  const review = await wallet.reviewBatch({ id: "payroll", rows });
+  assert.deepEqual(
+    review.rows.map(({ status, similarPayment }) => [status, similarPayment?.needsConfirmation]),
+    [
+      ["unknown", undefined],
+      ["unknown", true],
+    ],
+  );
+  const results = await wallet.sendBatch({ id: "payroll", rows });
+  assert.deepEqual(
+    results.map(({ status }) => status),
+    ["unknown", "unknown"],
+  );
+});
+
+test("verifyReceipt reports an invalid answer of the chain as unavailable", async () => {
+  const { receipt } = await createPaidWallets();
+  const chainKey = getKeyInfo(createKey(0)).publicKey;
+  for (const verifier of [
+    cluster.createClient({ fetch: async () => new Response("<html>Maintenance</html>") }),
+    cluster.createClient({ fetch: async () => Response.json({ message: "" }, { status: 502 }) }),
+    new NetworkClient({ ...client.network, chainKey }),
+  ])
+    await assert.rejects(verifier.verifyReceipt(receipt), { code: "unavailable" });
+});
