@@ -401,7 +401,7 @@ public final class Node implements NodeEvents {
   }
 
   @Override
-  public void onCall(LedgerCall call, Consumer<Answer> reply) {
+  public void onCall(Object client, LedgerCall call, Consumer<Answer> reply) {
     Replica replica = replicas.get(call.ledger());
     if (context == null) {
       reply.accept(
@@ -411,7 +411,7 @@ public final class Node implements NodeEvents {
     } else if (replica == null) {
       reply.accept(context.createRedirect(call.ledger()));
     } else {
-      replica.onCall(call, reply);
+      replica.onCall(client, call, reply);
     }
   }
 

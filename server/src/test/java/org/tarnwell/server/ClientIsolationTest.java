@@ -122,21 +122,44 @@ class ClientIsolationTest {
         };
     sendWatchBatches(40, 1024);
     waitUntil("a call is refused", this::hasRefusedCall);
-    Request request =
-        new Request(
-            new Address(7, fixture.accountSigner.getPublicKey()),
-            new UUID(1, 2),
-            9,
-            new Action.Open());
-    Call submit =
-        new Call.Submit(new SignedRequest(request, fixture.accountSigner.signRecord(request)));
-    for (Call call : List.of(submit, new Call.GetHead())) {
+    for (Call call : List.of(createSubmission(), new Call.GetHead())) {
       String body =
           Json.writeString(new Batch(Collections.nCopies(1024, new LedgerCall(7, false, call))));
       assertThat(ServerFixture.sendRaw(fixture.apiPort, createPost(body, body.length())))
           .startsWith("HTTP/1.1 200")
           .doesNotContain("overloaded");
     }
+  }
+
+  private Call createSubmission() {
+    Request request =
+        new Request(
+            new Address(7, fixture.accountSigner.getPublicKey()),
+            new UUID(1, 2),
+            9,
+            new Action.Open());
+    return new Call.Submit(new SignedRequest(request, fixture.accountSigner.signRecord(request)));
+  }
+
+  /** Each of the flood's submissions takes 1 ms, so its queue stays over the limit of 500 ms. */
+  @Test
+  void submissionsAreQueuedByAddressAndReachTheNodeWithIt() throws Exception {
+    fixture.node.callHandler =
+        (_, reply) -> {
+          LockSupport.parkNanos(1_000_000);
+          reply.accept(StubNode.HEAD);
+        };
+    LedgerCall call = new LedgerCall(7, false, createSubmission());
+    String flood = Json.writeString(new Batch(Collections.nCopies(256, call)));
+    while (!hasRefusedCall()) {
+      sendFromOtherAddress(createPost(flood, flood.length()));
+    }
+    String body = Json.writeString(new Batch(List.of(call)));
+    assertThat(ServerFixture.sendRaw(fixture.apiPort, createPost(body, body.length())))
+        .startsWith("HTTP/1.1 200")
+        .doesNotContain("overloaded");
+    assertThat(fixture.node.clients)
+        .containsOnly(InetAddress.getByName("127.0.0.1"), InetAddress.getByName("127.0.0.2"));
   }
 
   @Test

@@ -46,6 +46,7 @@ final class StubNode implements NodeEvents, NodeQueries {
   final Store store;
   final NodeHost host;
   final List<SignedBlock> blocks = new CopyOnWriteArrayList<>();
+  final List<Object> clients = new CopyOnWriteArrayList<>();
   final List<LedgerCall> calls = new CopyOnWriteArrayList<>();
   volatile List<Update> genesis;
   volatile boolean hadState;
@@ -97,7 +98,8 @@ final class StubNode implements NodeEvents, NodeQueries {
   public void onPeerReset(int peer) {}
 
   @Override
-  public void onCall(LedgerCall call, Consumer<Answer> reply) {
+  public void onCall(Object client, LedgerCall call, Consumer<Answer> reply) {
+    clients.add(client);
     calls.add(call);
     callHandler.accept(call, reply);
   }

@@ -99,10 +99,10 @@ public final class ByzantineNode implements NodeEvents {
   }
 
   @Override
-  public void onCall(LedgerCall call, Consumer<Answer> reply) {
+  public void onCall(Object client, LedgerCall call, Consumer<Answer> reply) {
     if (context.behaviors.isEmpty()
         || attacks.stream().noneMatch(attack -> attack.interceptCall(call, reply))) {
-      node.onCall(call, reply);
+      node.onCall(client, call, reply);
     }
   }
 

@@ -138,12 +138,12 @@ final class FaultyNode implements NodeEvents {
   }
 
   @Override
-  public void onCall(LedgerCall call, Consumer<Answer> reply) {
+  public void onCall(Object client, LedgerCall call, Consumer<Answer> reply) {
     NodeTracer tracer = host.getTracer();
-    passCall(call, tracer == null ? reply : tracer.traceCall(call, reply));
+    passCall(client, call, tracer == null ? reply : tracer.traceCall(call, reply));
   }
 
-  private void passCall(LedgerCall call, Consumer<Answer> reply) {
+  private void passCall(Object client, LedgerCall call, Consumer<Answer> reply) {
     if (host.getState().isolated()) {
       abandonCall(reply);
       return;
@@ -152,6 +152,7 @@ final class FaultyNode implements NodeEvents {
         host.getState().walletDelayUs(),
         () ->
             node.onCall(
+                client,
                 call,
                 answer -> {
                   if (host.getState().isolated()) {

@@ -1,7 +1,6 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -144,7 +143,8 @@ class FloodScenariosTest {
     List<Answer> answers = new ArrayList<>();
     for (int step = 0; step < 100; step++) {
       for (int index = 0; index < 300; index++) {
-        submitRequest(leader, new SignedRequest(createRequest(scenario, index), FORGED), _ -> {});
+        Call forged = new Call.Submit(new SignedRequest(createRequest(scenario, index), FORGED));
+        leader.receiveCall("flooder", new LedgerCall(0, false, forged), _ -> {});
       }
       Request request = createRequest(scenario, -1 - step);
       Signature signature = scenario.world.createWalletSigner(0, 0).signRecord(request);
@@ -155,7 +155,7 @@ class FloodScenariosTest {
     assertThat(answers).hasSize(100).hasAtLeastOneElementOfType(Answer.Outcome.class);
     List<Answer> problems = answers.stream().filter(Answer.Problem.class::isInstance).toList();
 
-    expectFailure("j40-forged-submissions", () -> assertThat(problems).isEmpty());
+    assertThat(problems).isEmpty();
   }
 
   /** Peers without a ledger claim a higher chain height in each tick, and send no block. */

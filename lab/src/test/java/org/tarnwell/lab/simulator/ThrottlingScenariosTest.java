@@ -24,19 +24,30 @@ import org.tarnwell.replication.message.PeerMessage;
 /** Dishonest participants that slow a ledger down and stay below every timeout. */
 class ThrottlingScenariosTest {
   private static final int CENSORSHIP_BLOCKS = 3;
+  private static final int FLOOD_READS = 3 * Escalations.MAX_OPEN;
 
-  /** The operator serves reads and no request, and replaces each read that a member answers. */
+  @Test
+  void requestIsDecidedWhileAFewAddressesFillTheEscalationSlots() {
+    for (int addressCount : new int[] {1, 2, 8}) {
+      assertThat(runCensoredPayment(FLOOD_READS, addressCount))
+          .as("addressCount=%d", addressCount)
+          .isEqualTo(SimulatedRequest.State.COMPLETED);
+    }
+  }
+
+  /** Each read has its own address, so the reads also fill the queue for the slots. */
   @Test
   void requestIsDecidedWhileACensorFillsTheEscalationSlots() {
-    assertThat(runCensoredPayment(0)).isEqualTo(SimulatedRequest.State.COMPLETED);
-    SimulatedRequest.State state = runCensoredPayment(Escalations.MAX_OPEN);
+    assertThat(runCensoredPayment(0, 1)).isEqualTo(SimulatedRequest.State.COMPLETED);
+    SimulatedRequest.State state = runCensoredPayment(FLOOD_READS, FLOOD_READS);
 
     expectFailure(
         "j29-full-escalation-slots",
         () -> assertThat(state).isEqualTo(SimulatedRequest.State.COMPLETED));
   }
 
-  private static SimulatedRequest.State runCensoredPayment(int readCount) {
+  /** The operator serves reads and no request, and replaces each read that a member answers. */
+  private static SimulatedRequest.State runCensoredPayment(int readCount, int addressCount) {
     Scenario scenario = new Scenario(5, 1);
     scenario.world.removeWorkLimits();
     scenario.simulation.startCoalition(
@@ -45,20 +56,22 @@ class ThrottlingScenariosTest {
         ScriptedLeader.createStrategy(0.3, 0, EnumSet.of(LeadingPolicy.Omission.REQUESTS), null));
     scenario.simulation.runBlocks(0.5);
     for (int member : scenario.listMembers()) {
-      IntStream.range(0, readCount).forEach(_ -> repeatEscalatedRead(scenario, member));
+      IntStream.range(0, readCount)
+          .forEach(index -> repeatEscalatedRead(scenario, member, index % addressCount));
     }
     SimulatedRequest payment = scenario.payLocally();
     scenario.simulation.runBlocks(CENSORSHIP_BLOCKS);
     return payment.getState();
   }
 
-  private static void repeatEscalatedRead(Scenario scenario, int member) {
+  private static void repeatEscalatedRead(Scenario scenario, int member, int address) {
     UUID nonce = new UUID(member, scenario.world.getRandom().nextLong());
     Call read = new Call.Read(scenario.wallets.getAddress(0, 2).key(), nonce, 0, 0);
     scenario
         .world
         .getNode(member)
         .receiveCall(
+            address,
             new LedgerCall(0, true, read),
             answer ->
                 scenario
@@ -66,7 +79,7 @@ class ThrottlingScenariosTest {
                     .getLoop()
                     .scheduleTask(
                         answer instanceof Answer.Problem ? 10_000 : 0,
-                        () -> repeatEscalatedRead(scenario, member)));
+                        () -> repeatEscalatedRead(scenario, member, address)));
   }
 
   @Test

@@ -44,9 +44,14 @@ public final class CallHandler {
   /** A call is held for at most this many failover timeouts. */
   private static final int HOLD_TIMEOUTS = 2;
 
-  private record HeldCall(LedgerCall call, Consumer<Answer> reply, long deadlineMicros) {}
+  /** With the wait for a commit, the wait for admission stays below the SDKs' exchange timeout. */
+  private static final int MAX_ADMISSION_WAIT_TICKS = 4;
 
-  private record Submission(SignedRequest request, boolean escalate, Consumer<Answer> reply) {}
+  private record HeldCall(
+      Object client, LedgerCall call, Consumer<Answer> reply, long deadlineMicros) {}
+
+  private record Submission(
+      Object client, SignedRequest request, boolean escalate, Consumer<Answer> reply) {}
 
   private record Lookup(@Nullable Location location, @Nullable Answer outcome) {}
 
@@ -59,6 +64,12 @@ public final class CallHandler {
   private final RequestQueue queue;
   private final MemberStatements statements;
   private final ReadBarrier barrier;
+
+  /** Admits submissions to the signature check, and so to a leader's queue. */
+  private final FairAdmission submissionAdmission = new FairAdmission(this::hasRoomForSubmission);
+
+  /** Admits calls to a member's escalation slots, and reads to a leader's queue. */
+  private final FairAdmission slotAdmission = new FairAdmission(this::hasFreeSlot);
 
   /** The calls that arrived while the ledger had no leader, oldest first. */
   private final Deque<HeldCall> heldCalls = new ArrayDeque<>();
@@ -83,29 +94,35 @@ public final class CallHandler {
     this.escalations = escalations;
     this.queue = queue;
     statements = new MemberStatements(context, log);
-    barrier = new ReadBarrier(context, log.getLedgerId(), leadership, this::answerCall);
+    barrier =
+        new ReadBarrier(
+            context,
+            log.getLedgerId(),
+            leadership,
+            (call, reply) -> answerCall(ReadBarrier.class, call, reply));
   }
 
   /**
    * Clients take NOT_FOUND as final, and any replica may lag without knowing it. So a call gets
    * that answer only if it still holds after a linearizable read.
    */
-  public void handleCall(LedgerCall ledgerCall, Consumer<Answer> reply) {
+  public void handleCall(Object client, LedgerCall ledgerCall, Consumer<Answer> reply) {
     boolean isLinearizable = ledgerCall.call() instanceof Call.Read read && read.nonce() != null;
     answerCall(
+        client,
         ledgerCall,
         answer -> {
           if (!isLinearizable
               && answer instanceof Answer.Problem problem
               && problem.code() == ProblemCode.NOT_FOUND) {
-            barrier.addCall(() -> answerCall(ledgerCall, reply), reply);
+            barrier.addCall(() -> answerCall(client, ledgerCall, reply), reply);
           } else {
             reply.accept(answer);
           }
         });
   }
 
-  private void answerCall(LedgerCall ledgerCall, Consumer<Answer> reply) {
+  private void answerCall(Object client, LedgerCall ledgerCall, Consumer<Answer> reply) {
     Call call = ledgerCall.call();
     boolean escalate = ledgerCall.escalate();
     Answer committed = readAnswer(() -> findCommittedAnswer(call));
@@ -117,17 +134,60 @@ public final class CallHandler {
       long holdMicros =
           Math.min(
               context.getBlockMicros(), HOLD_TIMEOUTS * context.settings().failoverTimeoutMicros());
-      heldCalls.add(new HeldCall(ledgerCall, reply, context.getTimeMicros() + holdMicros));
+      heldCalls.add(new HeldCall(client, ledgerCall, reply, context.getTimeMicros() + holdMicros));
       return;
     }
-    Answer refusal = committed != null ? committed : findRefusal(escalate, call);
+    Answer answer = committed != null ? committed : findRefusal(escalate);
+    if (answer != null) {
+      reply.accept(answer);
+      return;
+    }
+    // A credit's debit is already committed, so waiting for it needs no admission. A cached read
+    // takes no escalation slot, so a flood cannot hide an expiry from its sender.
+    boolean isLeading = leadership.isLeading();
+    Runnable start = () -> startCall(client, ledgerCall, reply);
+    switch (call) {
+      case Call.Submit _ when !isLeading && slotAdmission.isRefusing(client) ->
+          reply.accept(pendingCalls.createOverloaded());
+      case Call.Submit _ -> offerCall(submissionAdmission, client, start, reply);
+      case Call.Read read when isLeading || read.nonce() != null ->
+          offerCall(slotAdmission, client, start, reply);
+      default -> start.run();
+    }
+  }
+
+  private boolean hasRoomForSubmission() {
+    return leadership.isLeading()
+        ? queue.hasRoomForRequest(verifyingCount)
+        : verifyingCount < Escalations.MAX_OPEN;
+  }
+
+  private boolean hasFreeSlot() {
+    return leadership.isLeading() ? queue.hasRoomForNonce() : !escalations.isFull();
+  }
+
+  private void offerCall(
+      FairAdmission admission, Object client, Runnable onAdmitted, Consumer<Answer> reply) {
+    admission.offerCall(
+        client,
+        context.getTimeMicros() + MAX_ADMISSION_WAIT_TICKS * context.getTickMicros(),
+        onAdmitted,
+        () -> reply.accept(pendingCalls.createOverloaded()));
+  }
+
+  /** Checks this node's role again, because the call may have waited for admission. */
+  private void startCall(Object client, LedgerCall ledgerCall, Consumer<Answer> reply) {
+    Call call = ledgerCall.call();
+    boolean escalate = ledgerCall.escalate();
+    Answer refusal = findRefusal(escalate);
     if (refusal != null) {
       reply.accept(refusal);
       return;
     }
     Ledger ledger = Objects.requireNonNull(log.findLedger());
     switch (call) {
-      case Call.Submit submit -> verifyLater(new Submission(submit.request(), escalate, reply));
+      case Call.Submit submit ->
+          verifyLater(new Submission(client, submit.request(), escalate, reply));
       case Call.GetOutcome get -> getOutcome(new RequestKey(get.wallet(), get.id()), reply);
       case Call.GetCredit get -> getCredit(ledger, get, reply);
       case Call.Read read -> readWallet(ledger, read, reply);
@@ -139,7 +199,8 @@ public final class CallHandler {
       case Call.GetIncoming get -> reply.accept(getIncoming(get));
       case Call.CheckOpen check -> {
         if (requireWallet(ledger, check.wallet(), reply)) {
-          handleCall(new LedgerCall(log.getLedgerId(), escalate, new Call.GetHead()), reply);
+          handleCall(
+              client, new LedgerCall(log.getLedgerId(), escalate, new Call.GetHead()), reply);
         }
       }
       case Call.GetHead _, Call.GetUpdates _, Call.GetAbsence _, Call.GetCommit _ ->
@@ -158,12 +219,20 @@ public final class CallHandler {
       escalations.forwardAll();
       List<HeldCall> resumed = List.copyOf(heldCalls);
       heldCalls.clear();
-      resumed.forEach(held -> answerCall(held.call(), held.reply()));
+      resumed.forEach(held -> answerCall(held.client(), held.call(), held.reply()));
     }
+  }
+
+  public void onPoll() {
+    submissionAdmission.admitWaitingCalls();
+    slotAdmission.admitWaitingCalls();
+    expireHeldCalls(context.getTimeMicros());
   }
 
   /** Refuses the held calls whose deadline is at or before timeMicros. */
   public void expireHeldCalls(long timeMicros) {
+    submissionAdmission.expireWaitingCalls(timeMicros);
+    slotAdmission.expireWaitingCalls(timeMicros);
     while (!heldCalls.isEmpty() && heldCalls.getFirst().deadlineMicros() <= timeMicros) {
       heldCalls
           .removeFirst()
@@ -215,7 +284,7 @@ public final class CallHandler {
     return location == null ? null : pendingCalls.findOutcome(location);
   }
 
-  private Answer.@Nullable Problem findRefusal(boolean escalate, Call call) {
+  private Answer.@Nullable Problem findRefusal(boolean escalate) {
     boolean isLeading = leadership.isLeading();
     if (leadership.isFrozen()) {
       return createUnavailable("ledger=" + log.getLedgerId() + " is frozen for a takeover");
@@ -226,20 +295,7 @@ public final class CallHandler {
     if (log.findLedger() == null) {
       return createUnavailable("this node is syncing ledger=" + log.getLedgerId());
     }
-    // A credit's debit is already committed, so waiting for it is never refused for queued
-    // requests.
-    // A cached read takes no escalation slot, so a flood cannot hide an expiry from its sender.
-    boolean isNewWork =
-        call instanceof Call.Submit
-            || (call instanceof Call.Read read && (isLeading || read.nonce() != null));
-    boolean isFull =
-        !isLeading
-            ? escalations.isFull() || verifyingCount >= Escalations.MAX_OPEN
-            : !(call instanceof Call.Submit
-                ? queue.hasRoomForRequest(verifyingCount)
-                : queue.hasRoomForNonce());
-    if ((isNewWork && isFull)
-        || pendingCalls.getCount() + barrier.getCallCount() >= MAX_PENDING_CALLS) {
+    if (pendingCalls.getCount() + barrier.getCallCount() >= MAX_PENDING_CALLS) {
       return pendingCalls.createOverloaded();
     }
     return null;
@@ -288,12 +344,11 @@ public final class CallHandler {
             passed -> {
               verifyingCount -= batch.size();
               for (int index = 0; index < batch.size(); index++) {
-                Answer answer =
-                    passed.get(index)
-                        ? submitRequest(batch.get(index))
-                        : refuseForgery(batch.get(index).request());
-                if (answer != null) {
-                  batch.get(index).reply().accept(answer);
+                Submission submission = batch.get(index);
+                if (passed.get(index)) {
+                  answerSubmission(submission, false);
+                } else {
+                  submission.reply().accept(refuseForgery(submission.request()));
                 }
               }
             });
@@ -318,8 +373,15 @@ public final class CallHandler {
         || (ledger != null && ledger.isDestinationUnavailable(signed.request(), context.chain()));
   }
 
-  /** Returns the answer, or null if the call now waits for a certificate. */
-  private @Nullable Answer submitRequest(Submission submission) {
+  private void answerSubmission(Submission submission, boolean hasSlot) {
+    Answer answer = submitRequest(submission, hasSlot);
+    if (answer != null) {
+      submission.reply().accept(answer);
+    }
+  }
+
+  /** Returns the answer, or null if slotAdmission or pendingCalls has taken over the call. */
+  private @Nullable Answer submitRequest(Submission submission, boolean hasSlot) {
     SignedRequest signed = submission.request();
     RequestKey key = RequestKey.createKey(signed.request());
     Lookup lookup = lookUpRequest(key).orElse(null);
@@ -340,7 +402,7 @@ public final class CallHandler {
     }
     Answer answer = lookup.outcome();
     if (answer == null) {
-      answer = findRefusal(submission.escalate(), new Call.GetHead());
+      answer = findRefusal(submission.escalate());
     }
     if (answer != null) {
       return answer;
@@ -358,8 +420,13 @@ public final class CallHandler {
       if (!HistoryGap.canMajorityCheckId(context, log, leadership, key.id())) {
         return pendingCalls.createMembersBackfilling();
       }
-      if (escalations.isFull()) {
-        return pendingCalls.createOverloaded();
+      if (!hasSlot) {
+        offerCall(
+            slotAdmission,
+            submission.client(),
+            () -> answerSubmission(submission, true),
+            submission.reply());
+        return null;
       }
       escalations.addRequest(signed);
     }
@@ -404,6 +471,7 @@ public final class CallHandler {
         new UUID(words.getLong() ^ context.self(), words.getLong() ^ context.getTimeMicros());
     Call read = new Call.Read(signed.request().wallet().key(), nonce, Call.Read.LATEST, 0);
     handleCall(
+        submission.client(),
         new LedgerCall(log.getLedgerId(), submission.escalate(), read),
         page ->
             submission

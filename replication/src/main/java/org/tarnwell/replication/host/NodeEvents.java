@@ -10,6 +10,8 @@ import org.tarnwell.replication.message.PeerMessage;
 
 /** The inputs of a node. The host calls it from one thread. No input makes it throw. */
 public interface NodeEvents {
+  String LOCAL_CLIENT = "local";
+
   /** Loads durable state. Called once, first. genesis is empty except on a node's first start. */
   void startNode(List<Update> genesis);
 
@@ -24,8 +26,17 @@ public interface NodeEvents {
   /** Reports that messages to peer may have been lost. */
   void onPeerReset(int peer);
 
-  /** Calls reply exactly once, possibly within this call, and at most two blocks later. */
-  void onCall(LedgerCall call, Consumer<Answer> reply);
+  /**
+   * Calls reply exactly once, possibly within this call, and at most two blocks later.
+   *
+   * @param client the caller, such as its IP address; equal values have one share of a full ledger
+   */
+  void onCall(Object client, LedgerCall call, Consumer<Answer> reply);
+
+  /** Handles a call from within this process. All such calls count as one client's. */
+  default void onCall(LedgerCall call, Consumer<Answer> reply) {
+    onCall(LOCAL_CLIENT, call, reply);
+  }
 
   /** Starts a voluntary handover of a ledger. Returns false if this node does not operate it. */
   boolean resignLedger(int ledger);

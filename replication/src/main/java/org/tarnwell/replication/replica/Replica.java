@@ -108,8 +108,8 @@ public final class Replica {
     }
   }
 
-  public void onCall(LedgerCall call, Consumer<Answer> reply) {
-    parts.calls.handleCall(call, reply);
+  public void onCall(Object client, LedgerCall call, Consumer<Answer> reply) {
+    parts.calls.handleCall(client, call, reply);
   }
 
   public void onPeerReset(int peer) {
@@ -138,7 +138,7 @@ public final class Replica {
     parts.meter.onPoll(context.getTimeMicros(), isRefusing ? Long.MAX_VALUE : hostDelayMicros);
     sessions.listSessions().forEach(EpochSession::onPoll);
     parts.inbound.onPoll();
-    parts.calls.expireHeldCalls(context.getTimeMicros());
+    parts.calls.onPoll();
     finishEvent();
   }
 

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +39,11 @@ final class CallQueue {
     void acceptAnswer(int index, Answer answer);
   }
 
+  /** Serves an admitted call, and calls reply once. */
+  interface Handler {
+    void handleCall(InetAddress client, LedgerCall call, Consumer<Answer> reply);
+  }
+
   /** The latency and the answers of one kind of call. */
   static final class CallStatistics {
     final LatencyHistogram latency = new LatencyHistogram();
@@ -47,7 +51,7 @@ final class CallQueue {
   }
 
   private final CoreLoop loop;
-  private final BiConsumer<LedgerCall, Consumer<Answer>> handler;
+  private final Handler handler;
   private final BooleanSupplier verifierBacklogged;
   private final int maxPendingCalls;
   private final SharedCapacity pendingCalls;
@@ -61,10 +65,7 @@ final class CallQueue {
   private long abandonedCount;
 
   CallQueue(
-      CoreLoop loop,
-      BiConsumer<LedgerCall, Consumer<Answer>> handler,
-      BooleanSupplier verifierBacklogged,
-      int maxPendingCalls) {
+      CoreLoop loop, Handler handler, BooleanSupplier verifierBacklogged, int maxPendingCalls) {
     this.loop = loop;
     this.handler = handler;
     this.verifierBacklogged = verifierBacklogged;
@@ -142,14 +143,15 @@ final class CallQueue {
      */
     boolean offerCall(InetAddress client, PendingCall call) {
       boolean isSubmission = call.type == CallClass.SUBMISSION;
+      CallScheduler.Queue queue = Objects.requireNonNull(queues.get(call.type));
       long freeCount = pendingCalls.getFree();
       boolean isAdmitted =
           pendingCalls.hasRoom(client, 1)
               && ledgerCalls.getHeld(client) <= (isSubmission ? freeCount / 2 : 2 * freeCount)
               && ledgerCalls.getFree() > maxPendingCalls / 8
-              // Submissions start in order of arrival, so that their wait measures the ledger.
-              && Objects.requireNonNull(queues.get(call.type))
-                  .offerTask(isSubmission ? this : client, call, call.arrivalNanos);
+              // Otherwise thousands of clients would each find their own queue empty.
+              && !(isSubmission && queue.isTurnOverdue(call.arrivalNanos))
+              && queue.offerTask(client, call, call.arrivalNanos);
       if (isAdmitted) {
         addUsage(client, 1);
       }
@@ -197,7 +199,8 @@ final class CallQueue {
         finishCall(SLOW_READER);
       } else {
         ledger.startedCounts[type.ordinal()]++;
-        loop.runEvent(() -> handler.accept(started, this::acceptAnswer));
+        loop.runEvent(
+            () -> handler.handleCall(exchange.getClientAddress(), started, this::acceptAnswer));
       }
     }
 

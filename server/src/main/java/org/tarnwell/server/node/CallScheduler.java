@@ -28,6 +28,9 @@ final class CallScheduler implements CoreLoop.BackgroundWork {
 
   private record QueuedTask(Task task, long arrivalNanos) {}
 
+  /** A client's tasks, and the time since which it has waited for its turn. */
+  private record ClientTasks(ArrayDeque<QueuedTask> tasks, long sinceNanos) {}
+
   private final LongSupplier nanoClock;
   private final ArrayDeque<Queue> activeQueues = new ArrayDeque<>();
 
@@ -39,8 +42,7 @@ final class CallScheduler implements CoreLoop.BackgroundWork {
   final class Queue {
     private final long maxWaitNanos;
     private final BooleanSupplier paused;
-    private final SequencedMap<Object, ArrayDeque<QueuedTask>> tasksByClient =
-        new LinkedHashMap<>();
+    private final SequencedMap<Object, ClientTasks> tasksByClient = new LinkedHashMap<>();
     private boolean isActive;
 
     /** A task expires after maxWaitNanos. Otherwise none starts while paused holds. */
@@ -51,7 +53,10 @@ final class CallScheduler implements CoreLoop.BackgroundWork {
 
     /** Returns false, without effect, if client's oldest task has used half of its time. */
     boolean offerTask(Object client, Task task, long nowNanos) {
-      ArrayDeque<QueuedTask> tasks = tasksByClient.computeIfAbsent(client, _ -> new ArrayDeque<>());
+      ArrayDeque<QueuedTask> tasks =
+          tasksByClient
+              .computeIfAbsent(client, _ -> new ClientTasks(new ArrayDeque<>(), nowNanos))
+              .tasks();
       if (!tasks.isEmpty() && nowNanos - tasks.element().arrivalNanos() > maxWaitNanos / 2) {
         return false;
       }
@@ -63,36 +68,44 @@ final class CallScheduler implements CoreLoop.BackgroundWork {
       return true;
     }
 
+    /** Returns whether the next client has waited for its turn for half of a task's time. */
+    boolean isTurnOverdue(long nowNanos) {
+      return !tasksByClient.isEmpty()
+          && nowNanos - tasksByClient.firstEntry().getValue().sinceNanos() > maxWaitNanos / 2;
+    }
+
     private boolean isRunnable(long nowNanos) {
       return !paused.getAsBoolean()
-          || isExpired(tasksByClient.firstEntry().getValue().element(), nowNanos);
+          || isExpired(tasksByClient.firstEntry().getValue().tasks().element(), nowNanos);
     }
 
     private boolean isExpired(QueuedTask queued, long nowNanos) {
       return nowNanos - queued.arrivalNanos() > maxWaitNanos;
     }
 
+    /** A client that runs out of tasks leaves the rest of the quantum to the next one. */
     private void runQuantum(long startNanos) {
-      Map.Entry<Object, ArrayDeque<QueuedTask>> client = tasksByClient.firstEntry();
-      ArrayDeque<QueuedTask> tasks = client.getValue();
       boolean isPaused = paused.getAsBoolean();
       int startedCount = 0;
-      do {
+      boolean isQuantumOver = false;
+      while (!isQuantumOver && !tasksByClient.isEmpty()) {
+        Map.Entry<Object, ClientTasks> client = tasksByClient.firstEntry();
+        ArrayDeque<QueuedTask> tasks = client.getValue().tasks();
         if (isExpired(tasks.element(), startNanos)) {
           tasks.remove().task().expireCall();
         } else if (isPaused) {
-          break;
+          return;
         } else {
           startedCount++;
           tasks.remove().task().startCall();
         }
-      } while (!tasks.isEmpty()
-          && startedCount < QUANTUM_CALLS
-          && nanoClock.getAsLong() - startNanos < QUANTUM_NANOS);
-      if (tasks.isEmpty()) {
-        tasksByClient.remove(client.getKey());
-      } else {
-        tasksByClient.putLast(client.getKey(), tasks);
+        isQuantumOver =
+            startedCount >= QUANTUM_CALLS || nanoClock.getAsLong() - startNanos >= QUANTUM_NANOS;
+        if (tasks.isEmpty()) {
+          tasksByClient.remove(client.getKey());
+        } else if (isQuantumOver && !isPaused) {
+          tasksByClient.putLast(client.getKey(), new ClientTasks(tasks, startNanos));
+        }
       }
     }
   }
@@ -104,7 +117,8 @@ final class CallScheduler implements CoreLoop.BackgroundWork {
     for (Queue queue : activeQueues) {
       oldestNanos =
           Math.min(
-              oldestNanos, queue.tasksByClient.firstEntry().getValue().element().arrivalNanos());
+              oldestNanos,
+              queue.tasksByClient.firstEntry().getValue().tasks().element().arrivalNanos());
     }
     return nowNanos - oldestNanos;
   }
@@ -119,7 +133,7 @@ final class CallScheduler implements CoreLoop.BackgroundWork {
     return false;
   }
 
-  /** Serves each client of each queue for at most one quantum. */
+  /** Gives each queue at most as many quanta as the fullest one has clients. */
   @Override
   public void runSlice() {
     long startNanos = nanoClock.getAsLong();

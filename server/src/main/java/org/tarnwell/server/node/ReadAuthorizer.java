@@ -1,5 +1,6 @@
 package org.tarnwell.server.node;
 
+import java.net.InetAddress;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -42,25 +43,27 @@ final class ReadAuthorizer {
     this.credentials = credentials;
   }
 
-  void handleCall(LedgerCall call, Consumer<Answer> reply) {
+  void handleCall(InetAddress client, LedgerCall call, Consumer<Answer> reply) {
     switch (call.call()) {
       case Call.Submit _, Call.GetHead _, Call.GetCommit _, Call.CheckOpen _ ->
-          node.onCall(call, reply);
-      case Call.Read read -> readWallet(call, read.wallet(), reply);
-      case Call.Watch watch -> readWallet(call, watch.wallet(), reply);
+          node.onCall(client, call, reply);
+      case Call.Read read -> readWallet(client, call, read.wallet(), reply);
+      case Call.Watch watch -> readWallet(client, call, watch.wallet(), reply);
       case Call.GetOutcome get when call.credential() instanceof Credential.Payment ->
-          readPayment(call, get.wallet(), reply);
-      case Call.GetOutcome get -> readWallet(call, get.wallet(), reply);
-      case Call.GetAbsence get -> readWallet(call, get.wallet(), reply);
-      case Call.GetIncoming get -> readWallet(call, get.wallet(), reply);
-      case Call.GetCredit _ -> readCredit(call, reply);
-      case Call.GetUpdates _ -> readUpdates(call, reply);
+          readPayment(client, call, get.wallet(), reply);
+      case Call.GetOutcome get -> readWallet(client, call, get.wallet(), reply);
+      case Call.GetAbsence get -> readWallet(client, call, get.wallet(), reply);
+      case Call.GetIncoming get -> readWallet(client, call, get.wallet(), reply);
+      case Call.GetCredit _ -> readCredit(client, call, reply);
+      case Call.GetUpdates _ -> readUpdates(client, call, reply);
     }
   }
 
   /** The credential of a credit also opens the RequestPayment that names that credit. */
-  private void readPayment(LedgerCall call, PublicKey wallet, Consumer<Answer> reply) {
+  private void readPayment(
+      InetAddress client, LedgerCall call, PublicKey wallet, Consumer<Answer> reply) {
     node.onCall(
+        client,
         call,
         answer -> {
           if (!(answer instanceof Answer.Outcome outcome)) {
@@ -72,14 +75,15 @@ final class ReadAuthorizer {
                 if (isOwnPayment(call, transfer)) {
                   reply.accept(answer);
                 } else {
-                  answerAsUnused(call, wallet, reply);
+                  answerAsUnused(client, call, wallet, reply);
                 }
               };
           if (outcome.proof().result() instanceof Result.RequestPayment payment) {
             Call getCredit =
                 new Call.GetIncoming(
                     wallet, payment.paymentId(), EntryType.CREDIT, payment.payer());
-            node.onCall(new LedgerCall(call.ledger(), call.escalate(), getCredit), checkTransfer);
+            node.onCall(
+                client, new LedgerCall(call.ledger(), call.escalate(), getCredit), checkTransfer);
           } else {
             checkTransfer.accept(answer);
           }
@@ -90,9 +94,11 @@ final class ReadAuthorizer {
    * Gives the answer of an unused id, which depends on the node's role and history. Any fixed
    * answer would tell a caller without the credential that the id is used.
    */
-  private void answerAsUnused(LedgerCall call, PublicKey wallet, Consumer<Answer> reply) {
+  private void answerAsUnused(
+      InetAddress client, LedgerCall call, PublicKey wallet, Consumer<Answer> reply) {
     Call unusedId = new Call.GetOutcome(wallet, UUID.randomUUID());
     node.onCall(
+        client,
         new LedgerCall(call.ledger(), call.escalate(), unusedId),
         substitute -> reply.accept(filterPayment(call, substitute)));
   }
@@ -101,12 +107,12 @@ final class ReadAuthorizer {
     return isOwnPayment(call, answer) || isUnanswered(answer) ? answer : NO_PAYMENT;
   }
 
-  private void readCredit(LedgerCall call, Consumer<Answer> reply) {
+  private void readCredit(InetAddress client, LedgerCall call, Consumer<Answer> reply) {
     if (!(call.credential() instanceof Credential.Payment)) {
       reply.accept(DENIED);
       return;
     }
-    node.onCall(call, answer -> reply.accept(filterCredit(call, answer)));
+    node.onCall(client, call, answer -> reply.accept(filterCredit(call, answer)));
   }
 
   private Answer filterCredit(LedgerCall call, Answer answer) {
@@ -129,7 +135,8 @@ final class ReadAuthorizer {
   }
 
   /** Checks the key again for the answer, so that a revocation also ends the calls that wait. */
-  private void readWallet(LedgerCall call, PublicKey wallet, Consumer<Answer> reply) {
+  private void readWallet(
+      InetAddress client, LedgerCall call, PublicKey wallet, Consumer<Answer> reply) {
     verifyReader(
         call,
         reply,
@@ -139,10 +146,11 @@ final class ReadAuthorizer {
                 if (isUnanswered(answer)) {
                   reply.accept(answer);
                 } else {
-                  authorizeKey(call, wallet, key, reply, () -> reply.accept(answer));
+                  authorizeKey(client, call, wallet, key, reply, () -> reply.accept(answer));
                 }
               };
-          authorizeKey(call, wallet, key, reply, () -> node.onCall(call, checkAgain));
+          authorizeKey(
+              client, call, wallet, key, reply, () -> node.onCall(client, call, checkAgain));
         });
   }
 
@@ -156,6 +164,7 @@ final class ReadAuthorizer {
    * key, so a linearizable read precedes it. That read depends on neither key nor the call's ids.
    */
   private void authorizeKey(
+      InetAddress client,
       LedgerCall call,
       PublicKey wallet,
       PublicKey key,
@@ -168,6 +177,7 @@ final class ReadAuthorizer {
     }
     Call read = new Call.Read(wallet, UUID.randomUUID(), Call.Read.LATEST, 0);
     node.onCall(
+        client,
         new LedgerCall(call.ledger(), call.escalate() || access == ReadAccess.DENIED, read),
         page -> {
           if (isUnanswered(page)) {
@@ -182,13 +192,13 @@ final class ReadAuthorizer {
         });
   }
 
-  private void readUpdates(LedgerCall call, Consumer<Answer> reply) {
+  private void readUpdates(InetAddress client, LedgerCall call, Consumer<Answer> reply) {
     verifyReader(
         call,
         reply,
         key -> {
           if (node.getQueries().isAuditor(key)) {
-            node.onCall(call, reply);
+            node.onCall(client, call, reply);
           } else {
             reply.accept(DENIED);
           }

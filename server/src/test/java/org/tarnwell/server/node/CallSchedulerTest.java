@@ -57,9 +57,11 @@ class CallSchedulerTest {
     Source otherLedger = new Source();
     long costNanos = MILLISECOND / 10;
     for (long arrivalNanos = 0; nowNanos < 10_000 * MILLISECOND; scheduler.runSlice()) {
-      for (; arrivalNanos <= nowNanos; arrivalNanos += costNanos / 3) {
+      // At least one arrival, because a slice that only expires calls does not advance the clock.
+      do {
         flood.offerCall(costNanos);
-      }
+        arrivalNanos += costNanos / 3;
+      } while (arrivalNanos <= nowNanos);
       otherClient.offerCall(0);
       otherLedger.offerCall(0);
     }
@@ -70,6 +72,41 @@ class CallSchedulerTest {
     for (Source other : List.of(otherClient, otherLedger)) {
       assertThat(other.refusedCount + other.expiredCount).isZero();
       assertThat(other.maxWaitNanos).isLessThan(3 * MILLISECOND);
+    }
+  }
+
+  @Test
+  void turnIsOverdueBehindManyClientsButNotBehindOneFlood() {
+    Source flood = new Source();
+    for (int index = 0; index < 1000; index++) {
+      flood.offerCall(MILLISECOND);
+    }
+    runSlices(600 * MILLISECOND);
+    assertThat(flood.queue.isTurnOverdue(nowNanos)).isFalse();
+
+    for (int index = 0; index < 1000; index++) {
+      new Source(flood.queue).offerCall(MILLISECOND);
+    }
+    runSlices(600 * MILLISECOND);
+    assertThat(flood.queue.isTurnOverdue(nowNanos)).isTrue();
+  }
+
+  @Test
+  void queueOfManyClientsGetsAsMuchTimeAsAQueueOfOne() {
+    Source gateway = new Source();
+    CallScheduler.Queue walletQueue = new Source().queue;
+    for (int index = 0; index < 2000; index++) {
+      gateway.offerCall(MILLISECOND / 10);
+      new Source(walletQueue).offerCall(MILLISECOND / 10);
+    }
+    runSlices(200 * MILLISECOND);
+    assertThat(gateway.startedArrivals).hasSize(1000);
+  }
+
+  private void runSlices(long durationNanos) {
+    long endNanos = nowNanos + durationNanos;
+    while (nowNanos < endNanos && scheduler.hasRunnableWork()) {
+      scheduler.runSlice();
     }
   }
 

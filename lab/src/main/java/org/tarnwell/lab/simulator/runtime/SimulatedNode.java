@@ -24,6 +24,7 @@ import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.NodeStatus;
@@ -296,6 +297,11 @@ public final class SimulatedNode {
 
   /** Calls reply once, unless the machine fails. The caller sees the end of a killed process. */
   public void receiveCall(LedgerCall call, Consumer<Answer> reply) {
+    receiveCall(NodeEvents.LOCAL_CLIENT, call, reply);
+  }
+
+  /** Receives a call from the address that client stands for. */
+  public void receiveCall(Object client, LedgerCall call, Consumer<Answer> reply) {
     if (refusesConnections) {
       reply.accept(CONNECTION_CLOSED);
     }
@@ -306,6 +312,7 @@ public final class SimulatedNode {
           }
           openCalls.add(reply);
           node.onCall(
+              client,
               call,
               answer -> {
                 openCalls.remove(reply);
