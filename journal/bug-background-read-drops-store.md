@@ -14,6 +14,7 @@ With damage on several nodes, each would do so.
 | `PayoutSubmitter`: headers, results and proofs | Pays the other withdrawals, and reads up to 32 damaged updates again per block. Without a proof, members approve. |
 | `LedgerHead.findHeader` and `findProposal`: an epoch's start at every block, and any height that a peer names | A header below the snapshot is absent, as it is during a backfill. |
 | `UpdateIngest` and `Escalations`: the first use of a request id | The id counts as used. |
+| `Heartbeats`: the certificate at a lagging peer's head | Sends nothing in that call. |
 | `CertificateSubmitter`: a binary search of all certificates | Submits nothing in that call. |
 
 **Fix.** As in the table. Each of these reads also starts the update's repair from a peer.

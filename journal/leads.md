@@ -23,6 +23,10 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | A backfilling leader of 0.3.0 stalls upgraded members | It proposed a repeated id, and they refused it and changed the leader. The id paid once, and payments paused for 4.2 s. One run. |
 | A request that was paid under 0.3.0 has no status after the upgrade | Within a ledger and across two, the TypeScript SDK and `wallet pay` said `completed` and paid nothing again. Before the nodes' upgrade, the SDK said `unknown`, [a known cost](bug-plain-payment-under-attempt-id.md). |
 | A wrong credential opens a `RequestPayment`, or shows that it exists | Raw HTTP to each of 4 nodes. A zero token and another payment's token got the same problem code as an unused id, a short token 400, and no credential `unauthorized`. Response times were not compared. |
+| `EIO` in an `.sst` file halts a node at every start | One 4 KiB block failed at the start, the middle and the end of the largest table. After each restart the node replaced its store without an exit, and the balance and statement were whole. Two faults in a running node went unnoticed. None was tried during a compaction. |
+| A fork in a live store hides the committed update in a quarantined one | Inconclusive. A former member was restored to a void branch, the operator's archive damaged, and the other members wiped. All backfills ended in 3 runs, but in each the operator had replaced its store, so the former member's copy may not have been needed. `Archive` does ask no quarantined store if the live one holds that height. |
+| A stall counts twice if `timerStartedAt` moves | Four contested stalls among 10 operators redrew the quorum at the second and the fourth only. In the code, the field is set once per freeze. |
+| After a redraw, only the operator holds the history | The operator was cut off from all candidates, and wiped right after each of two redraws, one of which replaced all 3 members. Every backfill ended, and the statement had all 1,206 entries. |
 
 ## Only read
 
@@ -35,6 +39,6 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 
 ## Not tried
 
-- The repair of a damaged update repeats its request on every tick, which may fill a slow link, as [the fetching of recent updates](bug-repeated-fetches-fill-slow-link.md) does.
-- Seen once: a quorum of 3 froze again with the same dead member, apparently for lack of a staked candidate.
+- Seen once, on a machine with a load of 185 on 32 cores: with one update lost everywhere and the members wiped, a ledger was stalled after several freezes, and a balance read timed out after 60 s.
+- Seen in 6 of 9 runs, before and after [the guards of background reads](bug-background-read-drops-store.md): a node replaced its store after 40 KB in the middle of a 500 KB archive were zeroed. The read was not identified; the replay of recent updates or of the index would explain it.
 - Seen in two runs: `reviewBatch` threw `TimeoutError` while another run paid its row and the recipient's operator was paused. The timeout was a tenth of a block.

@@ -93,7 +93,8 @@ final class Heartbeats {
   private void sendMissedHandover(int peer, PeerMessage.Status status) {
     long height = status.head().height();
     if (status.certifiedHeight() < height && status.head().epoch() < log.getId().epoch()) {
-      Certificate certificate = log.getStorage().findCertificate(height);
+      Certificate certificate =
+          log.getDamagedUpdates().readIfIntact(() -> log.getStorage().findCertificate(height));
       if (certificate != null && certificate.header().handoverEpoch() != 0) {
         context.sendMessage(peer, new PeerMessage.Certified(log.getLedgerId(), certificate));
       }
