@@ -12,7 +12,9 @@ and a file that the administrator has replaced with the published values.
 
 **Fix.** After `chain restore`, every stored block counts like a recovered one: no value or auditor that a block has published is an edit.
 
-**Test.** In `ChainParametersTest`, `restoreBesideTheFileOfARecoveredBlockRevertsNothing`, `restoreBesideAnEditedOlderFilePublishesOnlyTheEdit` and
+**Failed attempt.** The first version took a file that combined earlier values for an unedited one, and so kept an auditor that it omitted. An independent tester of the fix showed that.
+
+**Test.** In `ChainParametersTest`, `fileOfEarlierValuesRevokesTheAuditorThatItOmits`, `restoreBesideTheFileOfARecoveredBlockRevertsNothing`, `restoreBesideAnEditedOlderFilePublishesOnlyTheEdit` and
 `confirmationOfThePublishedValuesDoesNotExtendToALaterRestore` failed before the fix.
 
 **Cost.** A start after a restore beside another file reads every block once. A deliberate return to an earlier value or auditor at that start is only logged as `genesis_parameters_outdated`.

@@ -42,8 +42,9 @@ public final class ChainServer {
    * directory that starts at once: a copy of it would sign block 1 again.
    */
   public static void markNewNetwork(Path dataDirectory) throws IOException {
-    Files.write(
-        Files.createDirectories(dataDirectory).resolve(ChainRuntime.SKIP_FILE), new byte[0]);
+    Files.writeString(
+        Files.createDirectories(dataDirectory).resolve(ChainRuntime.SKIP_FILE),
+        ChainRuntime.NEW_NETWORK_MARKER);
   }
 
   static void serveChain(

@@ -38,13 +38,17 @@ class ChainParametersTest {
     original = new NetworkParameters(30, 30, 1, 10, List.of(fixture.accountSigner.getPublicKey()));
     changed = new NetworkParameters(300, 30, 1, 10, List.of());
     runChain(original);
+    createBackup();
+    runChain(changed);
+  }
+
+  private void createBackup() throws IOException {
     Path backup = Files.createDirectory(directory.resolve("backup"));
     try (Stream<Path> files = Files.list(directory.resolve("chain-data/store"))) {
       for (Path file : files.toList()) {
         Files.copy(file, backup.resolve(file.getFileName()));
       }
     }
-    runChain(changed);
   }
 
   @AfterEach
@@ -195,6 +199,27 @@ class ChainParametersTest {
     runChain(edited);
     assertThat(listPublishedParameters())
         .containsExactly(original, changed, new NetworkParameters(300, 30, 2, 10, List.of()));
+  }
+
+  /** The file combines values of two versions, and equals neither. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void fileOfEarlierValuesRevokesTheAuditorThatItOmits(boolean hasBackup) throws Exception {
+    NetworkParameters extended =
+        new NetworkParameters(
+            300,
+            30,
+            1,
+            10,
+            List.of(original.auditors().getFirst(), fixture.chainSigner.getPublicKey()));
+    NetworkParameters revoked = new NetworkParameters(300, 30, 1, 10, original.auditors());
+    Files.move(directory.resolve("backup"), directory.resolve("first-backup"));
+    createBackup();
+    runChain(extended);
+    replaceStore(hasBackup);
+    Files.createFile(directory.resolve("chain-data/restored"));
+    runChain(revoked);
+    assertThat(listPublishedParameters()).containsExactly(original, changed, extended, revoked);
   }
 
   @Test

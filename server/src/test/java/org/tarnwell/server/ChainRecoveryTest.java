@@ -168,8 +168,9 @@ class ChainRecoveryTest {
     requireOneGrowingHistory();
   }
 
-  @Test
-  void movedNodeSuppliesTheBlocksThatNoOtherHolds() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void movedNodeSuppliesTheBlocksThatNoOtherHolds(boolean skipsOtherNodes) throws Exception {
     replaceDirectory(true);
     Path config = directory.resolve("node.json");
     Files.writeString(
@@ -177,7 +178,11 @@ class ChainRecoveryTest {
         Files.readString(config)
             .replace("\"" + fixture.apiPort + "\"", "\"" + Polling.findFreePort() + "\""));
     moveLastOperator();
-    startMockNode(fixture.apiPort, 0);
+    if (skipsOtherNodes) {
+      Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
+    } else {
+      startMockNode(fixture.apiPort, 0);
+    }
     fixture.launchChain();
     requireOneGrowingHistory();
   }

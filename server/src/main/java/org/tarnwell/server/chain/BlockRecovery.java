@@ -2,9 +2,11 @@ package org.tarnwell.server.chain;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,9 @@ final class BlockRecovery {
    */
   private static final long TURN_NS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A running node whose address has changed refuses connections, but answers within this time. */
+  private static final long SIGNED_ANSWER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
   private static final int MAX_CLOCK_SKEW_MINUTES = 5;
   private static final int RETRY_DELAY_MS = 250;
   private static final int MAX_HEIGHT_BYTES = 1024;
@@ -52,6 +57,7 @@ final class BlockRecovery {
   private final Path skipFile;
   private final Runnable onRecovered;
   private final Verifier verifier;
+  private final long signedAnswerDeadlineNs;
 
   /** An answer from an earlier start may lack the blocks that were signed since. */
   private final UUID nonce = UUID.randomUUID();
@@ -90,13 +96,20 @@ final class BlockRecovery {
       BlockLog log,
       Verifier verifier,
       Path skipFile,
-      Runnable onRecovered) {
+      Runnable onRecovered)
+      throws IOException {
     this.loop = loop;
     this.connector = connector;
     this.log = log;
     this.verifier = verifier;
     this.skipFile = skipFile;
     this.onRecovered = onRecovered;
+    boolean isNewNetwork =
+        Files.isReadable(skipFile)
+            && Arrays.equals(
+                Files.readAllBytes(skipFile),
+                ChainRuntime.NEW_NETWORK_MARKER.getBytes(StandardCharsets.UTF_8));
+    signedAnswerDeadlineNs = System.nanoTime() + (isNewNetwork ? 0 : SIGNED_ANSWER_TIMEOUT_NS);
   }
 
   /** Returns what the recovery waits for. */
@@ -304,9 +317,13 @@ final class BlockRecovery {
    * while the chain waited for that node refers to it.
    */
   private boolean canSkipNodes(List<Integer> unsettled) {
+    boolean areAnswersOverdue = System.nanoTime() - signedAnswerDeadlineNs >= 0;
     return Files.exists(skipFile)
         && unsettled.stream()
-            .allMatch(id -> unreachable.contains(id) || skippedOperators.contains(id));
+            .allMatch(
+                id ->
+                    (areAnswersOverdue && unreachable.contains(id))
+                        || skippedOperators.contains(id));
   }
 
   private String describeMissingNodes(String cause, String quantity, List<Integer> operators) {

@@ -47,6 +47,9 @@ public final class ChainRuntime {
   /** In the data directory, it lets one start proceed without the nodes that do not answer. */
   public static final String SKIP_FILE = "skip-unreachable-nodes";
 
+  /** As the content of SKIP_FILE, it states that no node holds a block. */
+  public static final String NEW_NETWORK_MARKER = "new network";
+
   /** In the data directory, it marks a restored store, which the genesis file may predate. */
   private static final String RESTORED_FILE = "restored";
 

@@ -27,6 +27,9 @@ final class ParameterEdits {
   private final NetworkParameters configured;
   private final List<NetworkParameters> versions = new ArrayList<>();
 
+  /** Whether the last version only combines values of others, and thus was never a file. */
+  private boolean isLastVersionSynthetic;
+
   ParameterEdits(RocksStore store, NetworkParameters configured) {
     this.store = store;
     this.configured = configured;
@@ -58,6 +61,7 @@ final class ParameterEdits {
   /** From now on the file's present values are no edit. */
   void markProcessed() {
     appendVersion(configured);
+    isLastVersionSynthetic = false;
   }
 
   /**
@@ -71,8 +75,7 @@ final class ParameterEdits {
     if (versions.isEmpty()) {
       appendVersion(replaced);
     }
-    NetworkParameters previous = versions.getLast();
-    if (configured.equals(previous) || configured.equals(recovered)) {
+    if ((isProcessed() && !isLastVersionSynthetic) || configured.equals(recovered)) {
       markProcessed();
       return;
     }
@@ -91,6 +94,7 @@ final class ParameterEdits {
 
   /** From now on, no value or auditor that the file shares with published is an edit. */
   private void excludePublishedValues(NetworkParameters published) {
+    isLastVersionSynthetic = true;
     appendVersion(
         new NetworkParameters(
             selectBaseValue(published, NetworkParameters::silenceBlocks),

@@ -39,6 +39,10 @@ final class HttpConnection {
   private final Channel channel;
   private final HttpSocket socket;
   private final ArrayDeque<Exchange> pipelined = new ArrayDeque<>();
+
+  /** While its thread closes the channel, that is briefly active and not writable. */
+  private boolean isAborted;
+
   private ClientQuota quota;
   private @Nullable HttpRequest receiving;
   private ByteArrayOutputStream receivedBody = new ByteArrayOutputStream(0);
@@ -81,7 +85,7 @@ final class HttpConnection {
   }
 
   boolean isOpen() {
-    return channel.isActive();
+    return !isAborted && channel.isActive();
   }
 
   boolean isWritable(int additionalBytes) {
@@ -263,6 +267,7 @@ final class HttpConnection {
   }
 
   void abortConnection() {
+    isAborted = true;
     closing = true;
     Sockets.abortConnection(channel);
   }
