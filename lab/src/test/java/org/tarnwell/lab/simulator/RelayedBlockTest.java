@@ -3,10 +3,12 @@ package org.tarnwell.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.lab.simulator.Scenario.UNTIL_HEALED;
 import static org.tarnwell.lab.simulator.traffic.SimulatedRequest.State.COMPLETED;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +39,25 @@ class RelayedBlockTest {
 
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 5)).isEqualTo(COMPLETED);
     assertThat(events).doesNotContain("freeze");
+  }
+
+  /** Each later node holds one more block than the one before it, and starts a block after it. */
+  @Test
+  void rollingStartCausesNoFreezeDuringAChainOutage() {
+    Scenario scenario = new Scenario(5, 1);
+    List<Integer> laterNodes = List.of(0, 6, 7, 8, 4, 5);
+    double downBlocks = laterNodes.size() + 1;
+    List.of(1, 2, 3).forEach(node -> scenario.faults.stopNode(node, downBlocks));
+    for (int node : laterNodes) {
+      scenario.simulation.runBlocks(1);
+      scenario.faults.stopNode(node, downBlocks);
+    }
+    scenario.faults.crashChain(UNTIL_HEALED);
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    scenario.simulation.runBlocks(downBlocks + 2);
+
+    expectFailure(
+        "rolling-start-freezes-ledger", () -> assertThat(events).doesNotContain("freeze"));
   }
 
   @ParameterizedTest

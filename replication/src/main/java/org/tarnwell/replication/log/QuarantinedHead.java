@@ -5,18 +5,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.UpdateId;
-import org.tarnwell.replication.consensus.EpochState;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.storage.LedgerLog;
-import org.tarnwell.replication.storage.Rows;
-import org.tarnwell.replication.storage.Table;
 
 /**
  * The end of a ledger's log in a store that was moved aside.
@@ -24,17 +20,15 @@ import org.tarnwell.replication.storage.Table;
  * @param update the highest update whose header is intact
  * @param uncertifiedUpdates the updates above the certified height whose headers are intact
  * @param certificate the highest intact certificate
- * @param proofs that certificate, and the highest lock or certificate of update's epoch in the log
  */
 public record QuarantinedHead(
     UpdateId update,
     List<UpdateId> uncertifiedUpdates,
     @Nullable Certificate certificate,
-    List<QuorumProof> proofs,
     @Nullable Certificate handover) {
 
   /** Returns the heads of ledger in the stores that liveStore has replaced. */
-  public static List<QuarantinedHead> readHeads(Store liveStore, int ledger) {
+  static List<QuarantinedHead> readHeads(Store liveStore, int ledger) {
     List<QuarantinedHead> heads = new ArrayList<>();
     for (Store store : liveStore.listQuarantinedStores()) {
       QuarantinedHead head = readHead(store, ledger);
@@ -46,7 +40,7 @@ public record QuarantinedHead(
   }
 
   /** Returns null if store shows no update of ledger. */
-  static @Nullable QuarantinedHead readHead(Store store, int ledger) {
+  public static @Nullable QuarantinedHead readHead(Store store, int ledger) {
     try {
       LedgerLog log = new LedgerLog(store, ledger);
       LedgerLog.SignedHeader head = findIntactRow(log::findHeader, log.getState().headHeight());
@@ -61,14 +55,6 @@ public record QuarantinedHead(
         return null;
       }
       long height = update.height();
-      EpochState state =
-          new Rows(store)
-              .findRow(EpochState.class, Table.EPOCH_STATE.createKey(ledger, update.epoch()));
-      List<QuorumProof> proofs =
-          Stream.of(certificate, state == null ? null : state.proof())
-              .filter(Objects::nonNull)
-              .filter(proof -> proof.header().height() <= height)
-              .toList();
       List<UpdateId> uncertifiedUpdates =
           LongStream.rangeClosed(
                   Math.max(log.getState().certifiedHeight(), height - LedgerHead.WINDOW) + 1,
@@ -77,8 +63,7 @@ public record QuarantinedHead(
               .filter(Objects::nonNull)
               .map(signed -> signed.header().computeId())
               .toList();
-      return new QuarantinedHead(
-          update, uncertifiedUpdates, certificate, proofs, log.findHandover());
+      return new QuarantinedHead(update, uncertifiedUpdates, certificate, log.findHandover());
     } catch (MalformedException _) {
       // A row that cannot be decoded serves no update, and must not stop the node.
       return null;

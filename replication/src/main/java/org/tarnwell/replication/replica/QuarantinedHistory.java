@@ -1,8 +1,12 @@
 package org.tarnwell.replication.replica;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -10,10 +14,13 @@ import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.consensus.EpochState;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.log.QuarantinedHead;
 import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.Rows;
+import org.tarnwell.replication.storage.Table;
 
 /**
  * Compares a ledger's log with the stores that were moved aside. Agreement with the peers does not
@@ -22,7 +29,9 @@ import org.tarnwell.replication.storage.LedgerLog;
 final class QuarantinedHistory {
   private final ReplicaParts parts;
   private final Store liveStore;
-  private final List<QuarantinedHead> heads;
+
+  /** Each head's certificate, and the highest lock or certificate of its epoch in its store. */
+  private final Map<QuarantinedHead, List<QuorumProof>> proofsByHead = new LinkedHashMap<>();
 
   /** Each store's last certified header, until the live log has it certified. */
   private final Set<Header> missingHeaders = new HashSet<>();
@@ -30,7 +39,6 @@ final class QuarantinedHistory {
   QuarantinedHistory(ReplicaParts parts, int ledger) {
     this.parts = parts;
     liveStore = parts.context.store();
-    heads = QuarantinedHead.readHeads(liveStore, ledger);
     for (Store store : liveStore.listQuarantinedStores()) {
       try {
         LedgerLog log = new LedgerLog(store, ledger);
@@ -38,15 +46,35 @@ final class QuarantinedHistory {
         if (certified != null) {
           missingHeaders.add(certified.header());
         }
+        QuarantinedHead head = QuarantinedHead.readHead(store, ledger);
+        if (head != null) {
+          proofsByHead
+              .computeIfAbsent(head, _ -> new ArrayList<>())
+              .addAll(readProofs(store, ledger, head));
+        }
       } catch (MalformedException _) {
         // A row that cannot be decoded serves no update, and must not stop the node.
       }
     }
   }
 
+  private static List<QuorumProof> readProofs(Store store, int ledger, QuarantinedHead head) {
+    EpochState state =
+        new Rows(store)
+            .findRow(EpochState.class, Table.EPOCH_STATE.createKey(ledger, head.update().epoch()));
+    return Stream.of(head.certificate(), state == null ? null : state.proof())
+        .filter(Objects::nonNull)
+        .filter(proof -> proof.header().height() <= head.update().height())
+        .toList();
+  }
+
+  private List<QuorumProof> listProofs(QuarantinedHead head) {
+    return Objects.requireNonNull(proofsByHead.get(head));
+  }
+
   /** No report depends on an epoch whose end the chain has decided. */
   private Stream<QuarantinedHead> streamUndecidedHeads() {
-    return heads.stream().filter(head -> head.isUndecided(parts.log.getEpochs()));
+    return proofsByHead.keySet().stream().filter(head -> head.isUndecided(parts.log.getEpochs()));
   }
 
   /**
@@ -81,7 +109,7 @@ final class QuarantinedHistory {
       if (head.handover() != null) {
         parts.writer.offerProof(head.handover());
       }
-      for (QuorumProof proof : head.proofs()) {
+      for (QuorumProof proof : listProofs(head)) {
         if (proof.header().height() <= parts.log.getHeight()
             || parts.synchronizer.isForked(parts.context.self())) {
           parts.writer.offerProof(proof);
@@ -93,7 +121,7 @@ final class QuarantinedHistory {
   /** Returns whether a store holds a lock or certificate above height that a report must carry. */
   boolean hasProofAbove(long height) {
     return streamUndecidedHeads()
-        .flatMap(head -> head.proofs().stream())
+        .flatMap(head -> listProofs(head).stream())
         .anyMatch(proof -> proof.header().height() > height);
   }
 
