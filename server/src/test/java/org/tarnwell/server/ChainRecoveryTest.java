@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -36,6 +38,8 @@ import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.replication.chain.ChainView;
+import org.tarnwell.replication.storage.Table;
 import org.tarnwell.server.admin.AdminEndpoint;
 import org.tarnwell.server.admin.AdminListeners;
 import org.tarnwell.server.chain.ChainRuntime;
@@ -53,6 +57,9 @@ class ChainRecoveryTest {
   private List<SignedBlock> blocks;
   private LoopThread nodeThread;
   private HttpServer lastNode;
+
+  /** The block that the replaced store of the node lacks, or 0. */
+  private long unreadableHeight;
 
   /** Leaves the chain stopped, and a checkpoint of its store that is at least 20 blocks old. */
   @BeforeEach
@@ -150,6 +157,14 @@ class ChainRecoveryTest {
     requireOneGrowingHistory();
   }
 
+  private void changeNodePort() throws IOException {
+    Path config = directory.resolve("node.json");
+    Files.writeString(
+        config,
+        Files.readString(config)
+            .replace("\"" + fixture.apiPort + "\"", "\"" + Polling.findFreePort() + "\""));
+  }
+
   /** The node takes the key of operator 3, at whose published address nothing listens. */
   private void moveLastOperator() throws Exception {
     fixture.stopServer(nodeThread);
@@ -172,11 +187,7 @@ class ChainRecoveryTest {
   @ValueSource(booleans = {true, false})
   void movedNodeSuppliesTheBlocksThatNoOtherHolds(boolean skipsOtherNodes) throws Exception {
     replaceDirectory(true);
-    Path config = directory.resolve("node.json");
-    Files.writeString(
-        config,
-        Files.readString(config)
-            .replace("\"" + fixture.apiPort + "\"", "\"" + Polling.findFreePort() + "\""));
+    changeNodePort();
     moveLastOperator();
     if (skipsOtherNodes) {
       Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
@@ -185,6 +196,106 @@ class ChainRecoveryTest {
     }
     fixture.launchChain();
     requireOneGrowingHistory();
+  }
+
+  /** Moves the chain's store aside and installs the checkpoint, as a restore does. */
+  private void restoreChainInPlace() throws IOException {
+    Path previous = Files.createDirectory(data.resolve("before-restore-1"));
+    Files.move(data.resolve("store"), previous.resolve("store"));
+    Files.move(copy, data.resolve("store"));
+  }
+
+  /** Restarts the node with no blocks, beside a replaced store that holds storedBlocks. */
+  private void quarantineNodeBlocks(List<SignedBlock> storedBlocks) throws Exception {
+    CompletableFuture<Void> synced = new CompletableFuture<>();
+    fixture.runtime.postEvent(
+        () -> {
+          ChainView view = new ChainView(fixture.node.store, fixture.node.settings);
+          storedBlocks.forEach(block -> assertThat(view.applyBlock(block)).isTrue());
+          fixture.node.store.deleteKey(Table.BLOCK.createKey(0, unreadableHeight));
+          fixture.runtime.syncStore(() -> synced.complete(null));
+        });
+    synced.get(Polling.TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    fixture.stopServer(nodeThread);
+    Path previous = Files.createDirectory(directory.resolve("data/before-restore-1"));
+    Files.move(directory.resolve("data/store"), previous.resolve("store"));
+    nodeThread = fixture.startNode();
+    blocks = fixture.node.blocks;
+  }
+
+  private void requireHistoryPrefix(List<SignedBlock> expected) {
+    waitUntil("the chain passes its former height", () -> blocks.size() > expected.size());
+    assertThat(blocks.get(expected.size() - 1)).isEqualTo(expected.getLast());
+    requireOneGrowingHistory();
+  }
+
+  @Test
+  void recoversBlocksThatOnlyItsReplacedStoreHolds() throws Exception {
+    List<SignedBlock> published = List.copyOf(blocks);
+    quarantineNodeBlocks(List.of());
+    restoreChainInPlace();
+    startLastNode(0);
+    fixture.launchChain();
+    requireHistoryPrefix(published);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recoversBlocksThatOnlyTheReplacedStoreOfANodeHolds(boolean hasMoved) throws Exception {
+    List<SignedBlock> published = List.copyOf(blocks);
+    quarantineNodeBlocks(published);
+    replaceDirectory(true);
+    if (hasMoved) {
+      changeNodePort();
+      moveLastOperator();
+      Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
+    } else {
+      startLastNode(0);
+    }
+    fixture.launchChain();
+    requireHistoryPrefix(published);
+  }
+
+  @Test
+  void waitsWhileAReplacedStoreHoldsBlocksAboveAGap() throws Exception {
+    List<SignedBlock> published = List.copyOf(blocks);
+    unreadableHeight = published.size() - 2;
+    quarantineNodeBlocks(published);
+    replaceDirectory(true);
+    startLastNode(0);
+    fixture.launchChain();
+    waitForOperators(
+        "height=" + (unreadableHeight - 1) + " until all nodes of operators=[0, 1, 2]");
+    Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
+    requireHistoryPrefix(published.subList(0, published.size() - 3));
+  }
+
+  /** After the repair of a fork, the replaced stores hold the discarded branch. */
+  @Test
+  void branchOfTheLiveStoresOverridesALongerOneInReplacedStores() throws Exception {
+    List<SignedBlock> discarded = List.copyOf(blocks);
+    Path secondCopy = Files.createDirectory(directory.resolve("second-copy"));
+    for (Path file : listFiles(copy)) {
+      Files.copy(file, secondCopy.resolve(file.getFileName()));
+    }
+    fixture.stopServer(nodeThread);
+    nodeThread = fixture.startNode();
+    replaceDirectory(true);
+    startLastNode(0);
+    LoopThread chain = fixture.startChain();
+    waitUntil("the second branch grows", () -> fixture.node.blocks.size() >= discarded.size());
+    fixture.stopServer(chain);
+    List<SignedBlock> kept = List.copyOf(fixture.node.blocks).subList(0, discarded.size() - 5);
+    assertThat(discarded).doesNotContain(kept.getLast());
+
+    quarantineNodeBlocks(discarded);
+    blocks.addAll(kept);
+    Files.move(data, directory.resolve("second-branch"));
+    Files.move(directory.resolve("lost"), data);
+    copy = secondCopy;
+    restoreChainInPlace();
+    fixture.launchChain();
+    requireHistoryPrefix(kept);
   }
 
   @Test

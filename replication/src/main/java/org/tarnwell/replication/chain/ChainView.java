@@ -65,7 +65,7 @@ public final class ChainView implements ChainReader {
   public ChainView(Store store, NodeSettings settings) {
     this.rows = new Rows(store);
     this.settings = settings;
-    Tip stored = rows.findRow(Tip.class, Table.BLOCK.createKey(1));
+    Tip stored = rows.findRow(Tip.class, createTipKey());
     this.tip = stored == null ? new Tip(0, Hash.ZERO, 0) : stored;
     this.parameters =
         Objects.requireNonNullElse(
@@ -75,6 +75,14 @@ public final class ChainView implements ChainReader {
     this.untrackedHeight = untracked == null ? tip.height() : untracked.value();
     scanTable(OperatorRecord.class, Table.OPERATOR).forEach(row -> operators.put(row.id(), row));
     scanTable(LedgerRecord.class, Table.LEDGER).forEach(row -> ledgers.put(row.id(), row));
+  }
+
+  static byte[] createTipKey() {
+    return Table.BLOCK.createKey(1);
+  }
+
+  static byte[] createBlockKey(long height) {
+    return Table.BLOCK.createKey(0, height);
   }
 
   /** Applies the block if it is the tip's child and the chain signed it. Returns whether it did. */
@@ -121,13 +129,13 @@ public final class ChainView implements ChainReader {
                     VaultEvents.class,
                     Table.VAULT_EVENTS.createKey(ledger, block.height()),
                     new VaultEvents(events)));
-    rows.putRow(SignedBlock.class, Table.BLOCK.createKey(0, block.height()), signed);
+    rows.putRow(SignedBlock.class, createBlockKey(block.height()), signed);
     if (block.height() > RELAY_BLOCKS) {
-      rows.deleteRow(Table.BLOCK.createKey(0, block.height() - RELAY_BLOCKS));
+      rows.deleteRow(createBlockKey(block.height() - RELAY_BLOCKS));
     }
     tip = new Tip(block.height(), hash, block.poolBalance());
     tipTimestampMs = block.timestampMs();
-    rows.putRow(Tip.class, Table.BLOCK.createKey(1), tip);
+    rows.putRow(Tip.class, createTipKey(), tip);
     return true;
   }
 
@@ -215,10 +223,7 @@ public final class ChainView implements ChainReader {
       return List.of();
     }
     return rows.scanRows(
-        SignedBlock.class,
-        Table.BLOCK.createKey(0, fromHeight),
-        Table.BLOCK.createKey(0, fromHeight + 8),
-        8);
+        SignedBlock.class, createBlockKey(fromHeight), createBlockKey(fromHeight + 8), 8);
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.NodeHealth;
@@ -26,6 +27,9 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.server.storage.RocksStore;
 import org.tarnwell.settlement.Chain;
 import org.tarnwell.settlement.Genesis;
@@ -163,6 +167,35 @@ public final class BlockLog {
     }
     storeBlock(signed);
     return true;
+  }
+
+  /** Returns Hash.ZERO at height 0. */
+  Hash getTipHash() {
+    return getHeight() == 0 ? Hash.ZERO : Hashing.hashRecord(readBlock(getHeight()));
+  }
+
+  /**
+   * Appends up to a page of blocks from the stores that were moved aside. Returns whether it did.
+   */
+  boolean recoverQuarantinedPage() {
+    long startHeight = getHeight();
+    for (Store quarantined : store.listQuarantinedStores()) {
+      while (getHeight() < startHeight + MAX_PAGE_BLOCKS) {
+        SignedBlock signed = findIntactBlock(quarantined, getHeight() + 1);
+        if (signed == null || !recoverBlock(signed)) {
+          break;
+        }
+      }
+    }
+    return getHeight() > startHeight;
+  }
+
+  private static @Nullable SignedBlock findIntactBlock(Store source, long height) {
+    try {
+      return new Rows(source).findRow(SignedBlock.class, createBlockKey(height));
+    } catch (MalformedException _) {
+      return null;
+    }
   }
 
   /** Returns the operators that hold a stake or a seat, and thus follow the chain. */

@@ -60,7 +60,16 @@ final class BlockRecovery {
   private final long signedAnswerDeadlineNs;
 
   /** An answer from an earlier start may lack the blocks that were signed since. */
-  private final UUID nonce = UUID.randomUUID();
+  private UUID nonce = UUID.randomUUID();
+
+  /**
+   * Whether the stores that were moved aside count. They may hold the discarded branch of a fork,
+   * so they only extend the log after the live stores have supplied all their blocks.
+   */
+  private boolean includesQuarantinedStores;
+
+  /** The operators that have signed an answer since this start. */
+  private final Set<Integer> signedOperators = new TreeSet<>();
 
   /** The highest height that each operator has signed. It counts if its address does not answer. */
   private final Map<Integer, SignedHeight> signedHeights = new HashMap<>();
@@ -118,7 +127,8 @@ final class BlockRecovery {
   }
 
   RecoveryChallenge createChallenge() {
-    return new RecoveryChallenge(nonce, log.getHeight());
+    return new RecoveryChallenge(
+        nonce, log.getHeight(), includesQuarantinedStores ? log.getTipHash() : null);
   }
 
   /** Throws {@link ApiException} unless a participant has signed answer since this start. */
@@ -139,6 +149,7 @@ final class BlockRecovery {
           ProblemCode.BAD_SIGNATURE,
           "operator=" + operator.id() + " has not signed the tip with nonce=" + nonce);
     }
+    signedOperators.add(operator.id());
     SignedHeight previous = signedHeights.get(operator.id());
     signedHeights.put(
         operator.id(),
@@ -166,7 +177,11 @@ final class BlockRecovery {
       differingClocks.remove(operator.id());
       requestValue(
           operator,
-          "/health?network_id=" + log.getNetworkId() + "&node_key=" + operator.key(),
+          "/health?network_id="
+              + log.getNetworkId()
+              + "&node_key="
+              + operator.key()
+              + (includesQuarantinedStores ? "&" + createBlockQuery() : ""),
           Liveness.class,
           MAX_HEIGHT_BYTES,
           HEIGHT_TIMEOUT_MS,
@@ -181,6 +196,21 @@ final class BlockRecovery {
           });
     }
     finishQuery();
+  }
+
+  private String createBlockQuery() {
+    return "from="
+        + (log.getHeight() + 1)
+        + (includesQuarantinedStores ? "&parent=" + log.getTipHash() : "");
+  }
+
+  /** Discards the answers, which covered only the live stores. */
+  private void includeQuarantinedStores() {
+    includesQuarantinedStores = true;
+    nonce = UUID.randomUUID();
+    signedHeights.clear();
+    heights.clear();
+    startRound();
   }
 
   /** Returns the participants that may hold a block which the log lacks. */
@@ -226,7 +256,7 @@ final class BlockRecovery {
     long heightBefore = log.getHeight();
     requestValue(
         operator,
-        "/v1/blocks?from=" + (heightBefore + 1),
+        "/v1/blocks?" + createBlockQuery(),
         BlockPage.class,
         HttpClientConnection.MAX_PAGE_BYTES,
         PAGE_TIMEOUT_MS,
@@ -253,6 +283,15 @@ final class BlockRecovery {
         }
         return;
       }
+    }
+  }
+
+  /** The chain's own stores come last, because they may end with a block that no node received. */
+  private void recoverQuarantinedBlocks() {
+    if (log.recoverQuarantinedPage()) {
+      loop.runAfter(1, TimeUnit.MILLISECONDS, this::recoverQuarantinedBlocks);
+    } else {
+      finishRound();
     }
   }
 
@@ -283,6 +322,10 @@ final class BlockRecovery {
                   + " restore a newer backup with `tarnwell chain restore`")
               .formatted(log.getHeight(), provenHeight);
       loop.reportFailure(new UncheckedIOException(reason, new IOException(reason)));
+    } else if (includesQuarantinedStores
+        && (skipsNodes || heights.keySet().containsAll(unsettled))
+        && log.recoverQuarantinedPage()) {
+      recoverQuarantinedBlocks();
     } else if (!skipsNodes && !log.isCurrent() && !unsettled.isEmpty()) {
       waitForNodes(
           describeMissingNodes(
@@ -294,6 +337,8 @@ final class BlockRecovery {
       waitForNodes(
           describeMissingNodes(
               "under half of the participants have answered", "enough", unsettled));
+    } else if (!log.isCurrent() && !includesQuarantinedStores) {
+      includeQuarantinedStores();
     } else if (!skipsClocks && !isClockConfirmed()) {
       isWaitingForClocks = true;
       waitForNodes(
@@ -355,7 +400,7 @@ final class BlockRecovery {
         timeoutMs,
         response -> {
           connection.close();
-          if (response.isConnectionRefused() && !signedHeights.containsKey(operator.id())) {
+          if (response.isConnectionRefused() && !signedOperators.contains(operator.id())) {
             unreachable.add(operator.id());
           } else {
             unreachable.remove(operator.id());

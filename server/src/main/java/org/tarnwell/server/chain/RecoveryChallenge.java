@@ -1,13 +1,16 @@
 package org.tarnwell.server.chain;
 
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.Hash;
 
 /**
  * What a starting chain asks the nodes to answer.
  *
- * @param nonce differs at each start
+ * @param nonce differs at each start, and once parent is set
  * @param chainHeight the newest block that the chain holds
+ * @param parent that block's hash, once the stores that were moved aside count too
  */
-public record RecoveryChallenge(UUID nonce, long chainHeight) {
+public record RecoveryChallenge(UUID nonce, long chainHeight, @Nullable Hash parent) {
   public static final String PATH = "/v1/recovery";
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.NodeHealth;
@@ -71,6 +72,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   private final TransactionSubmitter submitter;
   private final AccountReader accountReader;
   private final NodeEvents node;
+  private final RecoveryBlocks recoveryBlocks;
   private final ChainFollower follower;
   private final CallQueue calls;
   private final SocketThreads apiThreads;
@@ -114,6 +116,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     this.submitter = new TransactionSubmitter(connector, settings.network().chainUrl());
     this.accountReader = new AccountReader(connector, settings);
     this.node = factory.createNode(settings, store, this);
+    this.recoveryBlocks = new RecoveryBlocks(node, store);
     this.follower =
         new ChainFollower(
             loop,
@@ -121,7 +124,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
             settings.network().chainUrl(),
             node,
             store,
-            new RecoveryResponder(loop, connector, settings, node));
+            new RecoveryResponder(loop, connector, settings, recoveryBlocks));
     transport.startListening(config.peerListen());
     SslContext tls = HttpListener.loadTls(configFile, config.apiTls());
     // Apart from those of the peers, whose messages must not wait for the encoding of answers.
@@ -227,12 +230,17 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
    */
   private void handleBlocks(Exchange exchange) {
     long fromHeight = ChainApi.parseFromHeight(exchange);
-    long tipHeight = node.getChainHeight();
-    List<SignedBlock> blocks = node.getQueries().listBlocks(fromHeight);
+    BlockPage page = recoveryBlocks.readPage(fromHeight, parseParent(exchange));
+    long tipHeight = page.tipHeight();
+    List<SignedBlock> blocks = page.blocks();
     if (blocks.isEmpty() && fromHeight < tipHeight) {
       blocks = node.getQueries().listBlocks(tipHeight);
     }
     exchange.sendResponse(200, BlockPage.class, new BlockPage(tipHeight, blocks));
+  }
+
+  private static @Nullable Hash parseParent(Exchange exchange) {
+    return exchange.parseQueryParameter("parent", Hash::parseHex).orElse(null);
   }
 
   /** A starting chain takes the answer for the height of the node that the query names. */
@@ -250,7 +258,12 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
           ProblemCode.NOT_FOUND,
           "this is not the node with node_key=" + nodeKey + " in network_id=" + networkId);
     }
-    exchange.sendResponse(200, Liveness.class, new Liveness(node.getChainHeight()));
+    Hash parent = parseParent(exchange);
+    long height =
+        parent == null
+            ? node.getChainHeight()
+            : recoveryBlocks.readPage(ChainApi.parseFromHeight(exchange), parent).tipHeight();
+    exchange.sendResponse(200, Liveness.class, new Liveness(height));
   }
 
   private void handleReady(Exchange exchange) {

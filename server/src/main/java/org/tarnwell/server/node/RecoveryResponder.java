@@ -3,10 +3,10 @@ package org.tarnwell.server.node;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Encoding;
-import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.server.chain.RecoveryAnswer;
 import org.tarnwell.server.chain.RecoveryChallenge;
@@ -22,15 +22,18 @@ final class RecoveryResponder {
 
   private final CoreLoop loop;
   private final HttpClientConnection connection;
-  private final NodeEvents node;
+  private final RecoveryBlocks recoveryBlocks;
   private final Signer signer;
   private boolean isActive;
 
   RecoveryResponder(
-      CoreLoop loop, HttpConnector connector, NodeSettings settings, NodeEvents node) {
+      CoreLoop loop,
+      HttpConnector connector,
+      NodeSettings settings,
+      RecoveryBlocks recoveryBlocks) {
     this.loop = loop;
     this.connection = connector.createConnection(settings.network().chainUrl(), MAX_RESPONSE_BYTES);
-    this.node = node;
+    this.recoveryBlocks = recoveryBlocks;
     this.signer = settings.signer();
   }
 
@@ -57,13 +60,11 @@ final class RecoveryResponder {
   }
 
   private void sendAnswer(RecoveryChallenge challenge) {
+    BlockPage page = recoveryBlocks.readPage(challenge.chainHeight() + 1, challenge.parent());
     RecoveryAnswer.Tip tip =
         new RecoveryAnswer.Tip(
-            challenge.nonce(),
-            signer.getPublicKey(),
-            node.getChainHeight(),
-            System.currentTimeMillis());
-    List<SignedBlock> blocks = node.getQueries().listBlocks(challenge.chainHeight() + 1);
+            challenge.nonce(), signer.getPublicKey(), page.tipHeight(), System.currentTimeMillis());
+    List<SignedBlock> blocks = page.blocks();
     RecoveryAnswer answer =
         new RecoveryAnswer(
             tip, signer.signRecord(tip), blocks.isEmpty() ? null : blocks.getFirst());

@@ -1,0 +1,91 @@
+package org.tarnwell.replication.chain;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.storage.Rows;
+
+/**
+ * The blocks in a node's stores that were moved aside. The updates in those stores depend on them,
+ * so a restored chain must not sign others at their heights.
+ */
+public final class QuarantinedBlocks {
+  private static final int MAX_PAGE_BLOCKS = 8;
+
+  private final Store liveStore;
+  private final long maxHeight;
+
+  public QuarantinedBlocks(Store liveStore) {
+    this.liveStore = liveStore;
+    long liveHeight = findTipHeight(liveStore, 0);
+    maxHeight =
+        liveStore.listQuarantinedStores().stream()
+            .mapToLong(store -> findTipHeight(store, liveHeight))
+            .max()
+            .orElse(0);
+  }
+
+  /**
+   * Returns the blocks from fromHeight on that descend from parent. The page's tipHeight also
+   * counts a store that lacks the block at fromHeight, because its later blocks may descend from
+   * parent.
+   *
+   * @param liveHeight the live store's newest block; once that has caught up, no store is opened
+   */
+  public BlockPage readPage(long fromHeight, Hash parent, long liveHeight) {
+    long tipHeight = liveHeight;
+    BlockPage longest = new BlockPage(0, List.of());
+    if (maxHeight > liveHeight && maxHeight >= fromHeight) {
+      for (Store store : liveStore.listQuarantinedStores()) {
+        List<SignedBlock> blocks = listBlocks(store, fromHeight);
+        if (fromHeight > 1
+            && !blocks.isEmpty()
+            && !blocks.getFirst().block().parent().equals(parent)) {
+          continue;
+        }
+        long height = findTipHeight(store, fromHeight - 1);
+        tipHeight = Math.max(tipHeight, height);
+        if (!blocks.isEmpty() && height > longest.tipHeight()) {
+          longest = new BlockPage(height, blocks);
+        }
+      }
+    }
+    return new BlockPage(tipHeight, longest.blocks());
+  }
+
+  private static List<SignedBlock> listBlocks(Store store, long fromHeight) {
+    List<SignedBlock> blocks = new ArrayList<>();
+    while (blocks.size() < MAX_PAGE_BLOCKS) {
+      SignedBlock block =
+          findRow(store, SignedBlock.class, ChainView.createBlockKey(fromHeight + blocks.size()));
+      if (block == null) {
+        break;
+      }
+      blocks.add(block);
+    }
+    return blocks;
+  }
+
+  /** Returns at least minHeight. In a damaged store, the tip's row can be absent or outdated. */
+  private static long findTipHeight(Store store, long minHeight) {
+    ChainView.Tip tip = findRow(store, ChainView.Tip.class, ChainView.createTipKey());
+    long height = Math.max(minHeight, tip == null ? 0 : tip.height());
+    while (store.getValue(ChainView.createBlockKey(height + 1)) != null) {
+      height++;
+    }
+    return height;
+  }
+
+  private static <T> @Nullable T findRow(Store store, Class<T> type, byte[] key) {
+    try {
+      return new Rows(store).findRow(type, key);
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+}
