@@ -7,7 +7,7 @@ import { type HistoryPage, HistoryReader, MAX_PAGE_ENTRIES } from "./history-rea
 import { parseId } from "./ids.js";
 import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
-import { OutcomeReader, type RequestResult } from "./outcome-reader.js";
+import { type AbsenceBound, OutcomeReader, type RequestResult } from "./outcome-reader.js";
 import {
   getAttemptId,
   isLastAttempt,
@@ -18,10 +18,11 @@ import {
 } from "./payment-request.js";
 import { type RefundList, RefundSlots } from "./refunds.js";
 import { type RequestOutcome, RequestWatcher } from "./request-watcher.js";
-import { type CallOptions, runWithOptions } from "./timeouts.js";
+import { type CallOptions, runWithOptions, waitForDelay } from "./timeouts.js";
 import { checkEntryLink, NEWEST_ENTRIES, type Posting, type WalletEntry } from "./verification.js";
 
 const DEFAULT_PAGE_ENTRIES = 100;
+const FALLBACK_DELAY_MS = 1000;
 
 export interface HistoryOptions extends CallOptions {
   /** Returns the entries with a higher sequence. Without it, returns the newest entries. */
@@ -162,29 +163,28 @@ export class WalletReader {
    */
   async getStatus(requestId: string, options: CallOptions = {}): Promise<RequestResult> {
     const id = parseId(requestId);
+    return this.#lookUpWithFallback(id, options, (bound, signal) =>
+      this.#findStatus(id, bound, signal),
+    );
+  }
+
+  async #findStatus(id: string, bound: AbsenceBound, signal: AbortSignal) {
+    const own = await this.outcomes.findOutcome(id, bound, signal);
     if (!isPaymentRequestId(id)) {
-      return this.#lookUp(id, options, async (signal) => {
-        const outcome = await this.outcomes.findOutcome(id, "current", signal);
-        if (outcome) return this.outcomes.completeOutcome(id, outcome, signal);
-        const credit = await this.findEarlierFormatCredit(id, signal);
-        return credit && this.#completeCredit(credit, signal);
-      });
+      if (own) return this.outcomes.completeOutcome(id, own, signal);
+      const credit = await this.findEarlierFormatCredit(id, signal);
+      return credit && this.#completeCredit(credit, signal);
     }
-    return this.#lookUp(id, options, async (signal) => {
-      // One in 65,536 derived ids has this form too.
-      const own = await this.outcomes.findOutcome(id, "current", signal);
-      const payment = await this.outcomes.findRequestPayment(id, "current", signal);
-      if (own) {
-        if (!payment && !(await this.outcomes.findOutcome(getAttemptId(id, 0), "current", signal)))
-          return this.outcomes.completeOutcome(id, own, signal);
-        throw new ConflictError(
-          `id=${id} is that of a payment request, and this wallet has signed another payment under it: use getRequestStatus or getPaymentResult`,
-        );
-      }
-      return payment
-        ? this.#completeRequest(id, payment, signal)
-        : this.#findLastAttempt(id, signal);
-    });
+    const payment = await this.outcomes.findRequestPayment(id, bound, signal);
+    // One in 65,536 derived ids has the form of a request's id too.
+    if (own) {
+      if (!payment && !(await this.outcomes.findOutcome(getAttemptId(id, 0), bound, signal)))
+        return this.outcomes.completeOutcome(id, own, signal);
+      throw new ConflictError(
+        `id=${id} is that of a payment request, and this wallet has signed another payment under it: use getRequestStatus or getPaymentResult`,
+      );
+    }
+    return payment ? this.#completeRequest(id, payment, signal) : this.#findLastAttempt(id, signal);
   }
 
   /**
@@ -217,9 +217,12 @@ export class WalletReader {
     options: CallOptions = {},
   ): Promise<RequestResult> {
     const [id, address] = [parseId(paymentId), formatAddress(parseAddress(payer))];
-    return this.#lookUp(id, options, async (signal) => {
+    return this.#lookUpWithFallback(id, options, async (bound, signal) => {
+      const mayBeRequest =
+        isPaymentRequestId(id) &&
+        (bound === "current" || (await this.outcomes.findRequestPayment(id, bound, signal)));
       const credit =
-        (await this.outcomes.findRequestCredit(id, address, signal)) ??
+        (mayBeRequest && (await this.outcomes.findRequestCredit(id, address, signal))) ||
         (await this.outcomes.findCredit(id, address, signal));
       return credit && { ...(await this.#completeCredit(credit, signal)), id };
     });
@@ -243,9 +246,15 @@ export class WalletReader {
     options: CallOptions = {},
   ): Promise<RequestResult> {
     const request = normalizePaymentRequest(paymentRequest);
-    return this.#lookUp(request.id, options, async (signal) => {
-      if (request.to !== this.address) return this.#findLastAttempt(request.id, signal);
-      const outcome = await this.#requestWatcher.findOutcome(request, signal);
+    if (request.to !== this.address)
+      return this.#lookUp(request.id, options, (signal) =>
+        this.#findLastAttempt(request.id, signal),
+      );
+    return this.#lookUpWithFallback(request.id, options, async (bound, signal) => {
+      const outcome =
+        bound === "current"
+          ? await this.#requestWatcher.findOutcome(request, signal)
+          : await this.outcomes.findRequestPayment(request.id, bound, signal);
       return outcome && this.#completeRequest(request.id, outcome, signal);
     });
   }
@@ -296,6 +305,25 @@ export class WalletReader {
   async #completeCredit(credit: Posting, signal: AbortSignal): Promise<RequestResult> {
     const receipt = await this.outcomes.fetchIncomingReceipt(credit, signal);
     return { id: credit.id, status: "completed", receipt, isIncoming: true, credit };
+  }
+
+  /**
+   * A ledger that cannot commit answers no not_found. So after FALLBACK_DELAY_MS, `operation` also
+   * runs with absence statements of any age. Only a final result of that run counts.
+   */
+  #lookUpWithFallback(
+    id: string,
+    options: CallOptions,
+    operation: (bound: AbsenceBound, signal: AbortSignal) => Promise<RequestResult | undefined>,
+  ): Promise<RequestResult> {
+    return this.#lookUp(id, options, (signal) => {
+      const current = operation("current", signal);
+      const fallback = waitForDelay(FALLBACK_DELAY_MS, signal)
+        .then(() => (signal.aborted ? undefined : operation(0n, signal)))
+        .catch(() => undefined)
+        .then((result) => (result && result.status !== "unknown" ? result : current));
+      return Promise.race([current, fallback]);
+    });
   }
 
   async #lookUp(

@@ -111,6 +111,40 @@ test("a payment that an earlier release made under a request's id repeats, and i
   assert.equal(await shop.getBalance(), 1200n);
 });
 
+test("completed payments are reported while no node answers a call that needs a commit", async () => {
+  const [payer, recipient] = await Promise.all([createFundedWallet(0), createFundedWallet(1)]);
+  const to = recipient.wallet.address;
+  const createRequest = (amount: bigint) => createPaymentRequest({ to, amount });
+  const [paid, unpaid, ambiguous] = [createRequest(1n), createRequest(2n), createRequest(3n)];
+  for (const request of [paid, ambiguous]) await payer.wallet.payRequest(request);
+  for (const { id, amount } of [unpaid, ambiguous])
+    await sendRawTransfer(client, payer.key, { id, to, amount });
+  const stalledClient = cluster.createClient({
+    async fetch(url, init) {
+      if (`${init?.body}`.includes('"nonce"')) throw new TypeError("the ledger cannot commit");
+      const response = await fetch(url, init);
+      return new Response((await response.text()).replaceAll('"not_found"', '"timeout"'), response);
+    },
+  });
+  const customer = new Wallet(stalledClient, payer.key);
+  const shop = new Wallet(stalledClient, recipient.key);
+  const options = { timeoutMs: 3000 };
+  const results = await Promise.all([
+    customer.getStatus(paid.id),
+    shop.getStatus(paid.id),
+    shop.getRequestStatus(paid),
+    customer.getStatus(unpaid.id),
+    shop.getIncomingStatus(unpaid.id, customer.address),
+    shop.getStatus(unpaid.id, options),
+    shop.getRequestStatus(unpaid, options),
+    customer.getStatus(ambiguous.id, options),
+  ]);
+  assert.deepEqual(
+    results.map(({ status }) => status),
+    [...Array(5).fill("completed"), ...Array(3).fill("unknown")],
+  );
+});
+
 test("sendPayment does not take the id of a request's next attempt", async () => {
   const { wallet: customer } = await createFundedWallet(0, 10n);
   const request = createPaymentRequest({ to: treasury.address, amount: 100n });

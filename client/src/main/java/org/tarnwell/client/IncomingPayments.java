@@ -108,6 +108,16 @@ final class IncomingPayments {
     return fetchRequestCredit(requestId, outcome, deadlineNs);
   }
 
+  /** Returns the CREDIT that paid requestId, or null on a majority's absence of any age. */
+  Result.@Nullable Posting findSavedRequestCredit(UUID requestId, long deadlineNs)
+      throws InterruptedException {
+    UUID id = RequestTerms.computeLookupId(requestId);
+    Optional<Answer.Outcome> outcome =
+        Scheduler.awaitResult(
+            wallet.outcomes().findOutcome(id, 0, createPaymentHandler(requestId), deadlineNs));
+    return fetchRequestCredit(requestId, outcome, deadlineNs);
+  }
+
   private AnswerHandler<Answer.Outcome> createPaymentHandler(UUID requestId) {
     return answer -> {
       Answer.Outcome outcome = AnswerHandler.requireType(Answer.Outcome.class, answer);

@@ -42,6 +42,7 @@ public final class Wallet {
   private final AttemptSender attempts;
   private final IncomingPayments incoming;
   private final PaymentWatcher watcher;
+  private final StatusFallback fallback;
   private final @Nullable Long maxFee;
 
   Wallet(
@@ -53,6 +54,7 @@ public final class Wallet {
     this.attempts = new AttemptSender(client, sender, reader);
     this.incoming = client.createIncomingPayments(reader);
     this.watcher = new PaymentWatcher(client, incoming, reader);
+    this.fallback = new StatusFallback(client, reader, incoming, attempts);
     this.maxFee = null;
   }
 
@@ -64,6 +66,7 @@ public final class Wallet {
     this.attempts = original.attempts;
     this.incoming = original.incoming;
     this.watcher = original.watcher;
+    this.fallback = original.fallback;
     this.maxFee = maxFee;
   }
 
@@ -454,6 +457,11 @@ public final class Wallet {
    */
   public CompletableFuture<RequestResult> getStatus(UUID id) {
     long deadlineNs = client.computeDeadlineNs();
+    return fallback.addLookup(
+        getCurrentStatus(id, deadlineNs), () -> fallback.getStatus(id, deadlineNs));
+  }
+
+  private CompletableFuture<RequestResult> getCurrentStatus(UUID id, long deadlineNs) {
     return RequestTerms.isRequestId(id)
         ? queryStatus(id, () -> attempts.getRequestStatus(id, incoming, deadlineNs))
         : sender
@@ -481,17 +489,24 @@ public final class Wallet {
    */
   public CompletableFuture<RequestResult> getStatus(PaymentRequest request) {
     long deadlineNs = client.computeDeadlineNs();
-    return queryStatus(
-        request.id(),
-        () ->
-            request.recipient().equals(getAddress())
-                ? watcher.getStatus(request, deadlineNs)
-                : attempts.getPayerStatus(request.id(), deadlineNs));
+    UUID id = request.id();
+    return request.recipient().equals(getAddress())
+        ? fallback.addLookup(
+            queryStatus(id, () -> watcher.getStatus(request, deadlineNs)),
+            () -> fallback.getRecipientStatus(id, deadlineNs))
+        : queryStatus(id, () -> attempts.getPayerStatus(id, deadlineNs));
   }
 
   /** Returns COMPLETED with the receipt of payer's payment to this wallet with id, or UNKNOWN. */
   public CompletableFuture<RequestResult> getIncomingStatus(UUID id, Address payer) {
     long deadlineNs = client.computeDeadlineNs();
+    return fallback.addLookup(
+        getCurrentIncomingStatus(id, payer, deadlineNs),
+        () -> fallback.getIncomingStatus(id, payer, deadlineNs));
+  }
+
+  private CompletableFuture<RequestResult> getCurrentIncomingStatus(
+      UUID id, Address payer, long deadlineNs) {
     return queryStatus(
         id,
         () -> {

@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +21,7 @@ import org.tarnwell.protocol.api.Statement;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.replication.call.Escalations;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Lookups at members that lack a completed payment's update or its certificate. */
@@ -104,6 +106,53 @@ class UncommittedLookupTest {
             answer ->
                 answer instanceof Answer.Problem problem
                     && problem.code() == ProblemCode.NOT_FOUND);
+  }
+
+  @Test
+  void consecutiveDenialsOfAMemberWaitForNoTick() {
+    List<Answer> answers = new ArrayList<>();
+    repeatCheckOpen(1, answers);
+    scenario.simulation.runBlocks(1);
+
+    assertThat(answers)
+        .hasSizeGreaterThan(3 * NodeContext.TICKS_PER_BLOCK)
+        .allMatch(
+            answer ->
+                answer instanceof Answer.Problem problem
+                    && problem.code() == ProblemCode.NOT_FOUND);
+  }
+
+  /** The Java SDK of 0.3.0 looks up a request's attempt only after the denial of its id. */
+  @Test
+  void earlierClientFindsAPaymentWhileTheLedgerCannotCommit() {
+    SimulatedRequest attempt = scenario.payLocally();
+    assertThat(scenario.awaitOutcome(attempt, 1)).isEqualTo(SimulatedRequest.State.COMPLETED);
+    scenario.blockChainAccess(List.of(0, 1, 2, 3));
+    List.of(4, 5).forEach(member -> scenario.faults.killNode(member, Scenario.UNTIL_HEALED));
+    Address payer = scenario.getWallet(0);
+    Call attemptLookup = new Call.GetOutcome(payer.key(), attempt.getRequest().id());
+    assertThat(callNodes(List.of(0), List.of(attemptLookup)))
+        .hasOnlyElementsOfType(Answer.Outcome.class);
+
+    Call requestLookup = new Call.GetOutcome(payer.key(), new UUID(1, 1));
+    Answer.Problem answer =
+        (Answer.Problem) callNodes(List.of(0), List.of(requestLookup)).getFirst();
+    expectFailure(
+        "old-client-hides-paid-request",
+        () -> assertThat(answer.code()).isEqualTo(ProblemCode.NOT_FOUND));
+  }
+
+  private void repeatCheckOpen(int node, List<Answer> answers) {
+    Call call = new Call.CheckOpen(scenario.wallets.getAddress(0, 7).key());
+    scenario
+        .world
+        .getNode(node)
+        .receiveCall(
+            new LedgerCall(0, true, call),
+            answer -> {
+              answers.add(answer);
+              repeatCheckOpen(node, answers);
+            });
   }
 
   @Test

@@ -189,6 +189,10 @@ public final class RequestQueue {
     return HistoryGap.canMajorityCheckId(context, log, leadership, id);
   }
 
+  public boolean hasEscalatedNonces() {
+    return escalatedNonces.getCount() > 0;
+  }
+
   /** Removes and returns as many nonces as fit in an update. */
   public List<ReadNonce> takeNonces() {
     List<ReadNonce> included = new ArrayList<>(escalatedNonces.takeItems());

@@ -3,7 +3,9 @@ package org.tarnwell.replication.replica;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
@@ -66,6 +68,9 @@ final class LeaderSession implements Role {
   private long pauseMicros;
 
   private long passedOnHeight;
+
+  /** The uncertified updates with a member's nonce, whose read waits for the certificate. */
+  private final NavigableSet<Long> memberReadHeights = new TreeSet<>();
 
   /** The requests and credits proposed since a certificate was last passed on. */
   private int strideItemCount;
@@ -275,10 +280,14 @@ final class LeaderSession implements Role {
     int messageCount = parts.inbound.addDeliveries(builder, chainHeight);
     acknowledgements.forEach(source -> builder.addEntry(new Entry.Acknowledge(source)));
     int requestCount = parts.queue.addOtherRequests(builder, window.getRequestLimit(messageCount));
+    boolean hasMemberRead = parts.queue.hasEscalatedNonces();
     Execution execution = builder.finishUpdate(parts.queue.takeNonces(), handoverEpoch);
     context.host().recordExecution(execution.results().size());
     long executionMicros = context.getTimeMicros() - startMicros;
     long height = execution.id().height();
+    if (hasMemberRead) {
+      memberReadHeights.add(height);
+    }
     window.onProposed(height, messageCount + requestCount);
     strideItemCount += messageCount + requestCount;
     pauseMicros = 0;
@@ -383,7 +392,8 @@ final class LeaderSession implements Role {
     long height = certificate.header().height();
     window.onCertified(height, pacer.onCertified(height));
     parts.queue.setWindowSize(window.getSize());
-    if (certificate.header().handoverEpoch() != 0) {
+    boolean hasMemberRead = memberReadHeights.removeIf(readHeight -> readHeight <= height);
+    if (hasMemberRead || certificate.header().handoverEpoch() != 0) {
       broadcastCertificate(certificate);
     }
   }

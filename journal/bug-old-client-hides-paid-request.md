@@ -1,0 +1,13 @@
+# While a ledger cannot commit, Java clients of 0.3.0 report a paid request as `unknown`
+
+**Status:** open.
+
+**Found by** an independent tester of the clients, on real processes.
+
+**How it shows.** A request is paid, and one member of three is killed. `wallet status --id` of 0.3.0 exits with 4 at current nodes, and with 0 at nodes of 0.3.0. Nothing is lost, and `unknown` is not final.
+
+**Cause.** That client first awaits `not_found` for the wallet's own payment under the request's id. A node gives that answer only after a commit.
+
+**Why it is open.** No fix was tried. A node could only answer `not_found` from its index again, which [denied completed payments](bug-stale-nodes-deny-completed-payment.md). [Current clients are fixed](bug-dead-member-hides-paid-request.md).
+
+**Test.** `UncommittedLookupTest.earlierClientFindsAPaymentWhileTheLedgerCannotCommit` sends that client's lookups to the leader, and is expected to fail.
