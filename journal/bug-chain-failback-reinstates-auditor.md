@@ -12,7 +12,7 @@ and a file that the administrator has replaced with the published values.
 
 **Fix.** After `chain restore`, every stored block counts like a recovered one: no value or auditor that a block has published is an edit.
 
-**Failed attempt.** The first version took a file that combined earlier values for an unedited one, and so kept an auditor that it omitted. An independent tester of the fix showed that.
+**Failed attempt.** The first version took a file that combined earlier values for an unedited one, and so kept an auditor that it omitted. The second did so after a restart during the recovery. Independent testers of the fixes showed both.
 
 **Test.** In `ChainParametersTest`, `fileOfEarlierValuesRevokesTheAuditorThatItOmits`, `restoreBesideTheFileOfARecoveredBlockRevertsNothing`, `restoreBesideAnEditedOlderFilePublishesOnlyTheEdit` and
 `confirmationOfThePublishedValuesDoesNotExtendToALaterRestore` failed before the fix.

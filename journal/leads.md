@@ -27,6 +27,9 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | A fork in a live store hides the committed update in a quarantined one | Inconclusive. A former member was restored to a void branch, the operator's archive damaged, and the other members wiped. All backfills ended in 3 runs, but in each the operator had replaced its store, so the former member's copy may not have been needed. `Archive` does ask no quarantined store if the live one holds that height. |
 | A stall counts twice if `timerStartedAt` moves | Four contested stalls among 10 operators redrew the quorum at the second and the fourth only. In the code, the field is set once per freeze. |
 | After a redraw, only the operator holds the history | The operator was cut off from all candidates, and wiped right after each of two redraws, one of which replaced all 3 members. Every backfill ended, and the statement had all 1,206 entries. |
+| A timeout of `verifyReceipt` is reported as an invalid receipt | A paused chain, and a proxy's HTML pages with status 403, 404, 500 and 502. TypeScript threw `TimeoutError` or `unavailable`, and `receipt verify` said "timed out". |
+| The web page and the command line read a CSV file differently | 3 samples and 194 variants of them through both parsers. Both accepted the same 89 files with identical rows, and refused the other 108. |
+| `reviewBatch` times out beside another run | Only with a caller's timeout of a tenth of a block. |
 
 ## Only read
 
@@ -41,4 +44,8 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 
 - Seen once, on a machine with a load of 185 on 32 cores: with one update lost everywhere and the members wiped, a ledger was stalled after several freezes, and a balance read timed out after 60 s.
 - Seen in 6 of 9 runs, before and after [the guards of background reads](bug-background-read-drops-store.md): a node replaced its store after 40 KB in the middle of a 500 KB archive were zeroed. The read was not identified; the replay of recent updates or of the index would explain it.
-- Seen in two runs: `reviewBatch` threw `TimeoutError` while another run paid its row and the recipient's operator was paused. The timeout was a tenth of a block.
+- A chain that is paused just after its start may skip moved nodes, because the 5 s before a skip count from the start.
+- One very late page raises `FetchPacer`'s latency for all peers, which may defer a fast peer for up to 64 ticks.
+- A batch review with only paid and `unknown` rows reads no history, and so shows no similar payment.
+- Replaced stores of 0.1.0 or 0.2, one that is moved while the node runs, and a restored newcomer with the last copy and no route to the chain.
+- A delivery or a page of blocks over 1 MiB from a peer that the node does not know as a participant.

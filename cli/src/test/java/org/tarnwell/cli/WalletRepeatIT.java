@@ -778,6 +778,24 @@ class WalletRepeatIT {
   }
 
   @Test
+  void keyFileOfAnotherWalletOrRoleIsRefused() throws Exception {
+    try (NetworkClient client = cluster.openClient()) {
+      Wallet wallet = client.loadWallet(recovery);
+      KeyFile foreignKey = KeyFile.generateKey(0);
+      KeyFile viewKey = generateKey(KeyFile.Role.VIEW);
+      for (KeyFile key :
+          List.of(KeyFile.generateKey(foreignKey.getAddress(), KeyFile.Role.RECOVERY), viewKey)) {
+        assertThatThrownBy(() -> wallet.setRecoveryKey(key).join())
+            .hasMessageContaining("expected role=RECOVERY");
+      }
+      for (KeyFile key : List.of(foreignKey, viewKey)) {
+        assertThatThrownBy(() -> wallet.rotateKey(key).join())
+            .hasMessageContaining("expected role=SIGNING");
+      }
+    }
+  }
+
+  @Test
   void repeatedRecoveryKeyChangeCompletesOnlyIfItsKeyIsInForce() throws Exception {
     try (NetworkClient client = cluster.openClient()) {
       Wallet wallet = client.loadWallet(payer);

@@ -64,7 +64,13 @@ record KeyChanger(
     }
   }
 
-  WalletReader createReader(KeyFile key) {
+  /** Throws for a file of another wallet or role, which no client would load for this purpose. */
+  WalletReader createReader(KeyFile key, KeyFile.Role expectedRole) {
+    if (key.role() != expectedRole || !reader.address().equals(key.getAddress())) {
+      throw new IllegalArgumentException(
+          "key has role=%s for wallet=%s; expected role=%s for wallet=%s"
+              .formatted(key.role(), key.getAddress(), expectedRole, reader.address()));
+    }
     return new WalletReader(
         reader.address(),
         new ReadKey(key.createSigner(client.getNetwork().networkId()), reader.address().ledger()),
@@ -73,7 +79,7 @@ record KeyChanger(
 
   RequestResult rotateKey(KeyFile newKey, boolean isNewKey, @Nullable PublicKey expectedRecoveryKey)
       throws InterruptedException {
-    WalletReader newReader = createReader(newKey);
+    WalletReader newReader = createReader(newKey, KeyFile.Role.SIGNING);
     PublicKey publicKey = newKey.getPublicKey();
     RequestResult result = UNCHANGED;
     try {

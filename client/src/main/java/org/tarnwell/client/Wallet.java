@@ -412,7 +412,10 @@ public final class Wallet {
     KeyChanger changer = createKeyChanger();
     return client
         .getScheduler()
-        .runBlocking(() -> changer.setRecoveryKey(key.getPublicKey(), changer.createReader(key)));
+        .runBlocking(
+            () ->
+                changer.setRecoveryKey(
+                    key.getPublicKey(), changer.createReader(key, KeyFile.Role.RECOVERY)));
   }
 
   /** As {@link #rotateKey(KeyFile, PublicKey)}, for the recovery key or a wallet without one. */

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -56,8 +57,7 @@ class ChainParametersTest {
     fixture.close();
   }
 
-  private LoopThread startChain(NetworkParameters parameters, int blockIntervalMs)
-      throws Exception {
+  private void writeGenesis(NetworkParameters parameters, int blockIntervalMs) throws Exception {
     Genesis genesis =
         Json.readValue(Genesis.class, Files.readAllBytes(directory.resolve("genesis.json")));
     fixture.writeJson(
@@ -72,6 +72,11 @@ class ChainParametersTest {
             genesis.accounts(),
             genesis.ledgers(),
             parameters));
+  }
+
+  private LoopThread startChain(NetworkParameters parameters, int blockIntervalMs)
+      throws Exception {
+    writeGenesis(parameters, blockIntervalMs);
     // Operator 3 has no node.
     ChainServer.markNewNetwork(directory.resolve("chain-data"));
     return fixture.startChain();
@@ -203,8 +208,9 @@ class ChainParametersTest {
 
   /** The file combines values of two versions, and equals neither. */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void fileOfEarlierValuesRevokesTheAuditorThatItOmits(boolean hasBackup) throws Exception {
+  @CsvSource({"true, false", "false, false", "true, true"})
+  void fileOfEarlierValuesRevokesTheAuditorThatItOmits(
+      boolean hasBackup, boolean restartsWhileWaiting) throws Exception {
     NetworkParameters extended =
         new NetworkParameters(
             300,
@@ -218,6 +224,19 @@ class ChainParametersTest {
     runChain(extended);
     replaceStore(hasBackup);
     Files.createFile(directory.resolve("chain-data/restored"));
+    if (restartsWhileWaiting) {
+      var oldestKeptHeight = fixture.node.oldestKeptHeight;
+      fixture.node.oldestKeptHeight = fixture.node.blocks.size() + 1;
+      writeGenesis(revoked, 5);
+      LoopThread chain = fixture.launchChain();
+      waitUntil(
+          "the chain waits",
+          () -> ServerFixture.readPath(fixture.chainPort, "/ready").contains("operators=["));
+      // The store delays an unsynced write by 1 s.
+      Thread.sleep(2500);
+      fixture.stopServer(chain);
+      fixture.node.oldestKeptHeight = oldestKeptHeight;
+    }
     runChain(revoked);
     assertThat(listPublishedParameters()).containsExactly(original, changed, extended, revoked);
   }

@@ -20,15 +20,15 @@ import org.tarnwell.server.storage.RocksStore;
 final class ParameterEdits {
   private static final byte[] VERSIONS_KEY = {'p'};
 
+  /** Present while the last version only combines values of others, and thus was never a file. */
+  private static final byte[] SYNTHETIC_KEY = {'q'};
+
   /** The versions of the file that a block has published or superseded, oldest first. */
   public record FileVersions(List<NetworkParameters> versions) {}
 
   private final RocksStore store;
   private final NetworkParameters configured;
   private final List<NetworkParameters> versions = new ArrayList<>();
-
-  /** Whether the last version only combines values of others, and thus was never a file. */
-  private boolean isLastVersionSynthetic;
 
   ParameterEdits(RocksStore store, NetworkParameters configured) {
     this.store = store;
@@ -61,7 +61,13 @@ final class ParameterEdits {
   /** From now on the file's present values are no edit. */
   void markProcessed() {
     appendVersion(configured);
-    isLastVersionSynthetic = false;
+    if (isLastVersionSynthetic()) {
+      store.deleteKey(SYNTHETIC_KEY);
+    }
+  }
+
+  private boolean isLastVersionSynthetic() {
+    return store.getValue(SYNTHETIC_KEY) != null;
   }
 
   /**
@@ -75,7 +81,7 @@ final class ParameterEdits {
     if (versions.isEmpty()) {
       appendVersion(replaced);
     }
-    if ((isProcessed() && !isLastVersionSynthetic) || configured.equals(recovered)) {
+    if ((isProcessed() && !isLastVersionSynthetic()) || configured.equals(recovered)) {
       markProcessed();
       return;
     }
@@ -94,7 +100,7 @@ final class ParameterEdits {
 
   /** From now on, no value or auditor that the file shares with published is an edit. */
   private void excludePublishedValues(NetworkParameters published) {
-    isLastVersionSynthetic = true;
+    store.putValue(SYNTHETIC_KEY, new byte[] {1});
     appendVersion(
         new NetworkParameters(
             selectBaseValue(published, NetworkParameters::silenceBlocks),
