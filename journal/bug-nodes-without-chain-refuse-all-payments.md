@@ -22,7 +22,7 @@ The same mistake stopped a Java batch after 15 blocks, whose absences the member
 
 **Cost.**
 
-- A client without a header of the last 30 blocks makes one more round trip before a payment. It waits up to 3 s if no node answers, and about a block if the ledger has been stalled for over 30.
+- A client without a header of the last 30 blocks makes one more round trip before a payment. It [waits for a ledger that is stalled or unreachable](bug-lagging-ledger-strands-payment.md).
 - During such a partition, a client's first payment waits for the ledger's next update, which takes up to 0.4 blocks on an idle ledger.
 - A request with a lowered expiry that is still uncommitted when the partition ends may expire.
 - An id that was signed without the limit, and repeated with it, has a first signature that can outlive the state's memory of the id. [The members' index of the history](bug-j5-repeated-id.md) refuses it then.

@@ -6,6 +6,8 @@ import { addAbortCallback, waitForDelay } from "./timeouts.js";
 
 const LEADER_TIMEOUT_MS = 1000;
 const MEMBERS_TIMEOUT_MS = 2000;
+/** After a stall, a ledger that has the chain may first commit updates from before the stall. */
+const CATCH_UP_MS = 2000;
 /** A node accepts a credential for a height that is at most this far above its own. */
 const CREDENTIAL_LAG_BLOCKS = 180n;
 
@@ -37,6 +39,32 @@ export class LagDetector {
     return isLagging ? this.#limitHeight(ledger, expiry, MAX_EXPIRY_BLOCKS) : expiry;
   }
 
+  /**
+   * Repeats limitExpiry until a stalled ledger resumes. The result may be too far for the ledger if
+   * `signal` aborts first.
+   */
+  async waitForAdmittedExpiry(
+    ledger: number,
+    estimateExpiry: () => Promise<bigint>,
+    signal: AbortSignal,
+  ): Promise<bigint> {
+    let firstLagAt: Instant | undefined;
+    for (;;) {
+      const usualExpiry = await estimateExpiry();
+      const expiry = await this.limitExpiry(ledger, usualExpiry, signal);
+      if (this.getLedgerHeight(ledger) >= usualExpiry - MAX_EXPIRY_BLOCKS) return expiry;
+      firstLagAt = expiry < usualExpiry ? (firstLagAt ?? new Instant()) : undefined;
+      if (firstLagAt && firstLagAt.elapsedMs >= CATCH_UP_MS) return expiry;
+      await this.#waitForPoll(signal);
+      try {
+        // The check's own timeouts are too short for a slow network.
+        await this.client.getHead(ledger, { signal, timeoutMs: Number.POSITIVE_INFINITY });
+      } catch {
+        return expiry;
+      }
+    }
+  }
+
   /** Returns the height from which a read credential's expiry is computed. */
   getCredentialHeight(ledger: number): bigint {
     const height = this.client.chain.clock.getHeight(ledger);
@@ -55,6 +83,10 @@ export class LagDetector {
   /** Returns the chain height of the ledger's newest verified header, or 0. */
   getLedgerHeight(ledger: number): bigint {
     return this.#findHeader(ledger)?.chainHeight ?? 0n;
+  }
+
+  #waitForPoll(signal?: AbortSignal): Promise<void> {
+    return waitForDelay(Math.min(this.client.chain.pollIntervalMs, 250), signal);
   }
 
   #findHeader(ledger: number): Header | undefined {
@@ -101,7 +133,7 @@ export class LagDetector {
         return true;
       }
       firstHeight = updateHeight;
-      await waitForDelay(Math.min(this.client.chain.pollIntervalMs, 250));
+      await this.#waitForPoll();
     }
     return false;
   }

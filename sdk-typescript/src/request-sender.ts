@@ -61,18 +61,30 @@ export class RequestSender {
     { id, action, isNewId, mayStayUnsent, onSigned, onUnused, limitExpiry }: Submission,
     signal: AbortSignal,
   ): Promise<SignedRequest | Answer_Outcome> {
-    const { clock } = this.client.chain;
-    if (clock.estimateHeight(this.#ledger) === undefined) {
-      const options = { signal, timeoutMs: Number.POSITIVE_INFINITY };
-      await this.client.refreshHeight(this.#ledger, options);
+    const { lagDetector } = this.client;
+    const estimateExpiry = () => this.#estimateExpiry(signal);
+    // Invalid fields must fail before any wait.
+    const fields = normalizeRecord("Request", { wallet: this.#address, id, expiry: 0n, action });
+    let usualExpiry = await lagDetector.limitExpiry(this.#ledger, await estimateExpiry(), signal);
+    const ledgerHeight = lagDetector.getLedgerHeight(this.#ledger);
+    const isOfflineSignature = mayStayUnsent && ledgerHeight === 0n;
+    if (ledgerHeight < usualExpiry - MAX_EXPIRY_BLOCKS && !isOfflineSignature) {
+      const waitForLedger = (signal: AbortSignal) =>
+        lagDetector.waitForAdmittedExpiry(this.#ledger, estimateExpiry, signal);
+      // If the lookup ends first, the id has an outcome, or the members have reached that height.
+      usualExpiry = isNewId
+        ? await waitForLedger(signal)
+        : await runWithTimeout(Number.POSITIVE_INFINITY, signal, (signal) =>
+            Promise.race([
+              this.outcomes
+                .findOutcome(id, usualExpiry - MAX_EXPIRY_BLOCKS, signal)
+                .then(() => usualExpiry),
+              waitForLedger(signal),
+            ]),
+          );
     }
-    const usualExpiry = await this.client.lagDetector.limitExpiry(
-      this.#ledger,
-      (clock.estimateHeight(this.#ledger) ?? clock.getHeight(this.#ledger)) + EXPIRY_BLOCKS,
-      signal,
-    );
     const expiry = limitExpiry ? await limitExpiry(usualExpiry) : usualExpiry;
-    const request = normalizeRecord("Request", { wallet: this.#address, id, expiry, action });
+    const request = { ...fields, expiry };
     const outcome = isNewId
       ? undefined
       : await this.outcomes.findOutcome(id, expiry - MAX_EXPIRY_BLOCKS, signal);
@@ -81,6 +93,15 @@ export class RequestSender {
     return mayStayUnsent || onSigned
       ? this.#signer.signAlone(request)
       : this.#signer.signRequest(request);
+  }
+
+  async #estimateExpiry(signal: AbortSignal): Promise<bigint> {
+    const { clock } = this.client.chain;
+    if (clock.estimateHeight(this.#ledger) === undefined) {
+      const options = { signal, timeoutMs: Number.POSITIVE_INFINITY };
+      await this.client.refreshHeight(this.#ledger, options);
+    }
+    return (clock.estimateHeight(this.#ledger) ?? clock.getHeight(this.#ledger)) + EXPIRY_BLOCKS;
   }
 
   /** Throws only if nothing was sent under the id by this call, or on a conflict. */

@@ -62,7 +62,8 @@ function answerCall({ call, credential }: LedgerCall, chainHeight: bigint): Answ
     const isExpired = credential?.kind === "reader" && credential.expiry < chainHeight;
     return { kind: "problem", code: isExpired ? "expired" : "not_found", detail: "" };
   }
-  const header = { ...certificate.header, epoch: epoch + 1, chainHeight };
+  const height = certificate.header.height + chainHeight;
+  const header = { ...certificate.header, epoch: epoch + 1, height, chainHeight };
   const update = { ledger, epoch: header.epoch, height: header.height };
   const hash = hashRecord("Attestation", {
     kind: "prevote",

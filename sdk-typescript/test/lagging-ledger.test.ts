@@ -1,6 +1,7 @@
 // A ledger whose nodes cannot reach the chain, against a mock network.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { hashRecord, hashVariant } from "../src/hashing.js";
 import {
   type Answer,
@@ -26,6 +27,8 @@ import {
 } from "./mock-routes.js";
 
 const LEDGER_HEIGHT = 2000n;
+/** Longer than one check for a lag. */
+const STALL_MS = 5000;
 
 function createHead(height: bigint, chainHeight: bigint): Answer {
   const header = { ...certificate.header, epoch: epoch + 1, height, chainHeight };
@@ -72,8 +75,9 @@ function createWallet(lagBlocks: bigint, getHead: (height: bigint, nodeIndex: nu
   return { wallet: new Wallet(client, createKey(ledger)), acceptedKinds };
 }
 
-async function signExpiry(wallet: Wallet): Promise<bigint> {
-  return (await wallet.preparePayment({ to: wallet.address, amount: 1n })).request.expiry;
+async function signExpiry(wallet: Wallet, timeoutMs = 60_000): Promise<bigint> {
+  return (await wallet.preparePayment({ to: wallet.address, amount: 1n }, { timeoutMs })).request
+    .expiry;
 }
 
 for (const lagBlocks of [35n, 100n, 1000n]) {
@@ -92,11 +96,46 @@ for (const lagBlocks of [35n, 100n, 1000n]) {
   });
 }
 
+for (const servesHeads of [true, false]) {
+  test(`a payment that starts during a stall is accepted, with servesHeads=${servesHeads}`, async (context) => {
+    let stalledAnswer: Answer | undefined = servesHeads
+      ? createHead(certificate.header.height + 1n, LEDGER_HEIGHT)
+      : { kind: "problem", code: "timeout", detail: "" };
+    const { wallet, acceptedKinds } = createWallet(
+      35n,
+      (height) => stalledAnswer ?? createHead(height, LEDGER_HEIGHT),
+    );
+    const controller = new AbortController();
+    context.after(() => controller.abort());
+    wallet
+      .sendPayment({ to: wallet.address, amount: 1n }, { signal: controller.signal })
+      .catch(() => {});
+    await sleep(STALL_MS);
+
+    stalledAnswer = undefined;
+
+    await waitUntil(async () => acceptedKinds.has("submit"));
+  });
+}
+
+test("an update from before a stall lowers no expiry", async () => {
+  let head = createHead(certificate.header.height + 1n, LEDGER_HEIGHT);
+  const { wallet } = createWallet(100n, () => head);
+  const expiry = signExpiry(wallet);
+  await sleep(STALL_MS);
+
+  head = createHead(certificate.header.height + 2n, LEDGER_HEIGHT);
+  await sleep(500);
+  head = createHead(certificate.header.height + 3n, LEDGER_HEIGHT + 100n);
+
+  assert.ok((await expiry) >= LEDGER_HEIGHT + 130n);
+});
+
 test("a stalled ledger lowers no expiry", async () => {
   const { wallet } = createWallet(100n, () =>
     createHead(certificate.header.height + 1n, LEDGER_HEIGHT),
   );
-  assert.ok((await signExpiry(wallet)) >= LEDGER_HEIGHT + 130n);
+  assert.ok((await signExpiry(wallet, STALL_MS)) >= LEDGER_HEIGHT + 130n);
 });
 
 test("the heads that one node replays lower no expiry", async () => {

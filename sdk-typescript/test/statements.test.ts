@@ -141,7 +141,9 @@ test("a request that may stay unsent shares no signature", async () => {
     signedRequests.push(signed);
     throw new Error("storage is full");
   };
-  await Promise.allSettled([1, 2].map(() => wallet.sendPayment(payment, { onSigned })));
+  await Promise.allSettled(
+    [1, 2].map(() => wallet.sendPayment(payment, { onSigned, timeoutMs: 5000 })),
+  );
   assert.deepEqual(
     signedRequests.map(({ batchPath }) => batchPath),
     Array(4).fill(undefined),

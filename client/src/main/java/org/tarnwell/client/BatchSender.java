@@ -605,7 +605,13 @@ final class BatchSender {
   }
 
   private long chooseExpiry() throws InterruptedException {
-    return Scheduler.awaitResult(client.chooseExpiry(wallet.address().ledger()));
+    int ledger = wallet.address().ledger();
+    long expiry = Scheduler.awaitResult(client.chooseExpiry(ledger, client.computeDeadlineNs()));
+    if (!client.getLagDetector().isExpiryAdmitted(ledger, expiry)) {
+      throw new ClientException(
+          ProblemCode.TIMEOUT, "timed out waiting for an update of ledger=" + ledger);
+    }
+    return expiry;
   }
 
   private Request createRequest(Slot slot, long expiry) {

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.update.Header;
@@ -17,6 +18,9 @@ import org.tarnwell.protocol.update.Header;
 final class LagDetector {
   private static final long LEADER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long MEMBERS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** After a stall, a ledger that has the chain may first commit updates from before the stall. */
+  private static final long CATCH_UP_NS = TimeUnit.SECONDS.toNanos(2);
 
   /** A node accepts a credential for a height that is at most this far above its own. */
   private static final int CREDENTIAL_LAG_BLOCKS = Credential.Reader.MAX_LIFETIME_BLOCKS / 3;
@@ -48,17 +52,66 @@ final class LagDetector {
 
   /** Returns expiry, or the highest one that ledger accepts if it is proven to lag. */
   CompletableFuture<Long> limitExpiry(int ledger, long expiry, long deadlineNs) {
-    Query query = new Query(ledger, expiry - Limits.MAX_EXPIRY_BLOCKS);
+    return limitHeight(ledger, expiry, Limits.MAX_EXPIRY_BLOCKS, deadlineNs);
+  }
+
+  /** Returns whether an observed header of ledger shows that expiry is not too far. */
+  boolean isExpiryAdmitted(int ledger, long expiry) {
+    return isReached(new Query(ledger, expiry - Limits.MAX_EXPIRY_BLOCKS));
+  }
+
+  boolean hasHeader(int ledger) {
+    return newestHeaders.containsKey(ledger);
+  }
+
+  /**
+   * Repeats {@link #limitExpiry} until a stalled ledger resumes. Returns an expiry that is not
+   * admitted if no head arrives by deadlineNs, or none rises. Blocks a virtual thread.
+   */
+  long awaitAdmittedExpiry(
+      int ledger, Supplier<CompletableFuture<Long>> estimateExpiry, long deadlineNs)
+      throws InterruptedException {
+    Long firstLagTimeNs = null;
+    while (true) {
+      long usualExpiry = Scheduler.awaitResult(estimateExpiry.get());
+      long expiry = Scheduler.awaitResult(limitExpiry(ledger, usualExpiry, deadlineNs));
+      long nowNs = System.nanoTime();
+      if (isExpiryAdmitted(ledger, usualExpiry) || nowNs - deadlineNs >= 0) {
+        return expiry;
+      }
+      if (expiry == usualExpiry) {
+        firstLagTimeNs = null;
+      } else if (firstLagTimeNs == null) {
+        firstLagTimeNs = nowNs;
+      } else if (nowNs - firstLagTimeNs >= CATCH_UP_NS) {
+        return expiry;
+      }
+      TimeUnit.NANOSECONDS.sleep(caller.getTiming().getStatementPollIntervalNs());
+      try {
+        // The check's own timeouts are too short for a slow network.
+        Scheduler.awaitResult(caller.getHead(ledger, deadlineNs));
+      } catch (ClientException _) {
+        return expiry;
+      }
+    }
+  }
+
+  /** As {@link #limitCredentialHeight}, but checks for a lag without a refused credential. */
+  CompletableFuture<Long> chooseCredentialHeight(int ledger, long chainHeight, long deadlineNs) {
+    return limitHeight(ledger, chainHeight, CREDENTIAL_LAG_BLOCKS, deadlineNs);
+  }
+
+  private CompletableFuture<Long> limitHeight(
+      int ledger, long height, int maxLagBlocks, long deadlineNs) {
+    Query query = new Query(ledger, height - maxLagBlocks);
     if (isReached(query)) {
-      return CompletableFuture.completedFuture(expiry);
+      return CompletableFuture.completedFuture(height);
     }
     return startCheck(query)
-        .completeOnTimeout(false, (deadlineNs - System.nanoTime()) / 2, TimeUnit.NANOSECONDS)
+        .completeOnTimeout(false, deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)
         .thenApply(
             isLagging ->
-                isLagging
-                    ? Math.min(expiry, getLedgerHeight(ledger, 0) + Limits.MAX_EXPIRY_BLOCKS)
-                    : expiry);
+                isLagging ? Math.min(height, getLedgerHeight(ledger, 0) + maxLagBlocks) : height);
   }
 
   /** Returns the height from which a read credential's expiry is computed. */

@@ -262,15 +262,55 @@ public final class NetworkClient implements AutoCloseable {
 
   /**
    * Returns the expiry for a request signed now. A stale estimate is first renewed from the chain
-   * or the ledger's members. It is lower while the ledger's nodes cannot reach the chain.
+   * or the ledger's members. It is lower while the ledger's nodes cannot reach the chain. Waits up
+   * to the timeout for a ledger whose head has stalled too low for that expiry.
    */
   public CompletableFuture<Long> chooseExpiry(int ledger) {
-    return chooseExpiry(ledger, computeDeadlineNs());
+    long deadlineNs = computeDeadlineNs();
+    return proposeExpiry(ledger, deadlineNs)
+        .thenCompose(
+            expiry ->
+                getLagDetector().hasHeader(ledger)
+                    ? confirmExpiry(ledger, expiry, deadlineNs)
+                    : CompletableFuture.completedFuture(expiry));
   }
 
+  /** For a request that is sent at once, and so may also wait for an unreachable ledger. */
   CompletableFuture<Long> chooseExpiry(int ledger, long deadlineNs) {
+    return proposeExpiry(ledger, deadlineNs)
+        .thenCompose(expiry -> confirmExpiry(ledger, expiry, deadlineNs));
+  }
+
+  /** Checks for a lag once, within half of the time until deadlineNs. */
+  CompletableFuture<Long> proposeExpiry(int ledger, long deadlineNs) {
     return estimateExpiry(ledger, deadlineNs)
-        .thenCompose(expiry -> getLagDetector().limitExpiry(ledger, expiry, deadlineNs));
+        .thenCompose(
+            expiry ->
+                getLagDetector()
+                    .limitExpiry(
+                        ledger, expiry, deadlineNs - (deadlineNs - System.nanoTime()) / 2));
+  }
+
+  /** Returns expiry if ledger admits it, or else chooses again when ledger resumes. */
+  private CompletableFuture<Long> confirmExpiry(int ledger, long expiry, long deadlineNs) {
+    return getLagDetector().isExpiryAdmitted(ledger, expiry)
+        ? CompletableFuture.completedFuture(expiry)
+        : awaitAdmittedExpiry(ledger, deadlineNs);
+  }
+
+  CompletableFuture<Long> awaitAdmittedExpiry(int ledger, long deadlineNs) {
+    return scheduler.runBlocking(
+        () ->
+            getLagDetector()
+                .awaitAdmittedExpiry(ledger, () -> estimateExpiry(ledger, deadlineNs), deadlineNs));
+  }
+
+  /**
+   * Returns the height from which to compute a read credential for ledger: chainHeight, or less
+   * while the ledger's nodes cannot reach the chain.
+   */
+  public CompletableFuture<Long> chooseCredentialHeight(int ledger, long chainHeight) {
+    return getLagDetector().chooseCredentialHeight(ledger, chainHeight, computeDeadlineNs());
   }
 
   LagDetector getLagDetector() {

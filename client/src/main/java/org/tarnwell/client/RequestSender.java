@@ -423,12 +423,41 @@ final class RequestSender {
       long deadlineNs,
       Function<SignedRequest, CompletableFuture<RequestResult>> send) {
     return client
-        .chooseExpiry(wallet.address().ledger(), deadlineNs)
+        .proposeExpiry(wallet.address().ledger(), deadlineNs)
         .thenCompose(
-            expiry -> {
-              Request request = createRequest(id, expiry, action);
-              return tracker.runIfAbsent(
-                  wallet, request, deadlineNs, () -> signer.signRequest(request).thenCompose(send));
+            proposedExpiry ->
+                confirmExpiry(id, proposedExpiry, deadlineNs)
+                    .thenCompose(
+                        expiry -> {
+                          Request request = createRequest(id, expiry, action);
+                          return tracker.runIfAbsent(
+                              wallet,
+                              request,
+                              deadlineNs,
+                              () -> signer.signRequest(request).thenCompose(send));
+                        })
+                    .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure)));
+  }
+
+  /**
+   * Chooses again when a stalled ledger resumes. Returns expiry if the lookup of id ends first: id
+   * then has an outcome, or the members have reached a chain height that admits expiry.
+   */
+  private CompletableFuture<Long> confirmExpiry(UUID id, long expiry, long deadlineNs) {
+    int ledger = wallet.address().ledger();
+    if (client.getLagDetector().isExpiryAdmitted(ledger, expiry)) {
+      return CompletableFuture.completedFuture(expiry);
+    }
+    CompletableFuture<?> lookup =
+        wallet.outcomes().findOutcome(id, expiry - Limits.MAX_EXPIRY_BLOCKS, deadlineNs);
+    CompletableFuture<Long> admittedExpiry = client.awaitAdmittedExpiry(ledger, deadlineNs);
+    return lookup
+        .thenApply(_ -> expiry)
+        .applyToEither(admittedExpiry, Function.identity())
+        .whenComplete(
+            (_, _) -> {
+              Scheduler.abandonFuture(lookup);
+              Scheduler.abandonFuture(admittedExpiry);
             });
   }
 

@@ -2,7 +2,10 @@ package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +22,9 @@ import org.tarnwell.protocol.crypto.Hash;
 class LaggingLedgerTest extends NetworkFixture {
   private static final long LEDGER_HEIGHT = 100;
   private static final List<Integer> PARTICIPANTS = List.of(1, 2, 3, 4);
+
+  /** Longer than one check for a lag. */
+  private static final Duration STALL_DURATION = Duration.ofSeconds(5);
 
   private Wallet openPayer(int lagBlocks) {
     for (int node : PARTICIPANTS) {
@@ -65,11 +71,59 @@ class LaggingLedgerTest extends NetworkFixture {
         .containsExactly(Status.COMPLETED, Status.COMPLETED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void paymentsThatStartDuringAStallComplete(boolean servesHeads) throws InterruptedException {
+    Wallet payer = openPayer(35);
+    var runningBehaviors = Map.copyOf(network.behaviors);
+    replaceHeads(servesHeads ? createHead() : FakeNetwork.createProblem(ProblemCode.TIMEOUT));
+    var withNewId = payer.sendPayment(RECIPIENT, 5, "");
+    var withChosenId = payer.sendPayment(ID, RECIPIENT, 5, "");
+    Thread.sleep(STALL_DURATION);
+    assertThat(listSubmissions()).isEmpty();
+
+    network.behaviors.putAll(runningBehaviors);
+
+    assertThat(withNewId.join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(withChosenId.join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(listSubmissions().distinct()).hasSize(2);
+  }
+
+  @Test
+  void repeatFindsItsOutcomeDuringAStall() {
+    RequestResult first = openPayer(35).sendPayment(ID, RECIPIENT, 5, "").join();
+    assertThat(first.status()).isEqualTo(Status.COMPLETED);
+    Wallet payer = openPayer(35);
+    replaceHeads(createHead());
+
+    assertThat(payer.sendPayment(ID, RECIPIENT, 5, "").join()).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 360, 1000})
+  void nodesAcceptTheCredentialHeight(int lagBlocks) {
+    openPayer(lagBlocks);
+
+    long height = client.chooseCredentialHeight(1, LEDGER_HEIGHT + lagBlocks).join();
+
+    assertThat(Credential.Reader.computeExpiry(height))
+        .isBetween(LEDGER_HEIGHT + 180, LEDGER_HEIGHT + Credential.Reader.MAX_LIFETIME_BLOCKS);
+  }
+
+  private void replaceHeads(Answer answer) {
+    for (int node : PARTICIPANTS) {
+      var behavior = Objects.requireNonNull(network.behaviors.get(node));
+      network.behaviors.put(
+          node, call -> call.call() instanceof Call.GetHead ? answer : behavior.apply(call));
+    }
+  }
+
   @Test
   void stalledLedgerLowersNoExpiry() {
     Answer head = createHead();
     PARTICIPANTS.forEach(node -> network.behaviors.put(node, _ -> head));
     source.chainHeight = 200;
+    openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(STALL_DURATION));
 
     assertThat(client.chooseExpiry(1).join()).isGreaterThanOrEqualTo(230);
   }

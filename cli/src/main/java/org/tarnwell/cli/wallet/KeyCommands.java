@@ -238,6 +238,7 @@ final class KeyCommands {
     @Override
     int runCommand(NetworkClient client, Wallet wallet) {
       ChainFact.Route route = client.getChain().getRoute(wallet.getAddress().ledger()).join();
+      long height = client.chooseCredentialHeight(route.ledger().id(), route.chainHeight()).join();
       List<Token> tokens = new ArrayList<>();
       TextTable table = new TextTable("URL", "TOKEN");
       for (int participant : ChainQueries.getCurrentEpoch(route).listParticipants()) {
@@ -248,7 +249,7 @@ final class KeyCommands {
                 .orElseThrow();
         String token =
             Credential.Reader.createCredential(
-                    wallet.getSigner(), route.ledger().id(), participant, route.chainHeight())
+                    wallet.getSigner(), route.ledger().id(), participant, height)
                 .formatToken();
         tokens.add(new Token(node.apiUrl(), token));
         table.addRow(node.apiUrl(), token);
