@@ -29,7 +29,7 @@ a leader that had only restarted proposed a fork before the members had recovere
 
 Updates that only such stores hold are normally executed one by one, also beyond 4,096.
 
-**Not covered.** A store counts only as far as it can be read. If its database does not open, that is its write-ahead log; a damaged record length hides the rest of that file; and a ledger whose `LOG_STATE` row is unreadable counts as on a lost disk.
+**Not covered.** A store whose end cannot be read is the subject of [unreadable-store-voids-payments](bug-unreadable-store-voids-payments.md).
 A node of 0.3.0 neither serves nor names such stores.
 
 **Test.** `QuarantinedStoreRecoveryTest`, `OperatorStatusIT.statusAfterEveryNodeIsRestoredShowsWhetherUpdatesWereLost` and `DamagedRowsTest.quarantinedStoreServesTheRecordsAfterADamagedOne`. Every case of the testers' scripts ends with the ledger serving and the payments intact.

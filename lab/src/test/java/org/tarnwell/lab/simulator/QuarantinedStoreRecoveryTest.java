@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,7 +16,9 @@ import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.SnapshotStore;
@@ -242,10 +245,82 @@ class QuarantinedStoreRecoveryTest {
         .isEqualTo(damagedHeight - 1);
   }
 
+  /** Makes key unreadable on the disk of a stopped node, and returns the action that repairs it. */
+  private static Runnable damageRow(Scenario scenario, int node, byte[] key) {
+    SimulatedDisk disk = getDisk(scenario, node);
+    byte[] value = Objects.requireNonNull(disk.getValue(key));
+    disk.deleteKey(key);
+    disk.getDamagedKeys().add(Bytes.wrapArray(key));
+    return () -> disk.putValue(key, value);
+  }
+
+  private static void assertWaitsForRepair(Scenario scenario, int holder, Runnable repair) {
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    scenario.simulation.runBlocks(30);
+    assertThat(scenario.listOutcomes()).isEmpty();
+    assertThat(events).contains("recovery_waiting");
+    NodeStatus status = Objects.requireNonNull(scenario.world.getNode(holder).findStatus());
+    assertThat(Stream.concat(status.replicas().stream(), status.formerReplicas().stream()))
+        .anyMatch(replica -> replica.ledger() == 0 && replica.backfillHeight() > 0);
+    killNodes(scenario);
+    repair.run();
+    startNodes(scenario);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,LOG_STATE", "1,LOG_STATE", "1,HEADER", "0,CERTIFICATE", "1,EPOCH_STATE"})
+  void ledgerWaitsForAStoreWithAnUnknownHead(int holder, Table table) {
+    Scenario scenario = new Scenario(3, 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    // A certificate would hold a second copy of the last header.
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Certified);
+    completePayments(scenario, 5);
+    killNodes(scenario);
+    damageOtherLogs(scenario, holder);
+    LedgerLog.State state = new LedgerLog(getDisk(scenario, holder), 0).getState();
+    byte[] key =
+        switch (table) {
+          case HEADER -> table.createKey(0, state.headHeight());
+          case CERTIFICATE -> table.createKey(0, state.certifiedHeight());
+          case EPOCH_STATE -> table.createKey(0, scenario.getEpoch().epoch());
+          default -> table.createKey(0);
+        };
+    Runnable repair = damageRow(scenario, holder, key);
+    restoreNodes(scenario, backups);
+    assertWaitsForRepair(scenario, holder, repair);
+    assertResumes(scenario);
+  }
+
+  /** Every vote threshold includes one of the members that stay intact. */
+  @ParameterizedTest
+  @CsvSource({"3,0,0", "3,1,1", "3,0,2", "5,0,3"})
+  void intactMembersRuleOutAnUnknownHead(int quorumSize, int firstNode, int lastNode) {
+    Scenario scenario = new Scenario(quorumSize, 1);
+    completePayments(scenario, 5);
+    killNodes(scenario);
+    for (int node = firstNode; node <= lastNode; node++) {
+      var _ = damageRow(scenario, node, Table.LOG_STATE.createKey(0));
+      replaceStore(scenario, node, new SimulatedDisk());
+    }
+    startNodes(scenario);
+    assertResumes(scenario);
+    assertThat(scenario.getReplica(firstNode).backfillHeight()).isZero();
+  }
+
   /** Member 5 leaves in a rotation. Only it or the newcomer keeps the next epoch's updates. */
   @ParameterizedTest
-  @CsvSource({"true,false", "true,true", "false,false", "false,true"})
-  void storeOutsideTheEpochHoldsTheLastCopy(boolean isNewcomer, boolean isHandoverRecorded) {
+  @CsvSource({
+    "true,false,false",
+    "true,true,false",
+    "false,false,false",
+    "false,true,false",
+    "true,false,true",
+    "true,true,true",
+    "false,false,true",
+    "false,true,true"
+  })
+  void storeOutsideTheEpochHoldsTheLastCopy(
+      boolean isNewcomer, boolean isHandoverRecorded, boolean isHeadUnknown) {
     Scenario scenario = new Scenario(Topology.createTopology(12, 5), 1);
     List<DiskImage> backups = captureBackups(scenario);
     backups.forEach(backup -> scenario.simulation.getModel().markImpaired(backup.node()));
@@ -275,9 +350,14 @@ class QuarantinedStoreRecoveryTest {
     }
     killNodes(scenario);
     damageOtherLogs(scenario, holder);
+    Runnable repair =
+        isHeadUnknown ? damageRow(scenario, holder, Table.LOG_STATE.createKey(0)) : null;
     restoreNodes(scenario, backups);
     if (!isHandoverRecorded) {
       scenario.world.getChain().startChain();
+    }
+    if (repair != null) {
+      assertWaitsForRepair(scenario, holder, repair);
     }
     assertResumes(scenario);
   }

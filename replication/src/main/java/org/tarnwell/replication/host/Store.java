@@ -45,6 +45,14 @@ public interface Store {
     return List.of();
   }
 
+  /**
+   * Returns whether damage may hide the last durable write of key, so that {@link #getValue}
+   * returns an older value or null. That can happen only in a store that was moved aside.
+   */
+  default boolean mayHaveLostWrite(byte[] key) {
+    return false;
+  }
+
   /** Returns false if a second copy of a replaced store's history could fill the disk. */
   default boolean hasBackfillSpace() {
     return true;

@@ -64,10 +64,21 @@ public final class Archive {
         });
   }
 
-  public PeerMessage getUpdates(PeerMessage.FetchUpdates fetch) {
+  public PeerMessage.Updates getUpdates(PeerMessage.FetchUpdates fetch) {
     LedgerLog log = new LedgerLog(context.store().getTolerantView(), fetch.ledger());
     return getQuarantinedArchive(fetch.ledger())
         .selectPage(readUpdates(log, fetch.ledger(), fetch.fromHeight()), fetch.fromHeight());
+  }
+
+  /**
+   * Returns the answer to a peer, or null. A recovering member takes an empty page from outside its
+   * epoch as proof that the sender holds no later update, which a damaged store may hide.
+   */
+  public @Nullable PeerMessage findUpdates(PeerMessage.FetchUpdates fetch) {
+    PeerMessage.Updates page = getUpdates(fetch);
+    return page.updates().isEmpty() && getQuarantinedArchive(fetch.ledger()).omitsEmptyPage(fetch)
+        ? null
+        : page;
   }
 
   private QuarantinedArchive getQuarantinedArchive(int ledger) {

@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
@@ -34,6 +34,8 @@ final class QuarantinedArchive {
   /** Cached, because opening the stores blocks the node. */
   private final List<QuarantinedHead> heads;
 
+  private final boolean hasUnknownHead;
+
   /** The heads of the stores whose snapshot lacks a chunk. */
   private final Set<UpdateId> damagedSnapshotHeads = new HashSet<>();
 
@@ -42,6 +44,17 @@ final class QuarantinedArchive {
     this.ledger = ledger;
     epochs = new LedgerEpochs(context, ledger);
     heads = QuarantinedHead.readHeads(context.store(), ledger);
+    hasUnknownHead = QuarantinedHead.isAnyHeadUnknown(context.store(), ledger);
+  }
+
+  /** A requester whose chain shows this node outside its epoch fetches from Long.MAX_VALUE. */
+  boolean omitsEmptyPage(PeerMessage.FetchUpdates fetch) {
+    return hasUnknownHead && (fetch.fromHeight() == Long.MAX_VALUE || !isParticipant());
+  }
+
+  private boolean isParticipant() {
+    EpochRecord epoch = context.chain().findCurrentEpoch(ledger);
+    return epoch != null && LedgerEpochs.isParticipant(epoch, context.self());
   }
 
   /** Returns the stores that reach minHeight and pass the live certificate, highest head first. */
@@ -123,8 +136,7 @@ final class QuarantinedArchive {
   private PeerMessage.Updates createEmptyPage(PeerMessage.Updates livePage, List<Source> sources) {
     List<@Nullable Certificate> certificates = new ArrayList<>();
     sources.forEach(source -> certificates.add(findSnapshotCertificate(source)));
-    if (!LedgerEpochs.isParticipant(
-        Objects.requireNonNull(context.chain().findCurrentEpoch(ledger)), context.self())) {
+    if (!isParticipant()) {
       heads.forEach(head -> certificates.add(head.certificate()));
     }
     Certificate highest = livePage.certificate();

@@ -13,6 +13,7 @@ import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.Table;
 
 /**
  * The end of a ledger's log in a store that was moved aside.
@@ -68,6 +69,36 @@ public record QuarantinedHead(
       // A row that cannot be decoded serves no update, and must not stop the node.
       return null;
     }
+  }
+
+  /**
+   * Returns whether damage may hide the last update, lock or certificate of ledger in a store that
+   * liveStore has replaced.
+   */
+  public static boolean isAnyHeadUnknown(Store liveStore, int ledger) {
+    return liveStore.listQuarantinedStores().stream()
+        .anyMatch(store -> isHeadUnknown(store, ledger));
+  }
+
+  private static boolean isHeadUnknown(Store store, int ledger) {
+    try {
+      LedgerLog log = new LedgerLog(store, ledger);
+      LedgerLog.State state = log.getState();
+      LedgerLog.SignedHeader head = log.findHeader(state.headHeight());
+      return store.mayHaveLostWrite(Table.LOG_STATE.createKey(ledger))
+          || isRowUnreadable(store, Table.HEADER, ledger, state.headHeight())
+          || isRowUnreadable(store, Table.CERTIFICATE, ledger, state.certifiedHeight())
+          || (head != null
+              && store.mayHaveLostWrite(
+                  Table.EPOCH_STATE.createKey(ledger, head.header().epoch())));
+    } catch (MalformedException _) {
+      return true;
+    }
+  }
+
+  private static boolean isRowUnreadable(Store store, Table table, int ledger, long height) {
+    byte[] key = table.createKey(ledger, height);
+    return height > 0 && store.getValue(key) == null && store.mayHaveLostWrite(key);
   }
 
   private static <T> @Nullable T findIntactRow(LongFunction<@Nullable T> findRow, long maxHeight) {

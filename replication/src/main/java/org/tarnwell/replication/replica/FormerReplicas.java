@@ -15,6 +15,7 @@ import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.log.LedgerEpochs;
+import org.tarnwell.replication.log.QuarantinedHead;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.LedgerLog;
 
@@ -41,6 +42,9 @@ public final class FormerReplicas {
 
   /** For each ledger, the highest update that a store that was moved aside may hold. */
   private final Map<Integer, Long> quarantinedHeights = new TreeMap<>();
+
+  /** The ledgers whose last update may be unreadable in a store that was moved aside. */
+  private final Set<Integer> unknownHeadLedgers = new HashSet<>();
 
   private int tickCount;
 
@@ -80,8 +84,13 @@ public final class FormerReplicas {
 
   /** Lists ledger if the store, or one that was moved aside, holds any of its updates. */
   public void addLedger(int ledger) {
-    if (quarantinedHeights.containsKey(ledger)
-        || new LedgerLog(context.store(), ledger).getState().headHeight() > 0) {
+    long liveHeight = new LedgerLog(context.store(), ledger).getState().headHeight();
+    if (QuarantinedHead.isAnyHeadUnknown(context.store(), ledger)
+        && hasParticipated(Objects.requireNonNull(context.chain().findLedger(ledger)))) {
+      unknownHeadLedgers.add(ledger);
+      quarantinedHeights.merge(ledger, liveHeight + 1, Math::max);
+    }
+    if (quarantinedHeights.containsKey(ledger) || liveHeight > 0) {
       holdersByLedger.put(ledger, new HashSet<>());
       long minMicros = context.getTimeMicros() - context.getTimeouts().getActivityMicros();
       Objects.requireNonNullElse(heartbeatsByLedger.remove(ledger), Map.<Integer, Heartbeat>of())
@@ -128,8 +137,12 @@ public final class FormerReplicas {
     }
     EpochRecord epoch = getEpoch(status.ledger());
     UpdateId start = epoch.start();
+    boolean mayLackHead = status.hasLostState() && unknownHeadLedgers.contains(status.ledger());
     // A member that executes the ledger from its first update has no gap, but may be far behind.
-    if (status.hasHistory() && start != null && status.head().height() >= start.height()) {
+    if (!mayLackHead
+        && status.hasHistory()
+        && start != null
+        && status.head().height() >= start.height()) {
       holders.add(peer);
     } else {
       holders.remove(peer);

@@ -208,9 +208,7 @@ final class Heartbeats {
         heard == null ? 0 : heard.incarnation(),
         context.chain().getHeight(),
         includesQuarantined ? session.recovery.getOwnHead() : log.getId(),
-        includesQuarantined
-            ? parts.quarantinedHistory.getCertifiedHeight()
-            : log.getCertifiedHeight(),
+        includesQuarantined ? session.recovery.getOwnCertifiedHeight() : log.getCertifiedHeight(),
         session.isReady(),
         rules.getState().hasLostState(),
         canLead,

@@ -47,7 +47,7 @@ public final class PeerRequests {
     switch (message) {
       case PeerMessage.FetchBlocks fetch -> sendBlocks(peer, fetch.fromHeight());
       case PeerMessage.FetchUpdates fetch ->
-          respondAfterSync(peer, () -> archive.getUpdates(fetch));
+          respondAfterSync(peer, () -> archive.findUpdates(fetch));
       case PeerMessage.FetchHistory fetch when fetch.throughHeight() == 0 ->
           respondAfterSync(peer, () -> replica == null ? null : replica.createHeartbeat(peer));
       case PeerMessage.FetchHistory fetch -> sendHistory(peer, fetch, replica);

@@ -29,6 +29,7 @@ import org.tarnwell.replication.storage.Table;
 final class QuarantinedHistory {
   private final ReplicaParts parts;
   private final Store liveStore;
+  private final boolean hasUnknownHead;
 
   /** Each head's certificate, and the highest lock or certificate of its epoch in its store. */
   private final Map<QuarantinedHead, List<QuorumProof>> proofsByHead = new LinkedHashMap<>();
@@ -39,6 +40,7 @@ final class QuarantinedHistory {
   QuarantinedHistory(ReplicaParts parts, int ledger) {
     this.parts = parts;
     liveStore = parts.context.store();
+    hasUnknownHead = QuarantinedHead.isAnyHeadUnknown(liveStore, ledger);
     for (Store store : liveStore.listQuarantinedStores()) {
       try {
         LedgerLog log = new LedgerLog(store, ledger);
@@ -66,6 +68,10 @@ final class QuarantinedHistory {
         .filter(Objects::nonNull)
         .filter(proof -> proof.header().height() <= head.update().height())
         .toList();
+  }
+
+  boolean hasUnknownHead() {
+    return hasUnknownHead;
   }
 
   private List<QuorumProof> listProofs(QuarantinedHead head) {

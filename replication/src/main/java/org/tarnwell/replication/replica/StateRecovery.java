@@ -88,8 +88,22 @@ final class StateRecovery {
     return isRuledOut ? log.getId() : head;
   }
 
+  /**
+   * Returns the highest certified height that this node's stores may hold. No peer catches up with
+   * Long.MAX_VALUE, which stands for an unknown height.
+   */
+  long getOwnCertifiedHeight() {
+    return mayHideLastCopy() ? Long.MAX_VALUE : parts.quarantinedHistory.getCertifiedHeight();
+  }
+
+  /** Returns whether a damaged store may hide a committed update that no intact member holds. */
+  private boolean mayHideLastCopy() {
+    return parts.quarantinedHistory.hasUnknownHead() && !rulesOutCommit(listIntactMembers().size());
+  }
+
   private boolean isCaughtUpWithQuarantinedStores() {
-    return getOwnHead().equals(log.getId())
+    return !mayHideLastCopy()
+        && getOwnHead().equals(log.getId())
         && !parts.quarantinedHistory.hasProofAbove(rules.getProofHeight());
   }
 

@@ -280,6 +280,15 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** Throws {@link CorruptStoreException} if a column family lacks a batch. */
+  void requireAllBatches() {
+    try {
+      var _ = new BatchCounter(directory, rocks, families);
+    } catch (RocksDBException exception) {
+      throw translateException(exception);
+    }
+  }
+
   private Map<Integer, Integer> readFileSizes() {
     Map<Integer, Integer> sizes = new TreeMap<>();
     visitFamilyRows(

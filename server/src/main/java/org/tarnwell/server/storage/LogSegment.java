@@ -45,6 +45,9 @@ final class LogSegment {
 
   long endOffset;
 
+  /** The offset of the record after the last damage that a reader skipped, or 0. */
+  long damageEndOffset;
+
   /** Whether the database holds the segment's writes, so that the file may be overwritten. */
   volatile boolean isRetired;
 

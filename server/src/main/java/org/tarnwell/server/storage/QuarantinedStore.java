@@ -22,6 +22,8 @@ import org.tarnwell.server.runtime.Log;
  * its database. Either may be unreadable. A row that cannot be read counts as absent.
  */
 final class QuarantinedStore implements ReadOnlyStore, AutoCloseable {
+  private static final long UNKNOWN_SEQUENCE = Long.MAX_VALUE;
+
   private final List<FileChannel> channels = new ArrayList<>();
 
   /** Newest first. */
@@ -29,34 +31,58 @@ final class QuarantinedStore implements ReadOnlyStore, AutoCloseable {
 
   private @Nullable Database database;
 
+  /** The last record that the database holds. */
+  private long appliedSequence;
+
+  private boolean hasAllBatches;
+  private long syncedSequence = UNKNOWN_SEQUENCE;
+
   QuarantinedStore(Path directory) {
-    long appliedSequence = 0;
     try {
+      try (SyncMarker marker = new SyncMarker(directory)) {
+        syncedSequence = marker.getSequence();
+      }
       database = Database.openDamaged(directory, ResourceLimits.DEFAULTS);
       appliedSequence = database.readAppliedSequence();
+      database.requireAllBatches();
+      hasAllBatches = true;
     } catch (IOException | UncheckedIOException | CorruptStoreException exception) {
       logFailure(exception);
     }
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(directory, "*" + WriteAheadLog.FILE_SUFFIX)) {
-      for (Path file : files) {
-        readSegment(file, appliedSequence);
-      }
+      files.forEach(this::openSegment);
     } catch (IOException exception) {
       logFailure(exception);
     }
     segments.sort(
         Comparator.<LogSegment>comparingLong(segment -> segment.firstSequence).reversed());
+    segments.forEach(this::readRecords);
+    segments.removeIf(segment -> segment.nextSequence == segment.firstSequence);
   }
 
-  private void readSegment(Path file, long appliedSequence) {
+  private void openSegment(Path file) {
     try {
       channels.add(FileChannel.open(file));
       LogSegment segment = LogReader.readHeader(new LogSegment.File(file, channels.getLast()));
       if (segment != null && segment.firstSequence > appliedSequence) {
-        LogReader.readIntactRecords(segment);
         segments.add(segment);
       }
+    } catch (IOException | CorruptStoreException exception) {
+      logFailure(exception);
+    }
+  }
+
+  private void readRecords(LogSegment segment) {
+    // A segment is synced before the next one starts.
+    long lastSequence =
+        segments.stream()
+            .mapToLong(other -> other.firstSequence - 1)
+            .filter(sequence -> sequence >= segment.firstSequence)
+            .min()
+            .orElse(syncedSequence);
+    try {
+      LogReader.readIntactRecords(segment, lastSequence);
     } catch (IOException | CorruptStoreException exception) {
       logFailure(exception);
     }
@@ -69,18 +95,45 @@ final class QuarantinedStore implements ReadOnlyStore, AutoCloseable {
   @Override
   public byte @Nullable [] getValue(byte[] key) {
     try {
-      for (LogSegment segment : segments) {
-        LogSegment.Extent extent = segment.extents.get(key);
-        if (extent != null) {
-          return extent.isTombstone()
-              ? null
-              : segment.requireIntact(extent, segment.readBytes(extent));
-        }
-      }
-      return database == null ? null : database.readValue(key);
+      return readValue(key);
     } catch (IOException | UncheckedIOException | CorruptStoreException _) {
       return null;
     }
+  }
+
+  private byte @Nullable [] readValue(byte[] key) throws IOException {
+    for (LogSegment segment : segments) {
+      LogSegment.Extent extent = segment.extents.get(key);
+      if (extent != null) {
+        return extent.isTombstone()
+            ? null
+            : segment.requireIntact(extent, segment.readBytes(extent));
+      }
+    }
+    return database == null ? null : database.readValue(key);
+  }
+
+  @Override
+  public boolean mayHaveLostWrite(byte[] key) {
+    try {
+      var _ = readValue(key);
+    } catch (IOException | UncheckedIOException | CorruptStoreException _) {
+      return true;
+    }
+    // Every synced record after the newest readable write of key must be readable too.
+    long requiredSequence = syncedSequence;
+    for (LogSegment segment : segments) {
+      LogSegment.Extent extent = segment.extents.get(key);
+      if (segment.nextSequence <= requiredSequence
+          || segment.damageEndOffset > (extent == null ? 0 : extent.offset())) {
+        return true;
+      }
+      if (extent != null) {
+        return false;
+      }
+      requiredSequence = segment.firstSequence - 1;
+    }
+    return !hasAllBatches || appliedSequence < requiredSequence;
   }
 
   /** Omits the database's rows from its first damaged one. */

@@ -63,13 +63,27 @@ public final class QuarantinedStores implements AutoCloseable {
     List<Path> directories = new ArrayList<>();
     try (DirectoryStream<Path> damaged = Files.newDirectoryStream(parent, name + NAME_INFIX + "*");
         DirectoryStream<Path> replaced = Files.newDirectoryStream(parent, RESTORE_PREFIX + "*")) {
-      damaged.forEach(directories::add);
-      replaced.forEach(directory -> directories.add(directory.resolve(name)));
+      for (Path directory : damaged) {
+        if (!Files.isRegularFile(directory)) {
+          directories.add(directory);
+        }
+      }
+      for (Path directory : replaced) {
+        if (!Files.isRegularFile(directory)) {
+          directories.add(directory.resolve(name));
+        }
+      }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    directories.removeIf(directory -> measureBytes(directory) == 0);
+    directories.removeIf(QuarantinedStores::isAbsentOrEmpty);
     return directories;
+  }
+
+  /** A directory that cannot be listed may hold a store. */
+  private static boolean isAbsentOrEmpty(Path directory) {
+    String[] names = directory.toFile().list();
+    return names == null ? Files.notExists(directory) : names.length == 0;
   }
 
   /** Never throws, because an operator may delete directory at any time. */

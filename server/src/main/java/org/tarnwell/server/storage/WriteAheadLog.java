@@ -166,14 +166,11 @@ final class WriteAheadLog implements AutoCloseable {
     return header.putInt((int) checksum.getValue()).flip();
   }
 
-  /** Starts the checksum of the next record of segment. */
-  static CRC32C beginChecksum(LogSegment segment) {
+  /** Starts the checksum of the record of segment that has sequence. */
+  static CRC32C beginChecksum(LogSegment segment, long sequence) {
     CRC32C checksum = new CRC32C();
     checksum.update(
-        ByteBuffer.allocate(2 * Long.BYTES)
-            .putLong(segment.salt)
-            .putLong(segment.nextSequence)
-            .array());
+        ByteBuffer.allocate(2 * Long.BYTES).putLong(segment.salt).putLong(sequence).array());
     return checksum;
   }
 
@@ -185,7 +182,7 @@ final class WriteAheadLog implements AutoCloseable {
           Math.addExact(
               payloadBytes, lengths.capacity() + write.getKey().length + write.getValue().length);
     }
-    CRC32C checksum = beginChecksum(segment);
+    CRC32C checksum = beginChecksum(segment, segment.nextSequence);
     appendBytes(segment, lengths.putInt(0, payloadBytes).array(), Integer.BYTES, checksum);
     for (Map.Entry<byte[], byte[]> write : writes.entrySet()) {
       byte[] key = write.getKey();

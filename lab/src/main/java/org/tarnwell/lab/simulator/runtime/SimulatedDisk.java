@@ -49,6 +49,11 @@ public final class SimulatedDisk implements Store {
   }
 
   @Override
+  public boolean mayHaveLostWrite(byte[] key) {
+    return damagedKeys.contains(Bytes.wrapArray(key));
+  }
+
+  @Override
   public <T extends @Nullable Object> T readUnlessDamaged(
       Supplier<T> reader, Function<byte[], T> onDamage) {
     readDamagedKey = null;

@@ -1,0 +1,136 @@
+package org.tarnwell.server.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.replication.storage.Table;
+import org.tarnwell.server.config.ResourceLimits;
+import org.tarnwell.server.runtime.CoreLoop;
+
+/** A damaged store returns the last write of a key, or reports that it may have lost it. */
+class QuarantinedStoreTest {
+  private static final int RECORD_COUNT = 100;
+  private static final int SECTOR_BYTES = 4096;
+  private static final byte[] STATE_KEY = Table.LOG_STATE.createKey(7);
+
+  @TempDir Path root;
+  private Path directory;
+
+  private static byte[] createKey(int index) {
+    return Table.BODY.createKey(7, (long) index);
+  }
+
+  private static byte[] createValue(int index) {
+    return "[record %03d]".formatted(index).repeat(20).getBytes(ISO_8859_1);
+  }
+
+  @BeforeEach
+  void writeRecords() throws IOException {
+    directory = root.resolve("store");
+    try (StorageEngine engine = new StorageEngine(directory, ResourceLimits.DEFAULTS, _ -> {})) {
+      for (int index = 1; index <= RECORD_COUNT; index++) {
+        byte[] value = createValue(index);
+        engine
+            .writeBatch(Map.of(createKey(index), value, STATE_KEY, value), index == RECORD_COUNT)
+            .join();
+      }
+    }
+  }
+
+  private void zeroSectorOfRecord(int index) throws IOException {
+    Path file = directory.resolve("000001.wal");
+    byte[] content = Files.readAllBytes(file);
+    int offset =
+        new String(content, ISO_8859_1).indexOf(new String(createValue(index), ISO_8859_1));
+    assertThat(offset).isPositive();
+    int start = offset - offset % SECTOR_BYTES;
+    Arrays.fill(content, start, start + SECTOR_BYTES, (byte) 0);
+    Files.write(file, content);
+  }
+
+  /** Returns a copy of the store whose database holds every row. */
+  private Path createCheckpoint() throws IOException {
+    Path copy = root.resolve("copy");
+    try (StorageEngine engine = new StorageEngine(directory, ResourceLimits.DEFAULTS, _ -> {})) {
+      engine.createCheckpoint(copy).join();
+    }
+    return copy;
+  }
+
+  @Test
+  void readsTheRecordsAfterZeroedSectors() throws IOException {
+    zeroSectorOfRecord(20);
+    zeroSectorOfRecord(60);
+    try (QuarantinedStore store = new QuarantinedStore(directory)) {
+      assertThat(store.getValue(STATE_KEY)).isEqualTo(createValue(RECORD_COUNT));
+      assertThat(store.mayHaveLostWrite(STATE_KEY)).isFalse();
+      assertThat(store.getValue(createKey(20))).isNull();
+      assertThat(store.mayHaveLostWrite(createKey(20))).isTrue();
+      assertThat(store.getValue(createKey(40))).isEqualTo(createValue(40));
+      assertThat(store.mayHaveLostWrite(createKey(40))).isTrue();
+    }
+  }
+
+  /** The sector of the first record also holds the file's header. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, RECORD_COUNT})
+  void reportsTheLossOfTheLastSyncedRecord(int index) throws IOException {
+    zeroSectorOfRecord(index);
+    try (QuarantinedStore store = new QuarantinedStore(directory)) {
+      assertThat(store.mayHaveLostWrite(STATE_KEY)).isTrue();
+    }
+  }
+
+  @Test
+  void ignoresTornRecordsThatWereNeverSynced() throws IOException {
+    SyncMarker.createFile(directory.resolve(SyncMarker.FILE_NAME), RECORD_COUNT / 2);
+    zeroSectorOfRecord(RECORD_COUNT);
+    try (QuarantinedStore store = new QuarantinedStore(directory)) {
+      assertThat(store.mayHaveLostWrite(STATE_KEY)).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CURRENT", "SYNCED", "MANIFEST-*", "*.{sst,log}"})
+  void reportsAnUnreadableDatabase(String glob) throws IOException {
+    Path copy = createCheckpoint();
+    try (QuarantinedStore store = new QuarantinedStore(copy)) {
+      assertThat(store.mayHaveLostWrite(STATE_KEY)).isFalse();
+      assertThat(store.mayHaveLostWrite(Table.LOG_STATE.createKey(8))).isFalse();
+    }
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(copy, glob)) {
+      for (Path file : files) {
+        Files.write(file, new byte[0]);
+      }
+    }
+    try (QuarantinedStore store = new QuarantinedStore(copy)) {
+      assertThat(store.mayHaveLostWrite(STATE_KEY)).isTrue();
+    }
+  }
+
+  /** A cyclic link cannot be listed even with root privileges. */
+  @Test
+  void reportsAnUnreadableDirectoryAndIgnoresRegularFiles() throws IOException {
+    Path link = root.resolve("store-corrupt-1");
+    Files.createSymbolicLink(link, link);
+    Files.writeString(root.resolve("store-corrupt-2.tar"), "archive");
+    Files.writeString(root.resolve("before-restore-3.tar"), "archive");
+    try (CoreLoop loop = new CoreLoop();
+        QuarantinedStores stores = new QuarantinedStores(directory, loop)) {
+      assertThat(stores.listStores())
+          .hasSize(1)
+          .allMatch(store -> store.mayHaveLostWrite(STATE_KEY));
+    }
+  }
+}
