@@ -123,6 +123,13 @@ public final class Wallet {
     return sender.signNewId(id, action, Timing.computeDeadlineNs(timeout));
   }
 
+  /** Returns payment's action, whose maxFee is the ledger's fee. Needs no running ledger. */
+  public CompletableFuture<Action> createTransfer(Payment payment) {
+    return getFee()
+        .thenApply(
+            fee -> createTransfer(payment.recipient(), payment.amount(), fee, payment.memo()));
+  }
+
   /** Signs a transfer whose maxFee is the ledger's fee. */
   public CompletableFuture<SignedRequest> preparePayment(
       UUID id, Address recipient, long amount, String memo) {

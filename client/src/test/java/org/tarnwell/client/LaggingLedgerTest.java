@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,6 +127,30 @@ class LaggingLedgerTest extends NetworkFixture {
     openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(STALL_DURATION));
 
     assertThat(client.chooseExpiry(1).join()).isGreaterThanOrEqualTo(230);
+  }
+
+  @Test
+  void transferIsCreatedWithoutAHeadOfItsStalledLedger() {
+    Answer head = createHead();
+    AtomicInteger callCount = new AtomicInteger();
+    for (int node : PARTICIPANTS) {
+      network.behaviors.put(
+          node,
+          _ -> {
+            callCount.incrementAndGet();
+            return head;
+          });
+    }
+    source.chainHeight = 200;
+    openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(STALL_DURATION));
+    Wallet payingWallet = client.getWallet(1, KeyFiles.generateSeed());
+
+    assertThat(
+            payingWallet
+                .createTransfer(new Payment(KeyFile.generateKey(1).getAddress(), 5, ""))
+                .join())
+        .hasFieldOrPropertyWithValue("amount", 5L);
+    assertThat(callCount).hasValue(0);
   }
 
   @Test

@@ -13,7 +13,6 @@ import org.tarnwell.cli.common.RequestReport;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Payment;
 import org.tarnwell.client.PaymentRequest;
-import org.tarnwell.client.RequestIds;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.client.WalletView;
@@ -137,16 +136,6 @@ final class PaymentCommands {
           "Would pay nothing: this payment was sent already, and its status is " + status + ".");
     }
 
-    /** Refuses a fee above the limit of wallet. Sends nothing. */
-    private static Action createTransfer(Wallet wallet, Payment payment) {
-      return wallet
-          .preparePayment(
-              RequestIds.createId(), payment.recipient(), payment.amount(), payment.memo())
-          .join()
-          .request()
-          .action();
-    }
-
     private int sendPayment(NetworkClient client, Wallet wallet) {
       Payment payment = getPayment();
       long fee = wallet.getFee().join();
@@ -155,7 +144,7 @@ final class PaymentCommands {
       if (dryRun) {
         // Without --max-fee, a dry run shows even an unusual fee.
         if (hasOption("--max-fee")) {
-          var _ = createTransfer(wallet, payment);
+          var _ = wallet.createTransfer(payment).join();
         }
         WalletView view = wallet.getBalance().join();
         if (request != null) {
@@ -180,7 +169,7 @@ final class PaymentCommands {
             new Preview(payment.recipient(), payment.amount(), fee, payment.memo(), null),
             "Would pay " + terms);
       }
-      Action transfer = createTransfer(wallet, payment);
+      Action transfer = wallet.createTransfer(payment).join();
       // A user who interrupts the command needs the id.
       printDiagnostic(
           "Paying " + terms + (request == null ? " Its id is " + id.getId() + "." : ""));
