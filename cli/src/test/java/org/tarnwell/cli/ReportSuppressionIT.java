@@ -244,7 +244,8 @@ class ReportSuppressionIT {
       case PeerMessage.Updates updates -> responses.add(updates);
       case PeerMessage.Status status when status.ready() -> readyMembers.add(peer);
       case PeerMessage.Attest attest
-          when attest.attestation().attestation().kind() == Attestation.Kind.PREVOTE ->
+          when attest.attestation().attestation().kind() == Attestation.Kind.PREVOTE
+              && attest.attestation().signer() == peer ->
           prevotes.put(peer, attest.attestation());
       case PeerMessage.Reports received ->
           received.reports().forEach(signed -> reports.put(signed.report().member(), signed));
