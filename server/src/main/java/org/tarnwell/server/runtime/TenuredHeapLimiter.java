@@ -22,7 +22,8 @@ public final class TenuredHeapLimiter {
       if (pool.getName().equals("Tenured Gen")
           && pool.getUsage().getUsed() > 2 * survivorBytes + minGarbageBytes) {
         System.gc();
-        survivorBytes = pool.getUsage().getUsed();
+        // The current usage would include what other threads have allocated since the collection.
+        survivorBytes = pool.getCollectionUsage().getUsed();
       }
     }
   }
