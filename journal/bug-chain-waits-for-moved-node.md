@@ -20,7 +20,7 @@ The answer counts only if the published address does not answer. An operator's s
 
 ## Cost
 
-Two routes on the chain. Nodes of 0.3.0 do not use them, and still need the skip file after a move. An answer carries no block of over 256 KiB, so the chain still waits if only a moved node holds one.
+Two routes on the chain. Nodes of 0.3.0 do not use them, and still need the skip file after a move. [Large blocks](bug-moved-node-large-block.md) needed a second fix.
 A second process with a node's key and an older store answers for that node, as it would at the published address.
 
 ## Tests

@@ -42,6 +42,6 @@ block 1 again. It no longer does. The chain now sees the file while it waits, so
 
 ## What remains
 
-- A block that reached no node, or only nodes that were skipped, lost their disks or hide it, is lost with the chain's disk.
+- A block that reached no node, or only nodes that were [skipped](bug-skipped-node-holds-last-blocks.md), lost their disks or hide it, is lost with the chain's disk.
 - A resumed snapshot of a running chain's memory passes through no start. It is a second chain with the same key.
-- A return to an old host that has not rebooted forks if the half that answers lacks every block of the other host.
+- A [return to an old host](bug-chain-returns-to-former-host.md) that has not rebooted forks if the half that answers lacks every block of the other host.

@@ -1,6 +1,6 @@
 # Another node at an operator's address let a restored chain fork
 
-**Status:** fixed, unless [the other node runs 0.3.0](bug-old-node-answers-for-another.md).
+**Status:** fixed. [A node of 0.3.0](bug-old-node-answers-for-another.md) needed a second fix.
 
 **Found by** a reviewer, from the code. A developer repeated it on real processes.
 

@@ -22,4 +22,4 @@ The tester's script keeps the balance and convicts nobody, also with the chain's
 **Cost.** One more query per node at each start that waits for every participant: about 1 s more with a moved node, and 2 s more with a skipped node that times out. A plain restart is unchanged.
 The wait at a gap ends with `skip-unreachable-nodes`.
 
-**Limits.** Blocks that only a skipped node or a node of 0.3.0 holds in a replaced store are not recovered. If every live store is older than a fork and replaced stores hold both branches, the chain follows the first that it receives.
+**Remainders.** [A skipped node](bug-skipped-node-holds-last-blocks.md), [a node of 0.3.0](bug-old-node-hides-replaced-blocks.md), and [stores with both branches](bug-replaced-stores-hold-both-branches.md).

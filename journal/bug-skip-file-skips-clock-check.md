@@ -13,9 +13,3 @@
 **Test.** `ChainStartClockTest.skippingANodeDoesNotConfirmTheClock` failed before the fix. `signsNothingUntilMostNodesOrTheSkipFileConfirmTheStep` had asserted the bug, and now requires the wait first.
 
 **Cost.** Skipping a silent node and overriding the clocks takes two writes of the file.
-
-The same tester found two more bugs in this recovery:
-
-- The upgrade step said to touch the file "after the start", which has no effect before `/ready` names the node. The step now says so, and the tester's script, which follows the old wording, still fails.
-  Accepting an earlier write would let a start script skip a running node, and fork the chain.
-- The chain never reached a node whose name had two silent addresses first. Such a node now [answers by itself](bug-chain-waits-for-moved-node.md), and the script passes. A node of 0.3.0 does not.

@@ -12,5 +12,5 @@
 
 **Test.** `ChainRecoveryTest.movedNodeSuppliesTheBlocksThatNoOtherHolds` failed with the skip file before the fix.
 
-**Cost.** Such a start takes 5 s. As documented, the file still skips a moved node that does not answer in that time, such as one of 0.3.0.
+**Cost.** Such a start takes 5 s. As documented, the file still [skips](bug-skipped-node-holds-last-blocks.md) a moved node that does not answer in that time, such as one of 0.3.0.
 Ignoring every earlier file would close that, and break the procedure of 0.3.0, which creates the file and then restarts the chain.

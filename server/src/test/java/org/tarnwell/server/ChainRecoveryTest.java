@@ -3,6 +3,7 @@ package org.tarnwell.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tarnwell.server.testing.Polling.waitUntil;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -13,10 +14,12 @@ import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +39,8 @@ import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.replication.chain.ChainView;
@@ -48,8 +53,12 @@ import org.tarnwell.server.chain.RecoveryChallenge;
 import org.tarnwell.server.http.Liveness;
 import org.tarnwell.server.testing.LoopThread;
 import org.tarnwell.server.testing.Polling;
+import org.tarnwell.settlement.Chain;
+import org.tarnwell.settlement.Genesis;
 
 class ChainRecoveryTest {
+  private static final String DISCARDED_STORE = "data/before-restore-discarded";
+
   @TempDir Path directory;
   private ServerFixture fixture;
   private Path data;
@@ -114,16 +123,7 @@ class ChainRecoveryTest {
   }
 
   private void startMockNode(int port, long height) throws IOException {
-    lastNode = HttpServer.create(new InetSocketAddress("127.0.0.1", port), 0);
-    byte[] body = Encoding.encodeValue(Liveness.class, new Liveness(height));
-    lastNode.createContext(
-        "/health",
-        exchange -> {
-          exchange.sendResponseHeaders(200, body.length);
-          exchange.getResponseBody().write(body);
-          exchange.close();
-        });
-    lastNode.start();
+    lastNode = ServerFixture.startMockNode(port, height);
   }
 
   private void waitForOperators(String operators) {
@@ -217,7 +217,7 @@ class ChainRecoveryTest {
         });
     synced.get(Polling.TIMEOUT_SECONDS, TimeUnit.SECONDS);
     fixture.stopServer(nodeThread);
-    Path previous = Files.createDirectory(directory.resolve("data/before-restore-1"));
+    Path previous = Files.createTempDirectory(directory.resolve("data"), "before-restore-");
     Files.move(directory.resolve("data/store"), previous.resolve("store"));
     nodeThread = fixture.startNode();
     blocks = fixture.node.blocks;
@@ -274,10 +274,7 @@ class ChainRecoveryTest {
   @Test
   void branchOfTheLiveStoresOverridesALongerOneInReplacedStores() throws Exception {
     List<SignedBlock> discarded = List.copyOf(blocks);
-    Path secondCopy = Files.createDirectory(directory.resolve("second-copy"));
-    for (Path file : listFiles(copy)) {
-      Files.copy(file, secondCopy.resolve(file.getFileName()));
-    }
+    Path secondCopy = copyCheckpoint(directory.resolve("second-copy"));
     fixture.stopServer(nodeThread);
     nodeThread = fixture.startNode();
     replaceDirectory(true);
@@ -296,6 +293,248 @@ class ChainRecoveryTest {
     restoreChainInPlace();
     fixture.launchChain();
     requireHistoryPrefix(kept);
+  }
+
+  private Path copyCheckpoint(Path target) throws IOException {
+    Files.createDirectories(target);
+    for (Path file : listFiles(copy)) {
+      Files.copy(file, target.resolve(file.getFileName()));
+    }
+    return target;
+  }
+
+  /** Installs the checkpoint on an empty disk, and returns the former store. */
+  private Path restoreChainOnEmptyDisk() throws IOException {
+    Path former = Files.move(data, directory.resolve("lost-" + UUID.randomUUID()));
+    copyCheckpoint(data.resolve("store"));
+    return former.resolve("store");
+  }
+
+  /** Signs a second branch from the checkpoint on. A replaced store of the node keeps the first. */
+  private List<SignedBlock> signSecondBranch() throws Exception {
+    List<SignedBlock> discarded = List.copyOf(blocks);
+    int discardedHeight = discarded.size();
+    quarantineNodeBlocks(discarded);
+    restoreChainOnEmptyDisk();
+    startLastNode(0);
+    Path hidden = Files.move(findReplacedNodeStore(), directory.resolve("hidden"));
+    restartNodeWithoutBlocks();
+    LoopThread chain = fixture.startChain();
+    waitUntil("the second branch is longer", () -> blocks.size() > discardedHeight + 5);
+    fixture.stopServer(chain);
+    Files.move(hidden, directory.resolve(DISCARDED_STORE));
+    return List.copyOf(blocks).subList(0, discardedHeight + 5);
+  }
+
+  private Path findReplacedNodeStore() throws IOException {
+    return listFiles(directory.resolve("data")).stream()
+        .filter(path -> path.getFileName().toString().startsWith("before-restore-"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void restartNodeWithoutBlocks() throws Exception {
+    fixture.stopServer(nodeThread);
+    nodeThread = fixture.startNode();
+    blocks = fixture.node.blocks;
+  }
+
+  @Test
+  void nodeSuppliesTheLaterOfTwoReplacedBranchesAlthoughItIsShorter() throws Exception {
+    List<SignedBlock> secondBranch = signSecondBranch();
+    List<SignedBlock> kept = secondBranch.subList(0, secondBranch.size() - 10);
+    quarantineNodeBlocks(kept);
+    restoreChainOnEmptyDisk();
+    fixture.launchChain();
+    requireHistoryPrefix(kept);
+  }
+
+  /** The later branch lacks its first block, so the chain receives the discarded one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void waitsWhileAReplacedStoreOfANodeHoldsALaterBranch(int omittedCount) throws Exception {
+    List<SignedBlock> discarded = List.copyOf(blocks);
+    List<SignedBlock> secondBranch = signSecondBranch();
+    unreadableHeight = secondBranch.stream().filter(discarded::contains).count() + 1;
+    quarantineNodeBlocks(secondBranch.subList(0, secondBranch.size() - omittedCount));
+    restoreChainOnEmptyDisk();
+
+    fixture.launchChain();
+    requireWait("[0, 1, 2] report later blocks");
+  }
+
+  @Test
+  void waitsWhileItsOwnReplacedStoreHoldsALaterBranch() throws Exception {
+    List<SignedBlock> kept = signSecondBranch();
+    restartNodeWithoutBlocks();
+    Path keptStore = restoreChainOnEmptyDisk();
+    Files.move(keptStore, Files.createDirectory(data.resolve("before-restore-2")).resolve("store"));
+    LoopThread chain = fixture.launchChain();
+    requireWait("holds a block that was signed later");
+
+    fixture.stopServer(chain);
+    Files.move(directory.resolve(DISCARDED_STORE), directory.resolve("discarded"));
+    restartNodeWithoutBlocks();
+    restoreChainInPlace();
+    fixture.launchChain();
+    requireHistoryPrefix(kept);
+  }
+
+  /** Fails as soon as the chain signs instead of reporting expectedStatus. */
+  private void requireWait(String expectedStatus) {
+    waitUntil(
+        "the chain reports " + expectedStatus,
+        () -> {
+          String response = ServerFixture.readPath(fixture.chainPort, "/ready");
+          assertThat(response).doesNotContain(" 200 OK");
+          return response.contains(expectedStatus);
+        });
+  }
+
+  @Test
+  void outdatedChainWaitsForTheReplacedStoresOfALegacyNode() throws Exception {
+    replaceDirectory(true);
+    fixture.deleteTipMarker();
+    lastNode = ServerFixture.startLegacyNode(fixture.lastApiPort, 3, List.of(blocks.getFirst()));
+    LoopThread chain = fixture.launchChain();
+    requireWait("[3] run release 0.3.0");
+    fixture.stopServer(chain);
+    fixture.launchChain();
+    requireWait("[3] run release 0.3.0");
+
+    Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
+    requireOneGrowingHistory();
+  }
+
+  /** Starts the chain beside a node without blocks, and returns its block at height. */
+  private SignedBlock awaitBlockAfterStart(int height) throws Exception {
+    restartNodeWithoutBlocks();
+    fixture.startChain();
+    waitUntil("the chain reaches its former height", () -> blocks.size() >= height);
+    return blocks.get(height - 1);
+  }
+
+  /** Only a replaced store of operator 3 holds the newest blocks. */
+  @Test
+  void undetectedRollbackBesideARestoredLegacyNodeSignsNoSecondBlock() throws Exception {
+    List<SignedBlock> published = List.copyOf(blocks);
+    replaceDirectory(true);
+    fixture.deleteTipMarker();
+    lastNode = ServerFixture.startLegacyNode(fixture.lastApiPort, 3, published.subList(0, 1));
+
+    SignedBlock actual = awaitBlockAfterStart(published.size());
+    expectFailure(
+        "old-node-hides-replaced-blocks", () -> assertThat(actual).isEqualTo(published.getLast()));
+  }
+
+  /** Only the stopped node of operator 3 holds the newest blocks. */
+  @Test
+  void skippingTheOnlyHolderOfABlockSignsNoSecondBlock() throws Exception {
+    List<SignedBlock> published = List.copyOf(blocks);
+    replaceDirectory(true);
+    Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
+
+    SignedBlock actual = awaitBlockAfterStart(published.size());
+    expectFailure(
+        "skipped-node-holds-last-blocks", () -> assertThat(actual).isEqualTo(published.getLast()));
+  }
+
+  /**
+   * The chain ran on another host meanwhile, and only the stopped operator 3 holds those blocks.
+   */
+  @Test
+  void returnToAFormerHostSignsNoSecondBlock() throws Exception {
+    byte[] formerMarker = Files.readAllBytes(fixture.getTipMarkerFile());
+    Path formerStore = restoreChainOnEmptyDisk();
+    startLastNode(0);
+    LoopThread chain = fixture.startChain();
+    long formerHeight = readChainHeight();
+    waitUntil("the other host signs", () -> blocks.size() > formerHeight + 5);
+    fixture.stopServer(chain);
+    lastNode.stop(0);
+    List<SignedBlock> published = List.copyOf(blocks);
+    copy = formerStore;
+    replaceDirectory(true);
+    Files.write(fixture.getTipMarkerFile(), formerMarker, StandardOpenOption.WRITE);
+
+    SignedBlock actual = awaitBlockAfterStart(published.size());
+    expectFailure(
+        "chain-returns-to-former-host", () -> assertThat(actual).isEqualTo(published.getLast()));
+  }
+
+  @Test
+  void movedNodeSuppliesABlockAboveTheBodyLimitOfOtherRequests() throws Exception {
+    Genesis genesis =
+        Json.readValue(Genesis.class, Files.readAllBytes(directory.resolve("genesis.json")));
+    Chain chain =
+        Chain.createChain(
+            genesis, fixture.chainSigner, new Verifier(Ed25519.SCHEME, ServerFixture.NETWORK));
+    SignedBlock first = chain.createBlock(System.currentTimeMillis());
+    chain.configureParameters(
+        genesis
+            .getEffectiveParameters()
+            .withAuditors(Collections.nCopies(50_000, fixture.accountSigner.getPublicKey())));
+    List<SignedBlock> published = List.of(first, chain.createBlock(System.currentTimeMillis()));
+    assertThat(Encoding.encodeValue(SignedBlock.class, published.getLast()).length)
+        .isGreaterThan(1 << 20);
+    blocks = published;
+    replaceDirectory(false);
+    changeNodePort();
+    moveLastOperator();
+    Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
+
+    fixture.launchChain();
+    requireHistoryPrefix(published);
+    assertThat(
+            ServerFixture.sendRaw(
+                fixture.chainPort,
+                "POST %s HTTP/1.1\r\ncontent-type: %s\r\ncontent-length: 300000\r\n\r\n"
+                    .formatted(RecoveryAnswer.PATH, ServerFixture.BINARY)))
+        .contains(" 413 ");
+  }
+
+  @Test
+  void pauseOfTheChainDoesNotShortenTheTimeoutOfAMovedNode() throws Exception {
+    replaceDirectory(true);
+    changeNodePort();
+    // The node has no participant's key yet, so it can answer only after the pause.
+    fixture.stopServer(nodeThread);
+    nodeThread = fixture.startNode();
+    Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
+    fixture
+        .launchChain()
+        .callOnLoop(
+            () -> {
+              Thread.sleep(Duration.ofSeconds(5));
+              return null;
+            });
+    Thread.sleep(Duration.ofMillis(500));
+
+    assertThat(sendAnswer(readNonce(), 3, blocks.size())).isEqualTo(202);
+    moveLastOperator();
+    requireOneGrowingHistory();
+  }
+
+  /** Two silent addresses of a host name delay each connection by 2 s. */
+  @Test
+  void nodeThatAnswersAfterTheFirstTimeoutEndsTheWait() throws Exception {
+    replaceDirectory(true);
+    lastNode = ServerFixture.startMockNode(fixture.lastApiPort, 0, Duration.ofMillis(2200));
+    fixture.launchChain();
+    requireOneGrowingHistory();
+  }
+
+  @Test
+  void touchBeforeTheFirstReportSkipsNoNodeAndIsReported() throws Exception {
+    replaceDirectory(true);
+    Path skipFile = data.resolve(ChainRuntime.SKIP_FILE);
+    try (ServerSocket _ =
+        new ServerSocket(fixture.lastApiPort, 50, InetAddress.getLoopbackAddress())) {
+      fixture.launchChain().callOnLoop(() -> Files.createFile(skipFile));
+      requireWait("touch it again");
+      Files.setLastModifiedTime(skipFile, FileTime.fromMillis(1000));
+      requireOneGrowingHistory();
+    }
   }
 
   @Test
@@ -328,7 +567,8 @@ class ChainRecoveryTest {
         new RecoveryAnswer.Tip(
             nonce, createSigner(3).getPublicKey(), height, System.currentTimeMillis());
     byte[] body =
-        Json.writeValue(new RecoveryAnswer(tip, createSigner(signerId).signRecord(tip), null));
+        Json.writeValue(
+            new RecoveryAnswer(tip, createSigner(signerId).signRecord(tip), Bytes.EMPTY));
     return fixture
         .sendRequest(
             fixture.chainPort,

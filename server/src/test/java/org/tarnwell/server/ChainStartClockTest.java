@@ -141,6 +141,7 @@ class ChainStartClockTest {
               exchange.getRequestURI().getPath().equals("/health")
                   ? Encoding.encodeValue(Liveness.class, health.get())
                   : Encoding.encodeValue(BlockPage.class, page);
+          ServerFixture.confirmNodeKey(exchange);
           exchange.sendResponseHeaders(200, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();

@@ -2,28 +2,25 @@ package org.tarnwell.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.server.testing.Polling.waitUntil;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import com.sun.net.httpserver.HttpServer;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.tarnwell.protocol.api.NodeHealth;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.encoding.Encoding;
-import org.tarnwell.server.http.Liveness;
+import org.tarnwell.server.testing.LoopThread;
 
-/** A chain starts on an empty directory, while another process has the address of operator 3. */
+/** A chain must wait for every node, while another process has the address of operator 3. */
 class RecoveryIdentityTest {
   @TempDir Path directory;
   private ServerFixture fixture;
-  private HttpServer previousRelease;
+  private HttpServer mockNode;
 
   @BeforeEach
   void createFixture() throws Exception {
@@ -33,28 +30,21 @@ class RecoveryIdentityTest {
 
   @AfterEach
   void closeFixture() throws Exception {
-    if (previousRelease != null) {
-      previousRelease.stop(0);
+    if (mockNode != null) {
+      mockNode.stop(0);
     }
     fixture.close();
   }
 
-  /** Answers as operator 2 under release 0.3.0, which ignores the query of /health. */
-  private void startPreviousRelease(int port) throws Exception {
-    previousRelease = HttpServer.create(new InetSocketAddress("127.0.0.1", port), 0);
-    previousRelease.createContext(
-        "/",
-        exchange -> {
-          byte[] body =
-              exchange.getRequestURI().getPath().equals("/health")
-                  ? Encoding.encodeValue(Liveness.class, new Liveness(0))
-                  : Encoding.encodeValue(
-                      NodeHealth.class, new NodeHealth(2, 0, List.of(), List.of()));
-          exchange.sendResponseHeaders(200, body.length);
-          exchange.getResponseBody().write(body);
-          exchange.close();
-        });
-    previousRelease.start();
+  /** Runs the chain, leaves it as after a reboot, and returns its first block. */
+  private SignedBlock runChainUntilReboot() throws Exception {
+    ChainServer.markNewNetwork(directory.resolve("chain-data"));
+    fixture.startNode();
+    LoopThread chain = fixture.startChain();
+    waitUntil("a block arrives", () -> !fixture.node.blocks.isEmpty());
+    fixture.stopServer(chain);
+    fixture.deleteTipMarker();
+    return fixture.node.blocks.getFirst();
   }
 
   /** Returns the response of /ready after the first round of the recovery. */
@@ -77,26 +67,36 @@ class RecoveryIdentityTest {
         Files.readString(config)
             .replace("\"" + fixture.apiPort + "\"", "\"" + fixture.lastApiPort + "\""));
     fixture.startNode();
-    startPreviousRelease(fixture.apiPort);
+    mockNode = ServerFixture.startMockNode(fixture.apiPort, 0);
 
     assertThat(runRecovery()).contains("operators=[3]");
   }
 
   @Test
   void otherNodeOfThePreviousReleaseEndsNoWait() throws Exception {
-    fixture.startNode();
-    startPreviousRelease(fixture.lastApiPort);
+    mockNode =
+        ServerFixture.startLegacyNode(fixture.lastApiPort, 2, List.of(runChainUntilReboot()));
 
-    String response = runRecovery();
-    // A query that times out under load delays the end of the recovery by a round.
-    for (int count = 0; count < 100 && !response.contains(" 200 "); count++) {
-      Thread.sleep(Duration.ofMillis(200));
-      response = ServerFixture.readPath(fixture.chainPort, "/ready");
-    }
+    assertThat(runRecovery()).contains("operators=[3]");
+  }
 
-    String lastResponse = response;
-    expectFailure(
-        "old-node-answers-for-another", () -> assertThat(lastResponse).contains("operators=[3]"));
+  @Test
+  void legacyNodeOfAnotherNetworkEndsNoWait() throws Exception {
+    Block block = runChainUntilReboot().block();
+    SignedBlock foreign = new SignedBlock(block, fixture.accountSigner.signRecord(block));
+    mockNode = ServerFixture.startLegacyNode(fixture.lastApiPort, 3, List.of(foreign));
+
+    assertThat(runRecovery()).contains("operators=[3]");
+  }
+
+  @Test
+  void namedLegacyNodeEndsTheWaitAfterAReboot() throws Exception {
+    mockNode =
+        ServerFixture.startLegacyNode(fixture.lastApiPort, 3, List.of(runChainUntilReboot()));
+    int height = fixture.node.blocks.size();
+
+    fixture.startChain();
+    waitUntil("the chain grows", () -> fixture.node.blocks.size() > height + 2);
   }
 
   @Test

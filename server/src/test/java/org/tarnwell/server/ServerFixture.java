@@ -1,7 +1,11 @@
 package org.tarnwell.server;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -13,15 +17,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.WireFormat;
+import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.NodeHealth;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Totals;
@@ -31,6 +41,7 @@ import org.tarnwell.server.config.ChainConfig;
 import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.config.TlsConfig;
+import org.tarnwell.server.http.Liveness;
 import org.tarnwell.server.node.NodeRuntime;
 import org.tarnwell.server.testing.LoopThread;
 import org.tarnwell.server.testing.Polling;
@@ -181,6 +192,73 @@ final class ServerFixture implements AutoCloseable {
   void stopServer(LoopThread thread) throws Exception {
     threads.remove(thread);
     thread.close();
+  }
+
+  /** Leaves the stopped chain as a reboot does. */
+  void deleteTipMarker() throws IOException {
+    Files.delete(getTipMarkerFile());
+  }
+
+  Path getTipMarkerFile() {
+    Hash keyHash = Hashing.hashBytes(chainSigner.getPublicKey().getArray());
+    return Path.of("/dev/shm/tarnwell-chain-" + Hashing.combineHashes(NETWORK, keyHash));
+  }
+
+  /** Lets a mock node answer for the operator that the request names. */
+  static void confirmNodeKey(HttpExchange exchange) {
+    new QueryStringDecoder(exchange.getRequestURI())
+        .parameters()
+        .getOrDefault("node_key", List.of())
+        .forEach(key -> exchange.getResponseHeaders().add(Liveness.NODE_KEY_HEADER, key));
+  }
+
+  /** Answers for any operator, with height and no blocks. */
+  static HttpServer startMockNode(int port, long height) throws IOException {
+    return startMockNode(port, height, Duration.ZERO);
+  }
+
+  static HttpServer startMockNode(int port, long height, Duration delay) throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", port), 0);
+    byte[] body = Encoding.encodeValue(Liveness.class, new Liveness(height));
+    server.createContext(
+        "/health",
+        exchange -> {
+          confirmNodeKey(exchange);
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.setExecutor(
+        CompletableFuture.delayedExecutor(
+            delay.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread));
+    server.start();
+    return server;
+  }
+
+  /**
+   * Starts a mock of release 0.3.0, which ignores the query of /health. blocks start at height 1.
+   */
+  static HttpServer startLegacyNode(int port, int operator, List<SignedBlock> blocks)
+      throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", port), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          int height = blocks.size();
+          byte[] body =
+              switch (exchange.getRequestURI().getPath()) {
+                case "/health" -> Encoding.encodeValue(Liveness.class, new Liveness(height));
+                case "/v1/status" ->
+                    Encoding.encodeValue(
+                        NodeHealth.class, new NodeHealth(operator, height, List.of(), List.of()));
+                default -> Encoding.encodeValue(BlockPage.class, new BlockPage(height, blocks));
+              };
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    return server;
   }
 
   static String readMetrics(int port) {

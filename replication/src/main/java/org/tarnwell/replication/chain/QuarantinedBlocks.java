@@ -18,44 +18,59 @@ public final class QuarantinedBlocks {
   private static final int MAX_PAGE_BLOCKS = 8;
 
   private final Store liveStore;
-  private final long maxHeight;
+  private long maxHeight;
+  private long latestTimestampMs;
 
   public QuarantinedBlocks(Store liveStore) {
     this.liveStore = liveStore;
     long liveHeight = findTipHeight(liveStore, 0);
-    maxHeight =
-        liveStore.listQuarantinedStores().stream()
-            .mapToLong(store -> findTipHeight(store, liveHeight))
-            .max()
-            .orElse(0);
+    for (Store store : liveStore.listQuarantinedStores()) {
+      maxHeight = Math.max(maxHeight, findTipHeight(store, liveHeight));
+      latestTimestampMs = Math.max(latestTimestampMs, readTipTimestampMs(store, liveHeight));
+    }
   }
 
   /**
-   * Returns the blocks from fromHeight on that descend from parent. The page's tipHeight also
-   * counts a store that lacks the block at fromHeight, because its later blocks may descend from
-   * parent.
+   * Returns the blocks from fromHeight on that descend from parent. Of two branches it selects the
+   * one that the chain extended last. The page's tipHeight also counts a store that lacks the block
+   * at fromHeight, because its later blocks may descend from parent.
    *
+   * @param maxTimestampMs if a store of any branch ends with a later block, tipHeight is at least
+   *     fromHeight
    * @param liveHeight the live store's newest block; once that has caught up, no store is opened
    */
-  public BlockPage readPage(long fromHeight, Hash parent, long liveHeight) {
+  public BlockPage readPage(long fromHeight, Hash parent, long maxTimestampMs, long liveHeight) {
     long tipHeight = liveHeight;
-    BlockPage longest = new BlockPage(0, List.of());
-    if (maxHeight > liveHeight && maxHeight >= fromHeight) {
+    List<SignedBlock> selectedBlocks = List.of();
+    long selectedTimestampMs = -1;
+    if (maxHeight > liveHeight && (maxHeight >= fromHeight || latestTimestampMs > maxTimestampMs)) {
       for (Store store : liveStore.listQuarantinedStores()) {
+        long timestampMs = readTipTimestampMs(store, liveHeight);
+        if (timestampMs > maxTimestampMs) {
+          tipHeight = Math.max(tipHeight, fromHeight);
+        }
         List<SignedBlock> blocks = listBlocks(store, fromHeight);
         if (fromHeight > 1
             && !blocks.isEmpty()
             && !blocks.getFirst().block().parent().equals(parent)) {
           continue;
         }
-        long height = findTipHeight(store, fromHeight - 1);
-        tipHeight = Math.max(tipHeight, height);
-        if (!blocks.isEmpty() && height > longest.tipHeight()) {
-          longest = new BlockPage(height, blocks);
+        tipHeight = Math.max(tipHeight, findTipHeight(store, fromHeight - 1));
+        if (!blocks.isEmpty() && timestampMs > selectedTimestampMs) {
+          selectedBlocks = blocks;
+          selectedTimestampMs = timestampMs;
         }
       }
     }
-    return new BlockPage(tipHeight, longest.blocks());
+    return new BlockPage(tipHeight, selectedBlocks);
+  }
+
+  /** Returns 0 if store ends below minHeight, or its newest block is unreadable. */
+  private static long readTipTimestampMs(Store store, long minHeight) {
+    SignedBlock tip =
+        findRow(
+            store, SignedBlock.class, ChainView.createBlockKey(findTipHeight(store, minHeight)));
+    return tip == null ? 0 : tip.block().timestampMs();
   }
 
   private static List<SignedBlock> listBlocks(Store store, long fromHeight) {

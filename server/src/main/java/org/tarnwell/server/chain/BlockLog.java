@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -42,6 +43,9 @@ public final class BlockLog {
   private static final byte[] GENESIS_KEY = {'g'};
   private static final byte[] SNAPSHOT_KEY = {'s'};
   private static final byte[] OVERVIEW_KEY = {'o'};
+
+  /** The tip marker's value from the detection of a loss until the next published block. */
+  private static final Hash OUTDATED_MARKER = Hashing.hashBytes(new byte[0]);
 
   private final RocksStore store;
   private final Chain chain;
@@ -112,7 +116,7 @@ public final class BlockLog {
     isCurrent =
         !published.equals(Hash.ZERO)
             && (published.equals(Hashing.hashRecord(tip)) || published.equals(tip.parent()));
-    if (!isCurrent) {
+    if (!isCurrent && !published.equals(Hash.ZERO)) {
       markOutdated();
     }
     isUpgradeInPlace = isFromEarlierRelease;
@@ -132,11 +136,16 @@ public final class BlockLog {
     return isCurrent;
   }
 
+  /** Returns whether a restore or a loss of blocks is evident, which it is not after a reboot. */
+  boolean isOutdated() {
+    return tipMarker.readHash().equals(OUTDATED_MARKER);
+  }
+
   /** Records, also for the next start, that the log may lack published blocks. */
   void markOutdated() {
     isCurrent = false;
     isUpgradeInPlace = false;
-    tipMarker.writeHash(Hash.ZERO);
+    tipMarker.writeHash(OUTDATED_MARKER);
   }
 
   /**
@@ -179,7 +188,10 @@ public final class BlockLog {
    */
   boolean recoverQuarantinedPage() {
     long startHeight = getHeight();
-    for (Store quarantined : store.listQuarantinedStores()) {
+    List<Store> stores = new ArrayList<>(store.listQuarantinedStores());
+    // Of two branches, the one that the chain extended last was kept.
+    stores.sort(Comparator.comparingLong(BlockLog::readLastTimestampMs).reversed());
+    for (Store quarantined : stores) {
       while (getHeight() < startHeight + MAX_PAGE_BLOCKS) {
         SignedBlock signed = findIntactBlock(quarantined, getHeight() + 1);
         if (signed == null || !recoverBlock(signed)) {
@@ -188,6 +200,31 @@ public final class BlockLog {
       }
     }
     return getHeight() > startHeight;
+  }
+
+  /** Returns 0 at height 0. */
+  long getTipTimestampMs() {
+    return getHeight() == 0 ? 0 : readBlock(getHeight()).timestampMs();
+  }
+
+  /** Returns whether a store that was moved aside ends with a block later than timestampMs. */
+  boolean hasQuarantinedBlockAfter(long timestampMs) {
+    return store.listQuarantinedStores().stream()
+        .anyMatch(source -> readLastTimestampMs(source) > timestampMs);
+  }
+
+  /** Returns 0 without a block. This binary search can end early in a damaged store. */
+  private static long readLastTimestampMs(Store source) {
+    long height = 0;
+    long timestampMs = 0;
+    for (long step = 1L << 40; step > 0; step /= 2) {
+      SignedBlock signed = findIntactBlock(source, height + step);
+      if (signed != null) {
+        height += step;
+        timestampMs = signed.block().timestampMs();
+      }
+    }
+    return timestampMs;
   }
 
   private static @Nullable SignedBlock findIntactBlock(Store source, long height) {

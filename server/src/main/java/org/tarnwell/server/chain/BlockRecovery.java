@@ -14,13 +14,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.HttpClientConnection;
 import org.tarnwell.server.http.HttpConnector;
@@ -35,6 +35,10 @@ import org.tarnwell.server.runtime.Log;
  */
 final class BlockRecovery {
   private static final int HEIGHT_TIMEOUT_MS = 2000;
+
+  /** Exceeds the timeout of {@link NodeProbe}, so a node that it shows as reachable can answer. */
+  private static final int RETRY_HEIGHT_TIMEOUT_MS = 5000;
+
   private static final int PAGE_TIMEOUT_MS = 10_000;
 
   /**
@@ -43,11 +47,11 @@ final class BlockRecovery {
   private static final long TURN_NS = TimeUnit.SECONDS.toNanos(2);
 
   /** A running node whose address has changed refuses connections, but answers within this time. */
-  private static final long SIGNED_ANSWER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final int SIGNED_ANSWER_TIMEOUT_MS = 5000;
 
   private static final int MAX_CLOCK_SKEW_MINUTES = 5;
   private static final int RETRY_DELAY_MS = 250;
-  private static final int MAX_HEIGHT_BYTES = 1024;
+  private static final int TICK_MS = 250;
 
   private record SignedHeight(long height, long clockOffsetMs) {}
 
@@ -57,7 +61,10 @@ final class BlockRecovery {
   private final Path skipFile;
   private final Runnable onRecovered;
   private final Verifier verifier;
-  private final long signedAnswerDeadlineNs;
+  private final boolean isNewNetwork;
+
+  /** What remains of SIGNED_ANSWER_TIMEOUT_MS. A pause of the process counts as one tick. */
+  private int remainingAnswerTimeMs;
 
   /** An answer from an earlier start may lack the blocks that were signed since. */
   private UUID nonce = UUID.randomUUID();
@@ -67,6 +74,15 @@ final class BlockRecovery {
    * so they only extend the log after the live stores have supplied all their blocks.
    */
   private boolean includesQuarantinedStores;
+
+  /** The log's height when the chain last began to ask every node about those stores. */
+  private long quarantineQueryHeight = -1;
+
+  /** The highest block of the log that a node's live store holds. */
+  private long liveStoreHeight;
+
+  /** The operators that must show those stores, and whose nodes cannot. */
+  private final Set<Integer> legacyOperators = new TreeSet<>();
 
   /** The operators that have signed an answer since this start. */
   private final Set<Integer> signedOperators = new TreeSet<>();
@@ -80,12 +96,16 @@ final class BlockRecovery {
   /** The operators among those whose clocks differ from this host's. */
   private final Set<Integer> differingClocks = new TreeSet<>();
 
-  /** The operators whose hosts refused the last connection, and that signed no answer. */
+  /** The operators whose hosts refused the last connection. */
   private final Set<Integer> unreachable = new TreeSet<>();
 
-  /** The unsettled operators and the modification time of skipFile, as of the previous round. */
-  private List<Integer> lastUnsettled = List.of();
+  /** The operators for which a query has timed out. */
+  private final Set<Integer> slowOperators = new TreeSet<>();
 
+  /** The operators that status names as missing. */
+  private List<Integer> reportedOperators = List.of();
+
+  /** The modification time of skipFile as of the previous round. */
   private long lastSkipTimeMs;
 
   /** The operators for which the chain was waiting when skipFile was written. */
@@ -95,7 +115,7 @@ final class BlockRecovery {
 
   private final ArrayDeque<OperatorRecord> downloads = new ArrayDeque<>();
   private long provenHeight;
-  private long roundStartHeight;
+  private long roundStartHeight = -1;
   private int pendingCount;
   private String status = "the chain is asking the nodes for newer blocks";
 
@@ -113,12 +133,34 @@ final class BlockRecovery {
     this.verifier = verifier;
     this.skipFile = skipFile;
     this.onRecovered = onRecovered;
-    boolean isNewNetwork =
+    this.isNewNetwork =
         Files.isReadable(skipFile)
             && Arrays.equals(
                 Files.readAllBytes(skipFile),
                 ChainRuntime.NEW_NETWORK_MARKER.getBytes(StandardCharsets.UTF_8));
-    signedAnswerDeadlineNs = System.nanoTime() + (isNewNetwork ? 0 : SIGNED_ANSWER_TIMEOUT_NS);
+  }
+
+  /** New blocks can name a participant whose answers were refused until now. */
+  private void restartAnswerTimeout() {
+    if (isNewNetwork) {
+      return;
+    }
+    if (remainingAnswerTimeMs == 0) {
+      scheduleTick();
+    }
+    remainingAnswerTimeMs = SIGNED_ANSWER_TIMEOUT_MS;
+  }
+
+  private void scheduleTick() {
+    loop.runAfter(
+        TICK_MS,
+        TimeUnit.MILLISECONDS,
+        () -> {
+          remainingAnswerTimeMs -= TICK_MS;
+          if (remainingAnswerTimeMs > 0) {
+            scheduleTick();
+          }
+        });
   }
 
   /** Returns what the recovery waits for. */
@@ -128,7 +170,10 @@ final class BlockRecovery {
 
   RecoveryChallenge createChallenge() {
     return new RecoveryChallenge(
-        nonce, log.getHeight(), includesQuarantinedStores ? log.getTipHash() : null);
+        nonce,
+        log.getHeight(),
+        includesQuarantinedStores ? log.getTipHash() : null,
+        getMaxTimestampMs());
   }
 
   /** Throws {@link ApiException} unless a participant has signed answer since this start. */
@@ -156,8 +201,12 @@ final class BlockRecovery {
         new SignedHeight(
             Math.max(tip.chainHeight(), previous == null ? 0 : previous.height()),
             tip.timeMs() - System.currentTimeMillis()));
-    if (answer.nextBlock() != null) {
-      applyBlocks(List.of(answer.nextBlock()));
+    byte[] block = answer.nextBlock().getArray();
+    if (block.length > 0) {
+      applyBlocks(
+          List.of(
+              ApiException.parseInput(
+                  "next_block", () -> Encoding.decodeValue(SignedBlock.class, block))));
     }
   }
 
@@ -169,33 +218,61 @@ final class BlockRecovery {
   }
 
   void startRound() {
+    if (log.getHeight() > roundStartHeight) {
+      restartAnswerTimeout();
+    }
     roundStartHeight = log.getHeight();
     List<OperatorRecord> queried = isClockConfirmed() ? listUnsettled() : listWitnesses();
+    String querySuffix =
+        includesQuarantinedStores
+            ? "&" + createBlockQuery() + "&max_timestamp_ms=" + getMaxTimestampMs()
+            : "";
     pendingCount = queried.size() + 1;
     for (OperatorRecord operator : queried) {
       heights.remove(operator.id());
       differingClocks.remove(operator.id());
-      requestValue(
-          operator,
-          "/health?network_id="
-              + log.getNetworkId()
-              + "&node_key="
-              + operator.key()
-              + (includesQuarantinedStores ? "&" + createBlockQuery() : ""),
-          Liveness.class,
-          MAX_HEIGHT_BYTES,
-          HEIGHT_TIMEOUT_MS,
-          response -> {
-            Liveness health = response == null ? findSignedHealth(operator.id()) : response;
-            if (health != null) {
-              heights.put(operator.id(), health.chainHeight());
-              downloads.add(operator);
-              recordClock(operator.id(), health.timeMs());
-            }
-            finishQuery();
-          });
+      boolean isSlow =
+          slowOperators.contains(operator.id()) && !skippedOperators.contains(operator.id());
+      new HeightQuery(
+              connector,
+              log,
+              operator,
+              isSlow ? RETRY_HEIGHT_TIMEOUT_MS : HEIGHT_TIMEOUT_MS,
+              result -> recordResult(operator, result))
+          .requestHealth(querySuffix);
     }
     finishQuery();
+  }
+
+  private void recordResult(OperatorRecord operator, HeightQuery.Result result) {
+    unreachable.remove(operator.id());
+    if (result.lastResponse().isConnectionRefused()) {
+      unreachable.add(operator.id());
+    } else if (result.lastResponse().isTimeout()) {
+      slowOperators.add(operator.id());
+    }
+    Liveness health = result.health();
+    Liveness signed = findSignedHealth(operator.id());
+    legacyOperators.remove(operator.id());
+    if (signed != null && (health == null || result.ignoresParameters())) {
+      health = signed;
+    } else if (result.ignoresParameters() && includesQuarantinedStores && log.isOutdated()) {
+      legacyOperators.add(operator.id());
+    }
+    if (health != null) {
+      heights.put(operator.id(), health.chainHeight());
+      downloads.add(operator);
+      recordClock(operator.id(), health.timeMs());
+    }
+    finishQuery();
+  }
+
+  /**
+   * Returns the time after which no store that was moved aside may hold a block. A live store that
+   * holds the log's newest block selects the branch, however late another one ends.
+   */
+  private long getMaxTimestampMs() {
+    return log.getHeight() > liveStoreHeight ? log.getTipTimestampMs() : Long.MAX_VALUE;
   }
 
   private String createBlockQuery() {
@@ -204,8 +281,15 @@ final class BlockRecovery {
         + (includesQuarantinedStores ? "&parent=" + log.getTipHash() : "");
   }
 
-  /** Discards the answers, which covered only the live stores. */
+  /** Discards the answers, which covered only the live stores, or referred to a shorter log. */
   private void includeQuarantinedStores() {
+    if (!includesQuarantinedStores) {
+      liveStoreHeight =
+          heights.values().stream()
+              .filter(height -> height <= log.getHeight())
+              .reduce(0L, Math::max);
+    }
+    quarantineQueryHeight = log.getHeight();
     includesQuarantinedStores = true;
     nonce = UUID.randomUUID();
     signedHeights.clear();
@@ -216,7 +300,10 @@ final class BlockRecovery {
   /** Returns the participants that may hold a block which the log lacks. */
   private List<OperatorRecord> listUnsettled() {
     return listWitnesses().stream()
-        .filter(operator -> heights.getOrDefault(operator.id(), Long.MAX_VALUE) > log.getHeight())
+        .filter(
+            operator ->
+                heights.getOrDefault(operator.id(), Long.MAX_VALUE) > log.getHeight()
+                    || legacyOperators.contains(operator.id()))
         .toList();
   }
 
@@ -254,24 +341,24 @@ final class BlockRecovery {
 
   private void downloadPage(OperatorRecord operator, long turnEndNs) {
     long heightBefore = log.getHeight();
-    requestValue(
-        operator,
-        "/v1/blocks?" + createBlockQuery(),
-        BlockPage.class,
-        HttpClientConnection.MAX_PAGE_BYTES,
-        PAGE_TIMEOUT_MS,
-        page -> {
-          if (page != null) {
-            applyBlocks(page.blocks());
-          }
-          if (log.getHeight() > heightBefore
-              && log.getHeight() < heights.getOrDefault(operator.id(), 0L)
-              && System.nanoTime() - turnEndNs < 0) {
-            downloadPage(operator, turnEndNs);
-          } else {
-            startTurn();
-          }
-        });
+    connector
+        .createConnection(operator.apiUrl(), HttpClientConnection.MAX_PAGE_BYTES)
+        .sendGetAndClose(
+            "/v1/blocks?" + createBlockQuery(),
+            PAGE_TIMEOUT_MS,
+            response -> {
+              BlockPage page = response.findValue(BlockPage.class);
+              if (page != null) {
+                applyBlocks(page.blocks());
+              }
+              if (log.getHeight() > heightBefore
+                  && log.getHeight() < heights.getOrDefault(operator.id(), 0L)
+                  && System.nanoTime() - turnEndNs < 0) {
+                downloadPage(operator, turnEndNs);
+              } else {
+                startTurn();
+              }
+            });
   }
 
   private void applyBlocks(List<SignedBlock> blocks) {
@@ -308,12 +395,11 @@ final class BlockRecovery {
     long skipTimeMs = skipFile.toFile().lastModified();
     boolean isTouched = skipTimeMs != lastSkipTimeMs && skipTimeMs != 0;
     if (isTouched) {
-      skippedOperators.addAll(lastUnsettled);
+      skippedOperators.addAll(reportedOperators);
     }
     boolean skipsNodes = canSkipNodes(unsettled);
     boolean skipsClocks = isTouched && isWaitingForClocks;
     isWaitingForClocks = false;
-    lastUnsettled = unsettled;
     lastSkipTimeMs = skipTimeMs;
     if (hasGap && (Files.exists(skipFile) || heights.keySet().containsAll(unsettled))) {
       String reason =
@@ -327,20 +413,25 @@ final class BlockRecovery {
         && log.recoverQuarantinedPage()) {
       recoverQuarantinedBlocks();
     } else if (!skipsNodes && !log.isCurrent() && !unsettled.isEmpty()) {
-      waitForNodes(
-          describeMissingNodes(
-              "the host has rebooted, or the data directory is empty or older than the last block"
-                  + " that this host published",
-              "all",
-              unsettled));
+      waitForOperators(
+          "the host has rebooted, or the data directory is empty or older than the last block"
+              + " that this host published",
+          "all",
+          unsettled);
     } else if (!skipsNodes && 2 * heights.size() < listWitnesses().size()) {
-      waitForNodes(
-          describeMissingNodes(
-              "under half of the participants have answered", "enough", unsettled));
-    } else if (!log.isCurrent() && !includesQuarantinedStores) {
+      waitForOperators("under half of the participants have answered", "enough", unsettled);
+    } else if (!log.isCurrent() && quarantineQueryHeight != log.getHeight()) {
       includeQuarantinedStores();
+    } else if (includesQuarantinedStores && log.hasQuarantinedBlockAfter(getMaxTimestampMs())) {
+      reportedOperators = List.of();
+      waitForNodes(
+          ("a before-restore-* of the chain holds a block that was signed later than the block of"
+                  + " height=%d, on another branch or above a gap; move the stores of the branch to"
+                  + " discard out of every data directory, and restore the chain again")
+              .formatted(log.getHeight()));
     } else if (!skipsClocks && !isClockConfirmed()) {
       isWaitingForClocks = true;
+      reportedOperators = List.of();
       waitForNodes(
           ("the clocks of operators=%s differ from this host's by over %d minutes, and this host's"
                   + " clock is %d hours ahead of the newest block; every ledger takes its time from"
@@ -362,20 +453,43 @@ final class BlockRecovery {
    * while the chain waited for that node refers to it.
    */
   private boolean canSkipNodes(List<Integer> unsettled) {
-    boolean areAnswersOverdue = System.nanoTime() - signedAnswerDeadlineNs >= 0;
     return Files.exists(skipFile)
         && unsettled.stream()
             .allMatch(
                 id ->
-                    (areAnswersOverdue && unreachable.contains(id))
+                    (remainingAnswerTimeMs == 0
+                            && unreachable.contains(id)
+                            && !signedOperators.contains(id))
                         || skippedOperators.contains(id));
   }
 
-  private String describeMissingNodes(String cause, String quantity, List<Integer> operators) {
-    return ("%s, so the chain signs nothing above height=%d until %s nodes of operators=%s have shown"
-            + " their newest blocks; start them, or, if they are gone for good or no block after that"
-            + " height was signed, create or touch the file %s in the data directory")
-        .formatted(cause, log.getHeight(), quantity, operators, ChainRuntime.SKIP_FILE);
+  private void waitForOperators(String cause, String quantity, List<Integer> operators) {
+    reportedOperators = operators;
+    String reason =
+        ("%s, so the chain signs nothing above height=%d until %s nodes of operators=%s have shown"
+                + " their newest blocks; start them, or, if they are gone for good or no block after that"
+                + " height was signed, create or touch the file %s in the data directory")
+            .formatted(cause, log.getHeight(), quantity, operators, ChainRuntime.SKIP_FILE);
+    if (!legacyOperators.isEmpty()) {
+      reason +=
+          "; the nodes of "
+              + legacyOperators
+              + " run release 0.3.0, and show the blocks in"
+              + " their before-restore-* and store-corrupt-* only after an upgrade";
+    }
+    List<Integer> ahead =
+        operators.stream().filter(id -> heights.getOrDefault(id, 0L) > log.getHeight()).toList();
+    if (!ahead.isEmpty()) {
+      reason +=
+          "; the nodes of "
+              + ahead
+              + " report later blocks but have supplied none that extends"
+              + " this log, which may follow a discarded branch";
+    }
+    if (lastSkipTimeMs != 0) {
+      reason += "; the file predates this report, so touch it again to skip these nodes";
+    }
+    waitForNodes(reason);
   }
 
   private void waitForNodes(String next) {
@@ -384,28 +498,5 @@ final class BlockRecovery {
       status = next;
       Log.logWarning("chain_waiting_for_nodes", status);
     }
-  }
-
-  /** callback runs as a later event, with null after any failure. */
-  private <T> void requestValue(
-      OperatorRecord operator,
-      String path,
-      Class<T> type,
-      int maxBytes,
-      int timeoutMs,
-      Consumer<@Nullable T> callback) {
-    HttpClientConnection connection = connector.createConnection(operator.apiUrl(), maxBytes);
-    connection.sendGet(
-        path,
-        timeoutMs,
-        response -> {
-          connection.close();
-          if (response.isConnectionRefused() && !signedOperators.contains(operator.id())) {
-            unreachable.add(operator.id());
-          } else {
-            unreachable.remove(operator.id());
-          }
-          callback.accept(response.findValue(type));
-        });
   }
 }

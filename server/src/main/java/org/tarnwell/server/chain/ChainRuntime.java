@@ -1,5 +1,6 @@
 package org.tarnwell.server.chain;
 
+import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.NodeUrlPolicy;
+import org.tarnwell.client.WireFormat;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -43,6 +45,9 @@ import org.tarnwell.settlement.GenesisOperator;
 public final class ChainRuntime {
   /** The JSON form of a transaction is several times its binary limit. */
   private static final int MAX_BODY_BYTES = 8 * Limits.MAX_TRANSACTION_BYTES;
+
+  /** A recovery answer carries a block. This is ten times the transactions of a default block. */
+  private static final int MAX_ANSWER_BYTES = 16 << 20;
 
   /** In the data directory, it lets one start proceed without the nodes that do not answer. */
   public static final String SKIP_FILE = "skip-unreachable-nodes";
@@ -115,6 +120,7 @@ public final class ChainRuntime {
                 MAX_BODY_BYTES,
                 true),
             this::handleExchange);
+    listener.setBodyLimit(this::getMaxBodyBytes);
     this.intervalNanos = TimeUnit.MILLISECONDS.toNanos(genesis.blockIntervalMs());
 
     api.addRoutes(router);
@@ -144,6 +150,14 @@ public final class ChainRuntime {
             this::startProducing);
     loop.deferEvent(recovery::startRound);
     Log.logInfo("chain_started", "height=" + log.getHeight() + " listen=" + config.listen());
+  }
+
+  private int getMaxBodyBytes(HttpRequest request) {
+    return recovery != null
+            && request.uri().equals(RecoveryAnswer.PATH)
+            && WireFormat.BINARY.getMediaType().equals(request.headers().get("content-type"))
+        ? MAX_ANSWER_BYTES
+        : MAX_BODY_BYTES;
   }
 
   /** Until the log is known to be current, a fact or a tip height could be false. */

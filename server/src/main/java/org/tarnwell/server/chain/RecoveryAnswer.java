@@ -1,19 +1,19 @@
 package org.tarnwell.server.chain;
 
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.encoding.Bytes;
 
 /**
  * A node's answer to a {@link RecoveryChallenge}, for a chain that cannot connect to that node.
  *
  * @param signature by tip.nodeKey, over tip
- * @param nextBlock the child of the chain's newest block, if the node holds it
+ * @param nextBlock the encoded child of the chain's newest block, or empty. The chain decodes it
+ *     only after it has checked signature.
  */
-public record RecoveryAnswer(Tip tip, Signature signature, @Nullable SignedBlock nextBlock) {
+public record RecoveryAnswer(Tip tip, Signature signature, Bytes nextBlock) {
   public static final String PATH = "/v1/recovery/answers";
 
   /** The node's newest block and its wall clock. */

@@ -7,10 +7,12 @@ import org.tarnwell.protocol.crypto.Hash;
 /**
  * What a starting chain asks the nodes to answer.
  *
- * @param nonce differs at each start, and once parent is set
+ * @param nonce differs at each start, and whenever the chain discards the answers
  * @param chainHeight the newest block that the chain holds
  * @param parent that block's hash, once the stores that were moved aside count too
+ * @param maxTimestampMs a node is ahead if such a store ends with a later block, of any branch
  */
-public record RecoveryChallenge(UUID nonce, long chainHeight, @Nullable Hash parent) {
+public record RecoveryChallenge(
+    UUID nonce, long chainHeight, @Nullable Hash parent, long maxTimestampMs) {
   public static final String PATH = "/v1/recovery";
 }

@@ -44,7 +44,11 @@ public final class HttpClientConnection implements AutoCloseable {
    * @param status 0 if the connection failed or the request timed out
    * @param failure why status is 0
    */
-  public record Response(int status, Bytes body, String failure) {
+  public record Response(int status, HttpHeaders headers, Bytes body, String failure) {
+    private Response(String failure) {
+      this(0, EmptyHttpHeaders.INSTANCE, Bytes.EMPTY, failure);
+    }
+
     /** Returns whether connecting failed with ECONNREFUSED, as it does if no server listens. */
     public boolean isConnectionRefused() {
       return failure.equals(CONNECTION_REFUSED);
@@ -118,11 +122,22 @@ public final class HttpClientConnection implements AutoCloseable {
     sendRequest(HttpMethod.GET, path, new byte[0], timeoutMs, callback);
   }
 
+  /** Like {@link #sendGet}, and closes the connection before callback runs. */
+  public void sendGetAndClose(String path, long timeoutMs, Consumer<Response> callback) {
+    sendGet(
+        path,
+        timeoutMs,
+        response -> {
+          close();
+          callback.accept(response);
+        });
+  }
+
   /** Sends a binary request. callback runs as a later event. */
   public void sendRequest(
       HttpMethod method, String path, byte[] body, long timeoutMs, Consumer<Response> callback) {
     if (target == null) {
-      loop.deferEvent(() -> callback.accept(new Response(0, Bytes.EMPTY, "the URL is invalid")));
+      loop.deferEvent(() -> callback.accept(new Response("the URL is invalid")));
       return;
     }
     FullHttpRequest request =
@@ -193,7 +208,7 @@ public final class HttpClientConnection implements AutoCloseable {
 
   private void closeChannel(String failure) {
     discardChannel();
-    completeRequest(new Response(0, Bytes.EMPTY, failure));
+    completeRequest(new Response(failure));
   }
 
   private void discardChannel() {
@@ -250,6 +265,7 @@ public final class HttpClientConnection implements AutoCloseable {
         completeRequest(
             new Response(
                 response.status().code(),
+                response.headers(),
                 Bytes.wrapArray(ByteBufUtil.getBytes(response.content())),
                 ""));
         if (response.decoderResult().isFailure() || !HttpUtil.isKeepAlive(response)) {

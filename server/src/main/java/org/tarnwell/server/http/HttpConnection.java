@@ -48,6 +48,7 @@ final class HttpConnection {
   private ByteArrayOutputStream receivedBody = new ByteArrayOutputStream(0);
   private @Nullable ApiException refusal;
   private @Nullable Runnable closeHandler;
+  private int maxBodyBytes;
   private int reservedBytes;
   private boolean busy;
   private boolean closing;
@@ -122,6 +123,7 @@ final class HttpConnection {
   }
 
   void beginRequest(HttpRequest request, int headBytes) {
+    maxBodyBytes = listener.getMaxBodyBytes(request);
     requireBodyWithinLimit(HttpUtil.getContentLength(request, 0L));
     if (pipelined.size() >= MAX_PIPELINED_REQUESTS) {
       throw new ApiException(
@@ -167,10 +169,10 @@ final class HttpConnection {
   }
 
   private void requireBodyWithinLimit(long bytes) {
-    if (bytes > listener.getMaxBodyBytes()) {
+    if (bytes > maxBodyBytes) {
       throw new ApiException(
           ProblemCode.TOO_LARGE,
-          "body has at least " + bytes + " bytes; the limit is " + listener.getMaxBodyBytes());
+          "body has at least " + bytes + " bytes; the limit is " + maxBodyBytes);
     }
   }
 

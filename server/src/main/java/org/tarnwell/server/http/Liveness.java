@@ -8,6 +8,9 @@ import org.tarnwell.protocol.encoding.Since;
  * @param timeMs the host's wall clock, with which a starting chain checks its own
  */
 public record Liveness(long chainHeight, @Since(3) long timeMs) {
+  /** In the response of /health, it repeats the node_key that the node has checked. */
+  public static final String NODE_KEY_HEADER = "tarnwell-node-key";
+
   public Liveness(long chainHeight) {
     this(chainHeight, System.currentTimeMillis());
   }

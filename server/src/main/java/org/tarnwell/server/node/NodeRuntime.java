@@ -230,7 +230,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
    */
   private void handleBlocks(Exchange exchange) {
     long fromHeight = ChainApi.parseFromHeight(exchange);
-    BlockPage page = recoveryBlocks.readPage(fromHeight, parseParent(exchange));
+    BlockPage page = recoveryBlocks.readPage(fromHeight, parseParent(exchange), Long.MAX_VALUE);
     long tipHeight = page.tipHeight();
     List<SignedBlock> blocks = page.blocks();
     if (blocks.isEmpty() && fromHeight < tipHeight) {
@@ -259,10 +259,17 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
           "this is not the node with node_key=" + nodeKey + " in network_id=" + networkId);
     }
     Hash parent = parseParent(exchange);
+    long maxTimestampMs =
+        exchange.parseQueryParameter("max_timestamp_ms", Long::parseLong).orElse(Long.MAX_VALUE);
     long height =
         parent == null
             ? node.getChainHeight()
-            : recoveryBlocks.readPage(ChainApi.parseFromHeight(exchange), parent).tipHeight();
+            : recoveryBlocks
+                .readPage(ChainApi.parseFromHeight(exchange), parent, maxTimestampMs)
+                .tipHeight();
+    if (nodeKey != null) {
+      exchange.setHeader(Liveness.NODE_KEY_HEADER, nodeKey.toString());
+    }
     exchange.sendResponse(200, Liveness.class, new Liveness(height));
   }
 

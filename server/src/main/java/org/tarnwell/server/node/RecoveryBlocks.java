@@ -18,10 +18,10 @@ final class RecoveryBlocks {
   }
 
   /** With a parent, also searches the stores that were moved aside for its descendants. */
-  BlockPage readPage(long fromHeight, @Nullable Hash parent) {
+  BlockPage readPage(long fromHeight, @Nullable Hash parent, long maxTimestampMs) {
     long liveHeight = node.getChainHeight();
     return parent == null || fromHeight <= liveHeight
         ? new BlockPage(liveHeight, node.getQueries().listBlocks(fromHeight))
-        : quarantined.readPage(fromHeight, parent, liveHeight);
+        : quarantined.readPage(fromHeight, parent, maxTimestampMs, liveHeight);
   }
 }

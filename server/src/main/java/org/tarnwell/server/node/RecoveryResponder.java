@@ -1,11 +1,11 @@
 package org.tarnwell.server.node;
 
 import io.netty.handler.codec.http.HttpMethod;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.server.chain.RecoveryAnswer;
@@ -18,6 +18,7 @@ import org.tarnwell.server.runtime.CoreLoop;
 final class RecoveryResponder {
   private static final int MAX_RESPONSE_BYTES = 64 << 10;
   private static final int TIMEOUT_MS = 10_000;
+  private static final int UPLOAD_TIMEOUT_MS = 30_000;
   private static final int PAUSE_MS = 1000;
 
   private final CoreLoop loop;
@@ -54,32 +55,39 @@ final class RecoveryResponder {
           if (challenge == null || challenge.chainHeight() <= previousHeight) {
             pauseAnswers();
           } else {
-            sendAnswer(challenge);
+            answerChallenge(challenge, previousHeight < 0);
           }
         });
   }
 
-  private void sendAnswer(RecoveryChallenge challenge) {
-    BlockPage page = recoveryBlocks.readPage(challenge.chainHeight() + 1, challenge.parent());
+  private void answerChallenge(RecoveryChallenge challenge, boolean isFirstAnswer) {
+    BlockPage page =
+        recoveryBlocks.readPage(
+            challenge.chainHeight() + 1, challenge.parent(), challenge.maxTimestampMs());
     RecoveryAnswer.Tip tip =
         new RecoveryAnswer.Tip(
             challenge.nonce(), signer.getPublicKey(), page.tipHeight(), System.currentTimeMillis());
-    List<SignedBlock> blocks = page.blocks();
-    RecoveryAnswer answer =
-        new RecoveryAnswer(
-            tip, signer.signRecord(tip), blocks.isEmpty() ? null : blocks.getFirst());
+    if (page.blocks().isEmpty()) {
+      sendAnswer(tip, Bytes.EMPTY, this::pauseAnswers);
+    } else if (isFirstAnswer) {
+      // The chain must learn that this node is ahead even if the block's upload is slow or refused.
+      sendAnswer(tip, Bytes.EMPTY, () -> answerChallenge(challenge, false));
+    } else {
+      sendAnswer(
+          tip,
+          Bytes.wrapArray(Encoding.encodeValue(SignedBlock.class, page.blocks().getFirst())),
+          () -> requestChallenge(challenge.chainHeight()));
+    }
+  }
+
+  private void sendAnswer(RecoveryAnswer.Tip tip, Bytes nextBlock, Runnable onResponse) {
     connection.sendRequest(
         HttpMethod.POST,
         RecoveryAnswer.PATH,
-        Encoding.encodeValue(RecoveryAnswer.class, answer),
-        TIMEOUT_MS,
-        _ -> {
-          if (blocks.isEmpty()) {
-            pauseAnswers();
-          } else {
-            requestChallenge(challenge.chainHeight());
-          }
-        });
+        Encoding.encodeValue(
+            RecoveryAnswer.class, new RecoveryAnswer(tip, signer.signRecord(tip), nextBlock)),
+        nextBlock.equals(Bytes.EMPTY) ? TIMEOUT_MS : UPLOAD_TIMEOUT_MS,
+        _ -> onResponse.run());
   }
 
   private void pauseAnswers() {

@@ -1,0 +1,15 @@
+# Skipping the only holder of a block forks the chain
+
+**Status:** open. No fix is possible while a chain can go on without a node.
+
+**Found by** the chain's developers, as a limit of [the recovery](bug-j10-chain-rollback.md).
+
+**How it shows.** The chain has lost blocks, and the administrator skips every node that holds them, in a live or a replaced store. The chain signs other blocks at those heights.
+A file from before the start also skips a moved node that sends no answer for 5 s, such as one of 0.3.0.
+
+**Cause.** A silent node looks the same whether or not it holds a newer block. Without the skip file the chain waits for it.
+
+**Options.** Without a skip file, one vanished operator would stop a rebooted chain for good, because only blocks depose it.
+Leaving a gap in the heights needs a new format, and loses the same transactions. Publishing a block only after most nodes have stored it is a new protocol, and fails as soon as most are skipped.
+
+**Test.** `ChainRecoveryTest.skippingTheOnlyHolderOfABlockSignsNoSecondBlock`, expected to fail.
