@@ -1,6 +1,6 @@
 # A delayed recovery reinstalls a key that the signing key has installed and replaced
 
-**Status:** open.
+**Status:** open if a participant is dishonest, runs 0.3.0, or admits the recovery before it has the replacement. Fixed for a recovery that is delayed on its way to current nodes.
 
 **Found by** an independent tester of the SDKs, who saw one key installed twice in 7 of 32 races. A developer repeated it on real processes.
 
@@ -9,15 +9,21 @@ The recovery key still controls the wallet.
 
 **Cause.** The SDKs check the history before they sign. Only the recovery key can use up the id of a recovery, and the ledger accepts any earlier key.
 
-**Why it is open.** No client can withdraw the signature. If the signing key could, so could a thief.
-The ledger would have to remember former keys and refuse them, which changes the state's format and the rules of replay. That was not attempted, because no time was left to test it.
+**Fix.** The history index also finds a rotation by its wallet and key. No node admits a recovery to a key that the index has, unless that is the signing key. A member drops one that it has escalated once the key is replaced.
+A thief who sees the recovery cannot block it that way: he can install A, but only A can replace itself. The state and the rules of replay are unchanged.
 
-These options need no new rule. They were examined, and none was built:
+**Failed attempt.** The leader also dropped such a recovery when a member forwarded it. That closed the remaining case for an honest leader.
+But in the simulator, with the check disabled on the members as in 0.3.0, they accused the honest operator of censorship, and the chain seized its stake (`HealthyOperatorsAreNeverDeposed`, 3 of 3 scenarios).
+Any wallet's owner could cause that during a rolling upgrade. A rule of the state machine would need a new format, and a stop of the whole network.
+
+These options for clients were examined, and not built:
 
 | option | defect |
 | --- | --- |
-| Recover to a temporary key, which checks the history and rotates to A | A is never reinstalled, but an interrupted or delayed recovery leaves a signing key that nobody has stored, even where A alone was installed. |
-| Derive one id from A's seed, for both signers | A thief who sees the recovery in flight can use up its id. |
-| The leader searches the wallet's recent entries, and does not propose the recovery | Members of 0.3.0, and those without these entries, would take that for censorship. |
+| Recover to a temporary key, which checks the history and rotates to A | An interrupted or delayed recovery leaves a signing key that nobody has stored. |
+| Derive a rotation's id from A, and let a recovery use up that id first | A permanent gap refuses derived ids, so [no key could be replaced](bug-gap-blocks-first-rotation.md) after one. |
 
-**Test.** "a delayed recovery does not reinstall a key that the signing key has installed and replaced" in `sdk-typescript/test/key-sequences.test.ts` is expected to fail.
+**Cost.** One index entry per rotation. Rotations that 0.3.0 indexed have none. TypeScript reports the refused recovery as `unknown`, with the refusal as its cause; Java fails with `UNAUTHORIZED`.
+
+**Tests.** "a delayed recovery does not reinstall a key that the signing key has installed and replaced" in `sdk-typescript/test/key-sequences.test.ts` failed before the fix, on real processes. `CallScenariosTest` covers a restart, an escalated recovery and the thief.
+`CallScenariosTest.forwardedRecoveryDoesNotReinstallAReplacedKey` is marked as expected to fail.

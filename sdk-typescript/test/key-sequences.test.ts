@@ -16,7 +16,6 @@ import {
   type WalletKey,
 } from "../src/index.js";
 import { Cluster } from "./cluster.js";
-import { expectFailure } from "./expected-failure.js";
 import { sendRawAction } from "./raw-requests.js";
 
 const KEY_COUNT = 5;
@@ -108,7 +107,12 @@ async function checkSequence(steps: (typeof SEQUENCES)[number], ledger: number):
       finishDelayedRotation = async () => {
         events.emit("release");
         const outcome = await call;
-        if (isRecovery ? recoveryCount === earlierRecoveryCount : signerKey === currentKey) {
+        if (isRecovery && installedKeys.has(key) && key !== currentKey) {
+          assert.ok(
+            outcome === "unknown" || outcome === "conflict" || recoveryCount > earlierRecoveryCount,
+            message,
+          );
+        } else if (isRecovery ? recoveryCount === earlierRecoveryCount : signerKey === currentKey) {
           assert.equal(outcome, "completed", message);
           recordRotation(key, isRecovery);
         } else if (!isRecovery) {
@@ -152,12 +156,11 @@ test("a delayed recovery does not reinstall a key that the signing key has insta
       return fetch(url, init);
     },
   });
-  await formatOutcome(new Wallet(slowClient, expectedRecoveryKey).rotateKey(replacedKey));
+  const result = await new Wallet(slowClient, expectedRecoveryKey).rotateKey(replacedKey);
+  assert.match(`${result.status === "unknown" && result.cause}`, /recover to a new key/);
   assert.deepEqual(await rotations, ["completed", "completed"]);
   const { keys } = await new Wallet(client, expectedRecoveryKey).getHistory({ limit: 0 });
-  await expectFailure("delayed-recovery-reinstalls-rotated-key", () =>
-    assert.notEqual(keys.signingKey, getKeyInfo(replacedKey).publicKey),
-  );
+  assert.equal(keys.signingKey, getKeyInfo(currentKey).publicKey);
 });
 
 /** Returns the wallet of `key`, whose signing key is replaced before its first call of callKind. */

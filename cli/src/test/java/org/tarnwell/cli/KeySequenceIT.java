@@ -227,7 +227,8 @@ class KeySequenceIT {
     }
 
     /**
-     * Only a later recovery invalidates a recovery. Any other rotation needs its signer's right.
+     * A later recovery, or the replacement of its key, invalidates a recovery. Any other rotation
+     * needs its signer's right.
      */
     private void deliverRotation() {
       if (delayedRotations.isEmpty()) {
@@ -240,6 +241,7 @@ class KeySequenceIT {
       }
       if (delayed.signer().equals(recoveryKey)
           ? delayed.recoveryCount() == recoveryCount
+              && (delayed.key().equals(currentKey) || !installedKeys.contains(delayed.key()))
           : delayed.signer().equals(currentKey)) {
         recordRotation(delayed.signer(), delayed.key());
       }

@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -311,6 +312,82 @@ class CallScenariosTest {
     }
 
     assertThat(events).contains("escalation_overdue");
+  }
+
+  @Test
+  void noParticipantAdmitsARecoveryToAReplacedKeyAfterARestart() {
+    Call submit = new Call.Submit(signRecoveryToStranger());
+    installAndReplaceStranger();
+    scenario.faults.killNode(1, Scenario.UNTIL_HEALED);
+    scenario.simulation.runBlocks(1);
+    scenario.faults.healAll();
+    scenario.simulation.runBlocks(2);
+
+    assertProblem(callNode(0, submit), ProblemCode.UNAUTHORIZED);
+    List<List<Answer>> answers =
+        scenario.listMembers().stream().map(member -> escalateCall(member, submit)).toList();
+    scenario.simulation.runBlocks(5);
+
+    answers.forEach(answer -> assertProblem(answer.getFirst(), ProblemCode.UNAUTHORIZED));
+    assertThat(scenario.getEpoch().epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void thiefCannotBlockARecoveryByInstallingItsKey() {
+    SignedRequest recovery = signRecoveryToStranger();
+    submitRequest(owner, new UUID(15, 2), new Action.SetSigningKey(stranger.getPublicKey()));
+    assertThat(callNode(0, new Call.Submit(recovery))).isInstanceOf(Answer.Outcome.class);
+  }
+
+  @Test
+  void membersDropAnEscalatedRecoveryOnceItsKeyIsReplaced() {
+    SignedRequest recovery = signRecoveryToStranger();
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Forward);
+    submitRequest(owner, new UUID(15, 2), new Action.SetSigningKey(stranger.getPublicKey()));
+    scenario.listMembers().forEach(member -> escalateCall(member, new Call.Submit(recovery)));
+    scenario.simulation.runBlocks(0.005);
+    assertThat(submitRequest(stranger, new UUID(15, 3), new Action.SetSigningKey(wallet.key())))
+        .isInstanceOf(Answer.Outcome.class);
+    scenario.simulation.runBlocks(0.5);
+    scenario.world.getNetwork().getDropFilters().clear();
+    scenario.simulation.runBlocks(5);
+
+    assertProblem(
+        callNode(0, new Call.GetOutcome(wallet.key(), recovery.request().id())),
+        ProblemCode.NOT_FOUND);
+    assertThat(scenario.getEpoch().epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void forwardedRecoveryDoesNotReinstallAReplacedKey() {
+    SignedRequest recovery = signRecoveryToStranger();
+    installAndReplaceStranger();
+    scenario.injectMessage(1, 0, new PeerMessage.Forward(0, List.of(recovery), List.of()));
+    scenario.simulation.runBlocks(1);
+
+    Answer outcome = callNode(0, new Call.GetOutcome(wallet.key(), recovery.request().id()));
+    expectFailure(
+        "delayed-recovery-reinstalls-rotated-key",
+        () -> assertThat(outcome).isNotInstanceOf(Answer.Outcome.class));
+  }
+
+  private SignedRequest signRecoveryToStranger() {
+    Signer recovery = scenario.world.createWalletSigner(0, 76);
+    submitRequest(owner, new UUID(15, 0), new Action.SetRecoveryKey(recovery.getPublicKey()));
+    return SignedRequest.signRequest(
+        recovery,
+        createRequest(
+            WalletKeys.createRecoveryId(new UUID(15, 1)),
+            new Action.SetSigningKey(stranger.getPublicKey())));
+  }
+
+  private void installAndReplaceStranger() {
+    assertThat(
+            submitRequest(
+                owner, new UUID(15, 2), new Action.SetSigningKey(stranger.getPublicKey())))
+        .isInstanceOf(Answer.Outcome.class);
+    assertThat(submitRequest(stranger, new UUID(15, 3), new Action.SetSigningKey(wallet.key())))
+        .isInstanceOf(Answer.Outcome.class);
   }
 
   @Test

@@ -412,6 +412,13 @@ public final class CallHandler {
     if (location == null && HistoryGap.mayHoldId(context, log, key.id())) {
       return createUnavailable("this node is fetching the history of ledger=" + log.getLedgerId());
     }
+    // The leader still includes one that a member forwards, or older members would accuse it.
+    if (location == null && log.isObsoleteRecovery(signed)) {
+      return Answer.Problem.createProblem(
+          ProblemCode.UNAUTHORIZED,
+          "the recovery's key has been replaced as the signing key of wallet=%s; recover to a new key"
+              .formatted(signed.request().wallet()));
+    }
     if (location == null && !leadership.isLeading()) {
       Admission admission = checkRequest(signed);
       if (admission != Admission.APPLIED) {

@@ -103,6 +103,13 @@ public final class Escalations {
             && (entry.type() == EntryType.SIGNING_KEY_SET
                 || entry.type() == EntryType.RECOVERY_KEY_SET)) {
           restartTimers(entry);
+          requests
+              .keySet()
+              .removeIf(
+                  signed ->
+                      signed.request().wallet().key().equals(entry.wallet())
+                          && log.isObsoleteRecovery(signed));
+          paused.retainAll(requests.keySet());
         }
       }
     }

@@ -26,6 +26,7 @@ public final class HistoryIndex {
   private static final long HISTORY_KEYS = -1;
 
   private static final long CREDIT_KEYS = -2;
+  private static final long ROTATION_KEYS = -3;
 
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -35,7 +36,8 @@ public final class HistoryIndex {
     HISTORY,
     REQUEST,
     CREDIT,
-    REFUND
+    REFUND,
+    SIGNING_KEY
   }
 
   private interface EntrySink {
@@ -145,6 +147,10 @@ public final class HistoryIndex {
               location);
           entryCount++;
         }
+        if (entry.type() == EntryType.SIGNING_KEY_SET && counterparty != null) {
+          sink.addEntry(createRotationKey(entry.wallet(), counterparty.key()), 0, location);
+          entryCount++;
+        }
       }
     }
     return entryCount;
@@ -171,6 +177,20 @@ public final class HistoryIndex {
                 && entry.id().equals(call.id())
                 && entry.wallet().equals(call.wallet())
                 && (counterparty == null || counterparty.equals(entry.counterparty())));
+  }
+
+  /** Returns whether a rotation installed signingKey. Release 0.3.0 indexed no rotations. */
+  public boolean hasRotation(PublicKey wallet, PublicKey signingKey) {
+    return findEarliest(
+            createRotationKey(wallet, signingKey),
+            _ -> true,
+            result ->
+                result instanceof Result.WalletEntry entry
+                    && entry.type() == EntryType.SIGNING_KEY_SET
+                    && entry.wallet().equals(wallet)
+                    && entry.counterparty() != null
+                    && entry.counterparty().key().equals(signingKey))
+        != null;
   }
 
   public @Nullable Location findCredit(CreditKey credit) {
@@ -274,6 +294,12 @@ public final class HistoryIndex {
   private IndexKey createCreditKey(CreditKey credit) {
     return new IndexKey(
         CREDIT_KEYS, ((long) credit.source() << 40) + credit.sequence(), (int) seed);
+  }
+
+  private IndexKey createRotationKey(PublicKey wallet, PublicKey signingKey) {
+    int variant = Role.SIGNING_KEY.ordinal();
+    return new IndexKey(
+        ROTATION_KEYS, hashKey(signingKey, variant), (int) hashKey(wallet, variant));
   }
 
   private int hashAddress(Address address) {
