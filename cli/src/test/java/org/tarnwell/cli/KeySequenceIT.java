@@ -11,10 +11,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -125,35 +125,28 @@ class KeySequenceIT {
         if (!currentKey.equals(firstKey)) {
           requireCompleted(current.withdrawFunds(UUID.randomUUID(), AMOUNT));
         }
-        repeatDeposit(depositId, firstKey);
+        repeatDeposit(depositId, firstKey, round == 0);
         // Returns once the first order is credited.
         current.depositFunds(depositId, first.getSigner(), AMOUNT).join();
         assertThat(current.getBalance().join().getBalance())
             .as("balance after the repeats")
             .isEqualTo(OPENING_BALANCE - (currentKey.equals(firstKey) ? 0 : AMOUNT));
         if (!currentKey.equals(firstKey)) {
-          current.depositFunds(current.getSigner(), AMOUNT).join();
+          boolean hasFirstPaid =
+              client.getChain().getAccount(firstKey.getPublicKey()).join().balance() == 0;
+          current.depositFunds((hasFirstPaid ? current : first).getSigner(), AMOUNT).join();
         }
       }
     }
 
-    /** Sends the order of firstKey once the repeat has finished, or polls for that order. */
-    private void repeatDeposit(UUID id, KeyFile firstKey) throws IOException {
-      DelayingTransport transport = new DelayingTransport();
-      transport.isDelaying = false;
-      CompletableFuture<Boolean> secondPoll = new CompletableFuture<>();
-      AtomicInteger pollCount = new AtomicInteger();
-      transport.pathListener =
-          path -> {
-            if (path.endsWith(firstKey.getPublicKey() + "/orders/" + id)
-                && pollCount.incrementAndGet() == 2) {
-              secondPoll.complete(true);
-            }
-          };
-      try (NetworkClient observed = transport.openClient(cluster)) {
-        Wallet wallet = getWallet(observed, currentKey);
-        CompletableFuture<?> repeat = wallet.depositFunds(id, wallet.getSigner(), AMOUNT);
-        CompletableFuture.anyOf(repeat, secondPoll).join();
+    /** Sends the order of firstKey together with the repeat, or after it. */
+    private void repeatDeposit(UUID id, KeyFile firstKey, boolean isConcurrent) {
+      Wallet wallet = getWallet(client, currentKey);
+      CompletableFuture<?> repeat = wallet.depositFunds(id, wallet.getSigner(), AMOUNT);
+      if (!isConcurrent) {
+        repeat.join();
+      }
+      try {
         client
             .getChain()
             .sendOrder(
@@ -162,8 +155,10 @@ class KeySequenceIT {
                 new AccountOrder.Deposit(address, AMOUNT),
                 TestCluster.TIMEOUT)
             .join();
-        repeat.join();
+      } catch (CompletionException refusal) {
+        assertThat(refusal).hasMessageContaining("another account has deposited id=" + id);
       }
+      repeat.join();
     }
 
     private void runStep() throws IOException {

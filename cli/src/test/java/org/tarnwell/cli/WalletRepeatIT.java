@@ -31,7 +31,6 @@ import org.tarnwell.client.ClientOptions;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
-import org.tarnwell.client.RequestIds;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.client.Wallet;
@@ -376,14 +375,12 @@ class WalletRepeatIT {
   }
 
   @Test
-  void depositWaitsWhileAnOrderOfTheReplacedKeyCanApply() throws Exception {
+  void depositAppliesOnceAlthoughAnOrderOfTheReplacedKeyArrivesLater() throws Exception {
     cluster.runWallet("withdraw", payer, "--amount", 100).requireSuccess();
     Path second = recoverWallet("second.key");
     cluster.runWallet("withdraw", second, "--amount", 100).requireSuccess();
     UUID id = UUID.randomUUID();
-    CommandRun early =
-        cluster.runWallet("deposit", second, "--amount", 100, "--id", id, "--timeout", "8s");
-    assertThat(early.exitCode()).as("%s", early).isEqualTo(4);
+    cluster.runWallet("deposit", second, "--amount", 100, "--id", id).requireSuccess();
 
     // The replaced key's order arrives.
     cluster
@@ -399,20 +396,6 @@ class WalletRepeatIT {
     Path thief = recoverWallet("thief.key");
     cluster.runWallet("withdraw", thief, "--amount", 500).requireSuccess();
     Path recovered = recoverWallet("recovered.key");
-    // A replaced key's deposit still waits for the account of an earlier key.
-    CommandRun early =
-        cluster.runWallet(
-            "deposit",
-            recovered,
-            "--amount",
-            100,
-            "--id",
-            UUID.randomUUID(),
-            "--account-key",
-            thief,
-            "--timeout",
-            "8s");
-    assertThat(early.exitCode()).as("%s", early).isEqualTo(4);
     cluster
         .runWallet(
             "deposit",
@@ -683,10 +666,29 @@ class WalletRepeatIT {
       Wallet wallet = client.loadWallet(payer);
       wallet.depositFunds(wallet.getSigner(), 100).join();
       assertThat(transport.refusal).isNotDone();
-      CompletableFuture<?> deposit =
-          wallet.depositFunds(RequestIds.createId(), wallet.getSigner(), 100);
-      CompletableFuture.anyOf(deposit, transport.refusal).join();
-      expectFailure("gap-blocks-deposit-with-id", () -> assertThat(deposit).isCompleted());
+      UUID id = UUID.randomUUID();
+      var entry = wallet.depositFunds(id, wallet.getSigner(), 100).join();
+      Wallet rotated = client.loadWallet(recoverWallet("second.key"));
+      assertThat(rotated.depositFunds(id, rotated.getSigner(), 100).join()).isEqualTo(entry);
+      assertThat(transport.refusal).isNotDone();
+    }
+  }
+
+  @Test
+  void rotationToAnExistingKeyCompletesDuringAGap() throws Exception {
+    extendHistory();
+    HistoryGapTransport transport = new HistoryGapTransport();
+    try (NetworkClient client = transport.openClient()) {
+      CompletableFuture<Status> rotation =
+          client
+              .loadWallet(payer)
+              .rotateKey(
+                  generateKey(KeyFile.Role.SIGNING), KeyFiles.readPublicPart(recovery).publicKey())
+              .thenApply(RequestResult::status);
+      CompletableFuture.anyOf(rotation, transport.refusal).join();
+      expectFailure(
+          "gap-blocks-rotation-to-existing-key",
+          () -> assertThat(rotation).isCompletedWithValue(Status.COMPLETED));
     }
   }
 
@@ -740,41 +742,57 @@ class WalletRepeatIT {
       transport.isDelaying = false;
       first.join();
     }
-    String balance = cluster.getBalance(second);
-    expectFailure(
-        "deposit-in-flight-from-another-account",
-        () -> assertThat(balance).isEqualTo("" + (OPENING_BALANCE - 100)));
+    assertThat(cluster.getBalance(second)).isEqualTo("" + (OPENING_BALANCE - 100));
   }
 
   @Test
-  void depositSignsNoOrderAfterItsAccountKeyIsReplaced() throws Exception {
+  void depositThatSignsAfterARotationAndItsRepeatApplyOnce() throws Exception {
     cluster.runWallet("withdraw", payer, "--amount", 100).requireSuccess();
     DelayingTransport transport = new DelayingTransport();
+    transport.isDelaying = false;
     CountDownLatch queries = new CountDownLatch(2);
-    CompletableFuture<Path> rotation = new CompletableFuture<>();
+    CompletableFuture<CommandRun> repeat = new CompletableFuture<>();
     UUID id = UUID.randomUUID();
     transport.pathListener =
         path -> {
           if (path.endsWith(id.toString())) {
             queries.countDown();
-            rotation.join();
+            repeat.join();
           }
         };
     try (NetworkClient delayed = transport.openClient(cluster)) {
       Wallet wallet = delayed.loadWallet(payer);
+      var bySigningKey = wallet.depositWithNewId(id, wallet.getSigner(), 100);
       // The recovery key can still read the wallet after the rotation.
-      var deposits =
-          Stream.of(wallet, delayed.loadWallet(recovery))
-              .map(reader -> reader.depositWithNewId(id, wallet.getSigner(), 100))
-              .toList();
+      var byRecoveryKey =
+          delayed.loadWallet(recovery).depositWithNewId(id, wallet.getSigner(), 100);
       assertThat(queries.await(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
-      rotation.complete(recoverWallet("second.key"));
-      for (CompletableFuture<?> deposit : deposits) {
-        assertThatThrownBy(CompletableFuture.anyOf(deposit, transport.delayedTransaction)::join)
-            .hasMessageContaining("repeat it only with id=" + id);
-      }
-      assertThat(transport.delayedTransaction).isNotDone();
+      Path second = recoverWallet("second.key");
+      cluster.runWallet("withdraw", second, "--amount", 100).requireSuccess();
+      repeat.complete(cluster.runWallet("deposit", second, "--amount", 100, "--id", id));
+      repeat.join().requireSuccess();
+      assertThatThrownBy(bySigningKey::join).hasMessageContaining("repeat it only with id=" + id);
+      assertThat(byRecoveryKey.join().balance()).isEqualTo(OPENING_BALANCE - 100);
+      assertThat(cluster.getBalance(second)).isEqualTo("" + (OPENING_BALANCE - 100));
+      assertThat(cluster.runWallet("account", payer).getString("balance")).isEqualTo("100");
     }
+  }
+
+  @Test
+  void depositIdOfAStrangersAccountIsAConflict() throws Exception {
+    Object stranger = new AccountAddress(KeyFiles.readPublicPart(payee).publicKey());
+    cluster.runWallet("withdraw", payer, "--amount", 100, "--account", stranger).requireSuccess();
+    cluster.runWallet("withdraw", payer, "--amount", 100).requireSuccess();
+    UUID id = UUID.randomUUID();
+    cluster
+        .runWallet("deposit", payer, "--amount", 5, "--id", id, "--account-key", payee)
+        .requireSuccess();
+    for (int amount : List.of(5, 100)) {
+      cluster
+          .runWallet("deposit", payer, "--amount", amount, "--id", id)
+          .requireFailure("from account=" + stranger);
+    }
+    assertThat(cluster.runWallet("account", payer).getString("balance")).isEqualTo("100");
   }
 
   @Test

@@ -31,6 +31,7 @@ import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.verification.VerificationException;
+import org.tarnwell.protocol.wallet.Address;
 
 /**
  * The chain's API. Every fact and block is verified against the chain's key. A query makes one
@@ -150,6 +151,14 @@ public final class ChainClient {
         fact -> fact.account().equals(account) && fact.id().equals(id));
   }
 
+  /** Returns the order that deposited id into wallet; any other status means that none has. */
+  CompletableFuture<ChainFact.OrderStatus> getDepositStatus(Address wallet, UUID id) {
+    return getFact(
+        "/v1/deposits/" + wallet + "/" + id,
+        ChainFact.OrderStatus.class,
+        fact -> fact.id().equals(id));
+  }
+
   /** Returns every ledger's summary, which is NOT verified. */
   CompletableFuture<List<LedgerSummary>> listLedgers() {
     return sendRequest(
@@ -223,7 +232,7 @@ public final class ChainClient {
     return scheduler.runBlocking(
         () -> {
           try {
-            return applyOrder(id, account, instruction, () -> {}, deadlineNs);
+            return applyOrder(id, account, instruction, deadlineNs);
           } catch (ClientException exception) {
             throw exception.getCode() == ProblemCode.TIMEOUT
                 ? new ClientException(
@@ -238,17 +247,7 @@ public final class ChainClient {
         });
   }
 
-  /** Runs before each signature of an order, once its expiry is determined. */
-  interface SignatureCheck {
-    void requirePermission() throws InterruptedException;
-  }
-
-  long applyOrder(
-      UUID id,
-      Signer signer,
-      AccountOrder.Instruction instruction,
-      SignatureCheck check,
-      long deadlineNs)
+  long applyOrder(UUID id, Signer signer, AccountOrder.Instruction instruction, long deadlineNs)
       throws InterruptedException {
     OrderRequest order = null;
     ClientException refusal = null;
@@ -277,7 +276,6 @@ public final class ChainClient {
         wasQueued = submittedAtHeight >= 0;
         submittedAtHeight = status.chainHeight();
         if (order == null || order.expiry() <= submittedAtHeight) {
-          check.requirePermission();
           order =
               new OrderRequest(
                   signer.getPublicKey(), id, submittedAtHeight + expiryBlocks, instruction);

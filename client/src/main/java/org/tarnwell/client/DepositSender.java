@@ -1,13 +1,9 @@
 package org.tarnwell.client;
 
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -15,13 +11,11 @@ import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.EntryType;
 
 /** Implements {@link Wallet#depositFunds(UUID, Signer, long)}. Blocks a virtual thread. */
 record DepositSender(NetworkClient client, WalletReader wallet) {
-  /** Allows for a ledger whose chain height is behind the chain's. */
-  private static final int LEDGER_LAG_BLOCKS = 3;
-
   private record AppliedOrder(PublicKey account, long height) {}
 
   /**
@@ -38,25 +32,16 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
       WalletView state = readNewestEntries(0, deadlineNs);
       AccountOrder.Deposit deposit = new AccountOrder.Deposit(wallet.address(), amount);
       PublicKey key = account.getPublicKey();
-      AppliedOrder earlier = null;
-      ChainClient chain = client.getChain();
-      if (!isNewId
-          && chain.retryQuery(() -> chain.getOrderStatus(key, id), deadlineNs).appliedAt() == 0) {
+      AppliedOrder order = applyDeposit(id, isNewId, account, deposit, deadlineNs);
+      isOrderApplied = true;
+      if (!order.account.equals(key)) {
         // Each page has its own timeout, or no repeat could finish in a long history.
         long scanStartNs = System.nanoTime();
-        SigningKeyHistory keyHistory = SigningKeyHistory.readHistory(client, wallet);
+        if (!areSigningKeys(List.of(key, order.account), state)) {
+          throw createConflict(id, order.account, amount);
+        }
         deadlineNs += System.nanoTime() - scanStartNs;
-        earlier = findFormerOrder(id, computeLastExpiries(keyHistory, key), deposit, deadlineNs);
       }
-      ChainClient.SignatureCheck check =
-          key.equals(state.state().getKeys().signingKey())
-              ? createRotationCheck(key, deadlineNs)
-              : () -> {};
-      AppliedOrder order =
-          earlier != null
-              ? earlier
-              : new AppliedOrder(key, chain.applyOrder(id, account, deposit, check, deadlineNs));
-      isOrderApplied = true;
       Predicate<Result.WalletEntry> isDeposit =
           entry ->
               entry.type() == EntryType.DEPOSIT
@@ -87,93 +72,67 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
     }
   }
 
-  /** A repeat from the next key's account awaits only the orders that precede the rotation. */
-  private ChainClient.SignatureCheck createRotationCheck(PublicKey signingKey, long deadlineNs) {
-    return () -> {
-      try {
-        if (readNewestEntries(0, deadlineNs).state().getKeys().signingKey().equals(signingKey)) {
-          return;
-        }
-      } catch (ClientException exception) {
-        if (exception.getCode() != ProblemCode.UNAUTHORIZED) {
-          throw exception;
-        }
-      }
-      throw new ClientException(ProblemCode.TIMEOUT, "the wallet's keys changed during the call");
-    };
-  }
-
   /** A node refuses the whole page if one of its entries is lost. */
   private WalletView readNewestEntries(int count, long deadlineNs) throws InterruptedException {
     return Scheduler.awaitResult(
         client.getHistoryReader().readPage(wallet, true, Call.Read.LATEST, count, deadlineNs));
   }
 
-  /**
-   * Maps each other account that shares its ids with account to the height through which its order
-   * is awaited. That is -1 for a key that never preceded account: it may be a thief's, who could
-   * empty account during the wait.
-   */
-  private static Map<PublicKey, Long> computeLastExpiries(
-      SigningKeyHistory history, PublicKey account) {
-    List<PublicKey> keys = history.getKeys();
-    int accountIndex = keys.lastIndexOf(account);
-    if (accountIndex < 0) {
-      return Map.of();
-    }
-    Map<PublicKey, Long> lastExpiries = new LinkedHashMap<>();
-    for (int index = 0; index < keys.size(); index++) {
-      long lastExpiry =
-          index < accountIndex
-              ? history.getReplacementHeight(index) + LEDGER_LAG_BLOCKS + Limits.MAX_EXPIRY_BLOCKS
-              : -1;
-      lastExpiries.merge(keys.get(index), lastExpiry, Math::max);
-    }
-    lastExpiries.remove(account);
-    return lastExpiries;
-  }
-
-  /**
-   * The chain applies an id once per account, and a rotation changes the wallet's own account.
-   * Returns the deposit with id from the account of another of its keys, or null once none can
-   * apply.
-   */
-  private @Nullable AppliedOrder findFormerOrder(
-      UUID id, Map<PublicKey, Long> lastExpiries, AccountOrder.Deposit deposit, long deadlineNs)
+  /** The chain deposits an id into a wallet once, so the order may be another account's. */
+  private AppliedOrder applyDeposit(
+      UUID id, boolean isNewId, Signer account, AccountOrder.Deposit deposit, long deadlineNs)
       throws InterruptedException {
     ChainClient chain = client.getChain();
-    while (true) {
-      PublicKey awaitedKey = null;
-      for (var other : lastExpiries.entrySet()) {
-        PublicKey key = other.getKey();
-        // Read first: an order that applies between the two queries then shows in the second.
-        long balance = chain.retryQuery(() -> chain.getAccount(key), deadlineNs).balance();
-        ChainFact.OrderStatus status =
-            chain.retryQuery(() -> chain.getOrderStatus(key, id), deadlineNs);
-        if (status.appliedAt() > 0
-            && status.instruction() instanceof AccountOrder.Deposit applied
-            && applied.wallet().equals(deposit.wallet())) {
-          if (!applied.equals(deposit)) {
-            throw new ClientException(
-                ProblemCode.CONFLICT,
-                "id=%s has already deposited amount=%d from the account of another key of this wallet"
-                    .formatted(id, applied.amount()));
-          }
-          return new AppliedOrder(key, status.appliedAt());
-        }
-        if (status.appliedAt() == 0
-            && balance >= deposit.amount()
-            && status.chainHeight() <= other.getValue()) {
-          awaitedKey = key;
-        }
-      }
-      if (awaitedKey == null) {
-        return null;
-      }
-      chain.sleepBeforeRetry(
-          deadlineNs,
-          "an order with this id from the account of the replaced key %s can apply until height=%d"
-              .formatted(awaitedKey, lastExpiries.get(awaitedKey)));
+    if (!isNewId) {
+      // A chain of release 0.3.0 lacks both that rule and this query.
+      fetchDepositStatus(id, deadlineNs);
     }
+    try {
+      return new AppliedOrder(
+          account.getPublicKey(), chain.applyOrder(id, account, deposit, deadlineNs));
+    } catch (ClientException exception) {
+      if (exception.getCode() != ProblemCode.CONFLICT) {
+        throw exception;
+      }
+      ChainFact.OrderStatus first = fetchDepositStatus(id, deadlineNs);
+      if (!(first.instruction() instanceof AccountOrder.Deposit applied)
+          || !applied.wallet().equals(deposit.wallet())
+          || first.account().equals(account.getPublicKey())) {
+        throw exception;
+      }
+      if (!applied.equals(deposit)) {
+        throw createConflict(id, first.account(), applied.amount());
+      }
+      return new AppliedOrder(first.account(), first.appliedAt());
+    }
+  }
+
+  private ChainFact.OrderStatus fetchDepositStatus(UUID id, long deadlineNs)
+      throws InterruptedException {
+    ChainClient chain = client.getChain();
+    try {
+      return chain.retryQuery(() -> chain.getDepositStatus(wallet.address(), id), deadlineNs);
+    } catch (ClientException exception) {
+      throw exception.getCode() == ProblemCode.NOT_FOUND
+          ? new ClientException(
+              ProblemCode.NOT_FOUND,
+              "the chain cannot look up the deposit with id=%s; upgrade the chain before its clients"
+                  .formatted(id))
+          : exception;
+    }
+  }
+
+  /** Returns whether each of keys is or was the wallet's signing key. */
+  private boolean areSigningKeys(List<PublicKey> keys, WalletView view)
+      throws InterruptedException {
+    return List.of(wallet.address().key(), view.state().getKeys().signingKey()).containsAll(keys)
+        || SigningKeyHistory.readHistory(client, wallet).getKeys().containsAll(keys);
+  }
+
+  private static ClientException createConflict(UUID id, PublicKey account, long amount) {
+    return new ClientException(
+        ProblemCode.CONFLICT,
+        "id=%s has already deposited amount=%d into this wallet from account=%s; another deposit needs a new id"
+            .formatted(id, amount, new AccountAddress(account)));
   }
 }

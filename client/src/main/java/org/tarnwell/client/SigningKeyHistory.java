@@ -14,7 +14,6 @@ import org.tarnwell.protocol.wallet.EntryType;
  */
 final class SigningKeyHistory {
   private final List<PublicKey> keys = new ArrayList<>();
-  private final List<Long> replacementHeights = new ArrayList<>();
   private Result.@Nullable WalletEntry newestRequest;
 
   private SigningKeyHistory(PublicKey firstKey) {
@@ -32,7 +31,6 @@ final class SigningKeyHistory {
   private void addEntry(Result.WalletEntry entry) {
     if (entry.type() == EntryType.SIGNING_KEY_SET) {
       keys.add(Objects.requireNonNull(entry.counterparty()).key());
-      replacementHeights.add(entry.chainHeight());
     }
     if (entry.type().isRequestOutcome()) {
       newestRequest = entry;
@@ -42,11 +40,6 @@ final class SigningKeyHistory {
   /** Returns the address's key and then that of each rotation, with duplicates. */
   List<PublicKey> getKeys() {
     return List.copyOf(keys);
-  }
-
-  /** Returns the chain height of the rotation that replaced the key at keyIndex. */
-  long getReplacementHeight(int keyIndex) {
-    return replacementHeights.get(keyIndex);
   }
 
   /** Returns the wallet's newest applied request if that first installed key, or else null. */

@@ -22,6 +22,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.wallet.Address;
 
 /** The settlement chain's state machine (docs/chain.md). Deterministic, and not thread-safe. */
 public final class Chain {
@@ -260,6 +261,15 @@ public final class Chain {
         ? new ChainFact.OrderStatus(state.getHeight(), account, id, 0, null)
         : new ChainFact.OrderStatus(
             state.getHeight(), account, id, order.appliedAt(), order.instruction());
+  }
+
+  /**
+   * Returns the status of the first order that deposited id into wallet. If there is none, it
+   * returns the status of id in the account of wallet's key, which is then no such deposit.
+   */
+  public ChainFact.OrderStatus getDepositStatus(Address wallet, UUID id) {
+    AppliedOrder deposit = state.firstDeposits.get(new AppliedOrder.DepositKey(wallet, id));
+    return getOrderStatus(deposit == null ? wallet.key() : deposit.key().account(), id);
   }
 
   public ChainFact.Payout getPayout(int ledger, Hash entryHash) {

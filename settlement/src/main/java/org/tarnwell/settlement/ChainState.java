@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -67,6 +68,9 @@ final class ChainState implements ChainRecords {
   final List<StakeEvent> blockStakeEvents = new ArrayList<>();
   final Map<AppliedOrder.Key, AppliedOrder> appliedOrders = new LinkedHashMap<>();
 
+  /** An index of appliedOrders. Blocks of release 0.3.0 may hold several deposits with one key. */
+  final Map<AppliedOrder.DepositKey, AppliedOrder> firstDeposits = new HashMap<>();
+
   /** The height at which each operator last proved its presence. */
   final SortedMap<Integer, Long> presences = new TreeMap<>();
 
@@ -119,7 +123,7 @@ final class ChainState implements ChainRecords {
     state.orderMeter.usage = snapshot.orderUsage();
     state.accountBackedOperators.addAll(snapshot.accountBackedOperators());
     state.publishedParameters = snapshot.networkParameters();
-    snapshot.appliedOrders().forEach(order -> state.appliedOrders.put(order.key(), order));
+    snapshot.appliedOrders().forEach(state::addAppliedOrder);
     OperatorHeight.restoreEntries(snapshot.presences(), state.presences);
     OperatorHeight.restoreEntries(snapshot.absences(), state.absences);
     snapshot.accounts().forEach(state::putAccount);
@@ -294,6 +298,14 @@ final class ChainState implements ChainRecords {
     AccountState account = getAccount(key);
     putAccount(
         new AccountState(key, account.balance() + amount, account.nonce(), account.lastOrder()));
+  }
+
+  void addAppliedOrder(AppliedOrder order) {
+    appliedOrders.put(order.key(), order);
+    if (order.instruction() instanceof AccountOrder.Deposit deposit) {
+      firstDeposits.putIfAbsent(
+          new AppliedOrder.DepositKey(deposit.wallet(), order.key().id()), order);
+    }
   }
 
   void putOperator(OperatorRecord operator) {

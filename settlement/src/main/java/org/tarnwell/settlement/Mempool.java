@@ -78,7 +78,7 @@ final class Mempool {
         queued == null
             ? transaction
             : Deduplication.mergeTransactions(queued.transaction(), transaction);
-    Effect effect = executor.prepareEffect(merged);
+    Effect effect = prepareEffect(merged);
     if (effect == null) {
       return;
     }
@@ -261,9 +261,16 @@ final class Mempool {
         .collect(Collectors.toSet());
   }
 
+  private @Nullable Effect prepareEffect(Transaction transaction) {
+    if (transaction instanceof Transaction.SubmitOrder submission) {
+      Orders.requireUnusedDepositId(state, submission.order());
+    }
+    return executor.prepareEffect(transaction);
+  }
+
   private @Nullable Effect findEffect(Transaction transaction) {
     try {
-      return executor.prepareEffect(transaction);
+      return prepareEffect(transaction);
     } catch (RefusedException supersededByEarlierTransaction) {
       return null;
     }

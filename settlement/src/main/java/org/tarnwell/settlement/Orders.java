@@ -69,7 +69,7 @@ final class Orders {
           action.run();
           state.burnAvailableFee(order.account(), fee);
           state.orderMeter.countTransaction();
-          state.appliedOrders.put(key, new AppliedOrder(key, height, order.instruction()));
+          state.addAppliedOrder(new AppliedOrder(key, height, order.instruction()));
         });
   }
 
@@ -163,6 +163,22 @@ final class Orders {
     if (!first.equals(order.instruction())) {
       throw new RefusedException(
           ProblemCode.CONFLICT, "id=" + order.id() + " was used for instruction=" + first);
+    }
+  }
+
+  /**
+   * Refuses a deposit whose id another account has deposited into the same wallet: a key rotation
+   * changes the account of a repeat. Only the block producer checks this, so older blocks replay.
+   */
+  static void requireUnusedDepositId(ChainState state, OrderRequest order) {
+    if (order.instruction() instanceof AccountOrder.Deposit deposit
+        && state.firstDeposits.containsKey(
+            new AppliedOrder.DepositKey(deposit.wallet(), order.id()))
+        && !state.appliedOrders.containsKey(new AppliedOrder.Key(order.account(), order.id()))) {
+      throw new RefusedException(
+          ProblemCode.CONFLICT,
+          "another account has deposited id=%s into wallet=%s"
+              .formatted(order.id(), deposit.wallet()));
     }
   }
 

@@ -20,6 +20,7 @@ import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.Exchange;
 import org.tarnwell.server.http.Router;
@@ -88,6 +89,13 @@ public final class ChainApi {
         exchange ->
             chain.getOrderStatus(
                 exchange.parsePathParameter("key", PublicKey::parseHex),
+                exchange.parsePathParameter("id", UUID::fromString)));
+    addFactRoute(
+        router,
+        "/v1/deposits/{address}/{id}",
+        exchange ->
+            chain.getDepositStatus(
+                exchange.parsePathParameter("address", Address::parseAddress),
                 exchange.parsePathParameter("id", UUID::fromString)));
     addFactRoute(
         router,
