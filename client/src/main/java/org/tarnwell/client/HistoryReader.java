@@ -2,6 +2,7 @@ package org.tarnwell.client;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -53,9 +54,40 @@ final class HistoryReader {
             ProblemCode.UNAUTHORIZED));
   }
 
+  /** Returns the state and the newest entries, or no entries if one of those is unavailable. */
   WalletView readLatest(WalletReader wallet, long deadlineNs) throws InterruptedException {
-    return Scheduler.awaitResult(
-        readPage(wallet, true, Call.Read.LATEST, LATEST_PAGE_ENTRIES, deadlineNs));
+    Call.Read read =
+        new Call.Read(
+            wallet.address().key(), UUID.randomUUID(), Call.Read.LATEST, LATEST_PAGE_ENTRIES);
+    Optional<WalletView> latest =
+        readIfAvailable(wallet, read, deadlineNs, answer -> verifyRead(wallet, read, answer));
+    return latest.isPresent()
+        ? latest.get()
+        : Scheduler.awaitResult(readPage(wallet, true, Call.Read.LATEST, 0, deadlineNs));
+  }
+
+  /**
+   * Returns nothing if a majority of the members answers UNAVAILABLE, as for a page with a lost
+   * entry. That proves nothing, so it may only select the next read.
+   */
+  private Optional<WalletView> readIfAvailable(
+      WalletReader wallet, Call.Read read, long deadlineNs, AnswerHandler<WalletView> handler)
+      throws InterruptedException {
+    try {
+      return Optional.of(
+          Scheduler.awaitResult(
+              startRead(
+                  wallet,
+                  read,
+                  deadlineNs,
+                  handler.withDisposition(
+                      AnswerHandler.Disposition.FAIL_IF_CONFIRMED, ProblemCode.UNAVAILABLE))));
+    } catch (ClientException exception) {
+      if (exception.getCode() != ProblemCode.UNAVAILABLE) {
+        throw exception;
+      }
+      return Optional.empty();
+    }
   }
 
   /**
@@ -71,14 +103,24 @@ final class HistoryReader {
       throws InterruptedException {
     Predicate<Result.WalletEntry> isAfterStart =
         entry -> from == null || !times.getTime(entry).isBefore(from);
-    WalletView latest = readLatest(wallet, deadlinesNs.getAsLong());
+    WalletView latest =
+        from == null && to == null
+            ? Scheduler.awaitResult(
+                readPage(
+                    wallet, true, Call.Read.LATEST, LATEST_PAGE_ENTRIES, deadlinesNs.getAsLong()))
+            : readLatest(wallet, deadlinesNs.getAsLong());
     long cursor =
         from == null ? 0 : findCursor(wallet, latest, deadlinesNs.getAsLong(), isAfterStart);
     long entryCount = 0;
+    int limit = Limits.MAX_HISTORY_PAGE_ENTRIES;
     while (cursor < latest.state().sequence()) {
-      for (Result.WalletEntry entry :
-          readEntries(
-              wallet, latest, cursor, Limits.MAX_HISTORY_PAGE_ENTRIES, deadlinesNs.getAsLong())) {
+      long deadlineNs = deadlinesNs.getAsLong();
+      List<Result.WalletEntry> page =
+          to == null
+              ? readEntries(wallet, latest, cursor, limit, deadlineNs)
+              : readEntriesBeforeGap(wallet, latest, cursor, limit, deadlineNs);
+      limit = Math.min(2 * page.size(), Limits.MAX_HISTORY_PAGE_ENTRIES);
+      for (Result.WalletEntry entry : page) {
         if (to != null && !times.getTime(entry).isBefore(to)) {
           return entryCount;
         }
@@ -93,8 +135,8 @@ final class HistoryReader {
   }
 
   /**
-   * Returns a cursor shortly before the first entry that isReached, by binary search of the history
-   * as of latest. isReached must hold for every entry after such a one.
+   * Returns a cursor before the first entry that isReached, by binary search of the history as of
+   * latest. isReached must hold for every entry after such a one.
    */
   long findCursor(
       WalletReader wallet,
@@ -111,13 +153,51 @@ final class HistoryReader {
     long high = latest.state().sequence() - latest.entries().size();
     while (high - low > LATEST_PAGE_ENTRIES) {
       long middle = (low + high) / 2;
-      if (isReached.test(readEntries(wallet, latest, middle - 1, 1, deadlineNs).getFirst())) {
+      List<Result.WalletEntry> probe = findEntries(wallet, latest, middle - 1, 1, deadlineNs);
+      if (probe.isEmpty()) {
+        return findCursorNearGap(wallet, latest, low, high, deadlineNs, isReached);
+      }
+      if (isReached.test(probe.getFirst())) {
         high = middle;
       } else {
         low = middle;
       }
     }
-    return low;
+    List<Result.WalletEntry> entries =
+        findEntries(wallet, latest, low, (int) (high - low), deadlineNs);
+    return entries.isEmpty()
+        ? findCursorNearGap(wallet, latest, low, high, deadlineNs, isReached)
+        : low + entries.stream().takeWhile(isReached.negate()).count();
+  }
+
+  /**
+   * Searches after the unavailable entries, and then before them. The result is minCursor, or the
+   * sequence of a verified entry that is not reached.
+   */
+  private long findCursorNearGap(
+      WalletReader wallet,
+      WalletView latest,
+      long minCursor,
+      long maxCursor,
+      long deadlineNs,
+      Predicate<Result.WalletEntry> isReached)
+      throws InterruptedException {
+    long cursor = minCursor;
+    long high = maxCursor;
+    for (boolean isGapEarlier : List.of(true, false)) {
+      long low = cursor;
+      while (low < high) {
+        long middle = (low + high + 1) / 2;
+        List<Result.WalletEntry> probe = findEntries(wallet, latest, middle - 1, 1, deadlineNs);
+        if (probe.isEmpty() ? isGapEarlier : !isReached.test(probe.getFirst())) {
+          low = middle;
+          cursor = probe.isEmpty() ? cursor : middle;
+        } else {
+          high = middle - 1;
+        }
+      }
+    }
+    return cursor;
   }
 
   /** Returns the newest entry of latest's history that isMatch accepts, or null. */
@@ -141,9 +221,42 @@ final class HistoryReader {
     return null;
   }
 
+  /** Halves an unavailable page, because a period may end before its lost entry. */
+  private List<Result.WalletEntry> readEntriesBeforeGap(
+      WalletReader wallet, WalletView latest, long after, int limit, long deadlineNs)
+      throws InterruptedException {
+    for (int count = (int) Math.min(limit, latest.state().sequence() - after);
+        count > 1;
+        count /= 2) {
+      List<Result.WalletEntry> entries = findEntries(wallet, latest, after, count, deadlineNs);
+      if (!entries.isEmpty()) {
+        return entries;
+      }
+    }
+    return readEntries(wallet, latest, after, 1, deadlineNs);
+  }
+
   /** Returns the next entries past after, up to limit and to the end of latest's history. */
   private List<Result.WalletEntry> readEntries(
       WalletReader wallet, WalletView latest, long after, int limit, long deadlineNs)
+      throws InterruptedException {
+    return fetchEntries(wallet, latest, after, limit, true, deadlineNs);
+  }
+
+  /** As {@link #readEntries}, but returns no entries if one is unavailable. */
+  private List<Result.WalletEntry> findEntries(
+      WalletReader wallet, WalletView latest, long after, int limit, long deadlineNs)
+      throws InterruptedException {
+    return fetchEntries(wallet, latest, after, limit, false, deadlineNs);
+  }
+
+  private List<Result.WalletEntry> fetchEntries(
+      WalletReader wallet,
+      WalletView latest,
+      long after,
+      int limit,
+      boolean isRequired,
+      long deadlineNs)
       throws InterruptedException {
     int count = (int) Math.min(limit, latest.state().sequence() - after);
     long offset = after - (latest.state().sequence() - latest.entries().size());
@@ -151,21 +264,20 @@ final class HistoryReader {
       return latest.entries().subList((int) offset, (int) offset + count);
     }
     Call.Read read = new Call.Read(wallet.address().key(), null, after, count);
-    return Scheduler.awaitResult(
-            startRead(
-                wallet,
-                read,
-                deadlineNs,
-                answer -> {
-                  WalletView page = verifyRead(wallet, read, answer);
-                  if (page.entries().size() < count) {
-                    throw new ClientException(
-                        ProblemCode.UNAVAILABLE,
-                        "the cached page ends before sequence=" + (after + count));
-                  }
-                  return page;
-                }))
-        .entries();
+    AnswerHandler<WalletView> handler =
+        answer -> {
+          WalletView page = verifyRead(wallet, read, answer);
+          if (page.entries().size() < count) {
+            throw new ClientException(
+                ProblemCode.UNAVAILABLE, "the cached page ends before sequence=" + (after + count));
+          }
+          return page;
+        };
+    return isRequired
+        ? Scheduler.awaitResult(startRead(wallet, read, deadlineNs, handler)).entries()
+        : readIfAvailable(wallet, read, deadlineNs, handler)
+            .map(WalletView::entries)
+            .orElse(List.of());
   }
 
   /** Implements {@link NetworkClient#followHistory}. */

@@ -403,7 +403,7 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
         retry = Retry.REROUTE;
       } else if (code == ProblemCode.UNAVAILABLE) {
         leaders.recordFailure(target.node);
-        retry = Retry.REROUTE;
+        retry = needsConfirmation ? retry : Retry.REROUTE;
       }
     }
     recordFailure(target, description, retry);
