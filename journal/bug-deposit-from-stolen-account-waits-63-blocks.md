@@ -1,6 +1,6 @@
 # A deposit from a stolen key's account waited 63 blocks for the thief's account
 
-**Status:** fixed.
+**Status:** fixed. [A rule of the chain](bug-deposit-in-flight-from-another-account.md) has since replaced this fix and its cost.
 
 **Found by** an independent tester of the client fixes. [Sharing ids among a wallet's accounts](bug-deposit-repeat-names-replaced-key.md) introduced it.
 

@@ -1,6 +1,6 @@
 # A deposit in flight applies again if its repeat names another account
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a developer, by reading, and shown on a real cluster with a proxy that delayed the order.
 
@@ -10,14 +10,13 @@ By the code, the same happens if the first account's key was replaced over 63 bl
 
 **Cause.** The chain applies an id once per account, and no query shows an order in flight.
 
-**Why it stays.** Waiting for later keys' accounts was tried, and [let a thief empty the stolen key's account](bug-deposit-from-stolen-account-waits-63-blocks.md). The current key's orders have no last expiry to wait for.
-Using up the id in the other account needs that account's key. The chain cannot apply an id once per wallet: it does not know a wallet's keys, so anybody could use up the id.
+**Fix.** The block producer applies a deposit's id once per wallet, and refuses another account's order with `CONFLICT`. Its index is built from the applied orders, and replay does not check the rule, so no format changes.
+The client then asks the chain for the first order. It reports that as the outcome if the amount is equal and both accounts are those of the wallet's signing keys, and otherwise a conflict that names the account.
+The client's wait of 63 blocks, its search before a deposit and its check before each signature are deleted.
 
-Two more options were examined, and not built:
+**Failed attempts.** Waiting for later keys' accounts [let a thief empty the stolen key's account](bug-deposit-from-stolen-account-waits-63-blocks.md).
 
-| option | defect |
-| --- | --- |
-| The repeat first uses up the id in the signing key's account, whose key it has | Covers only the first case above, and gives a thief one more block to empty the stolen key's account. |
-| Each deposit first commits a [claim](batch-identity.md#signatures-in-flight) that names its account | A claim is a rationed result. A flood could then block the deposit into an empty wallet, and a deposit would need the wallet's signing key. |
+**Cost.** Two payers cannot use one id for one wallet, and whoever can predict an id can use it up by a deposit into that wallet. The refused payer keeps its money, and needs a new id.
+A deposit with a chosen id is refused at a chain of 0.3.0. A repeat from an account that lacks the amount is refused until the first order has applied.
 
-**Test.** `WalletRepeatIT.depositInFlightAppliesOnceAlthoughItsRepeatNamesAReplacedKey` is marked as expected to fail.
+**Tests.** `WalletRepeatIT.depositInFlightAppliesOnceAlthoughItsRepeatNamesAReplacedKey` failed before the fix. `DepositIdTest` covers two queued orders, a restart and an older block with both deposits.

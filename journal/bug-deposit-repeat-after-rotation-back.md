@@ -1,6 +1,6 @@
 # A deposit id applied twice after a rotation back to the first key
 
-**Status:** fixed.
+**Status:** fixed. [A rule of the chain](bug-deposit-in-flight-from-another-account.md) has since replaced this fix and its cost.
 
 **Found by** an independent tester of the last fixes.
 

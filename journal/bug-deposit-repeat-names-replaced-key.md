@@ -1,6 +1,6 @@
 # A deposit id applied twice if its repeat named a replaced key
 
-**Status:** fixed.
+**Status:** fixed. [A rule of the chain](bug-deposit-in-flight-from-another-account.md) has since replaced this fix and its cost.
 
 **Found by** an independent tester of the clients, as a lead. A developer reproduced it on a real cluster.
 

@@ -1,6 +1,6 @@
 # A waiting deposit signed its order after a key rotation, and applied twice
 
-**Status:** fixed.
+**Status:** fixed. [A rule of the chain](bug-deposit-in-flight-from-another-account.md) has since replaced this fix and its cost.
 
 **Found by** a review of the code, and shown by a developer on a real cluster.
 
@@ -14,4 +14,4 @@ Only Java and the command line make deposits. One that starts from a key that is
 
 **Cost.** One more read per signature. So renewing an order waits for the wallet's ledger, within the call's timeout.
 
-**Test.** `WalletRepeatIT.depositSignsNoOrderAfterItsAccountKeyIsReplaced`.
+**Test.** `WalletRepeatIT.depositThatSignsAfterARotationAndItsRepeatApplyOnce`.

@@ -1,6 +1,6 @@
 # After a permanent gap, no signing key could be replaced
 
-**Status:** fixed for a key that was just generated. A rotation to an existing key file [stays blocked](bug-gap-blocks-deposit-with-id.md).
+**Status:** fixed for a key that was just generated. A rotation to an existing key file [stays blocked](bug-gap-blocks-rotation-to-existing-key.md).
 
 **Found by** an independent tester of the clients. No release had it.
 
