@@ -3,9 +3,16 @@ package org.tarnwell.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
 
 class OperatorJoinTest {
   /** The system property {@code simulator.joinSeeds} sets the number of seeds. */
@@ -24,5 +31,31 @@ class OperatorJoinTest {
       }
     }
     assertThat(takeoverCount).isPositive();
+  }
+
+  @Test
+  void partitionedNodeDeniesNoWalletOfANewLedger() {
+    Topology topology = Topology.createTopology(5);
+    Simulation simulation = new Simulation(topology, new SplittableRandom(1), true);
+    World world = simulation.getWorld();
+    simulation.startSimulation();
+    simulation.runBlocks(1.5);
+    simulation.getFaults().isolateNodes(List.of(0), Scenario.UNTIL_HEALED);
+    int ledger = world.getLedgerCount();
+    simulation.startJoin();
+    simulation.runUntil("the new ledger's deposits", 30, () -> world.getLedgerCount() > ledger);
+
+    Call check = new Call.CheckOpen(simulation.getWallets().getAddress(ledger, 0).key());
+    List<Answer> answers = new ArrayList<>();
+    world
+        .getNodes()
+        .getFirst()
+        .postInput(node -> node.onCall(new LedgerCall(ledger, false, check), answers::add));
+    simulation.runBlocks(0.1);
+    assertThat(answers)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Answer.Problem.class,
+            problem -> assertThat(problem.code()).isEqualTo(ProblemCode.UNAVAILABLE));
   }
 }

@@ -143,11 +143,15 @@ public record NodeContext(
     }
   }
 
-  /** Returns the problem that names a ledger's leader, as far as this node knows it. */
+  /**
+   * Returns the problem that names a ledger's leader, as far as this node knows it. Only the chain
+   * can deny a ledger, because a node may lag without knowing it.
+   */
   public Answer.Problem createRedirect(int ledger) {
     return chain.findLedger(ledger) == null
         ? Answer.Problem.createProblem(
-            ProblemCode.NOT_FOUND, "ledger=" + ledger + " does not exist")
+            ProblemCode.UNAVAILABLE,
+            "ledger=" + ledger + " is not in the blocks that this node has read")
         : createRedirect(ledger, leaders.getLeader(ledger));
   }
 
