@@ -21,6 +21,9 @@ final class DelayingTransport implements Transport {
   final CompletableFuture<Transaction> delayedTransaction = new CompletableFuture<>();
   volatile boolean isDelaying = true;
 
+  /** Makes every exchange fail. */
+  volatile boolean isDisconnected;
+
   /** Gets the path of each exchange. */
   volatile Consumer<String> pathListener = _ -> {};
 
@@ -29,7 +32,7 @@ final class DelayingTransport implements Transport {
   @Override
   public void sendExchange(Exchange exchange, ResponseHandler handler) {
     pathListener.accept(exchange.uri().getPath());
-    if (isDelaying && recordSubmission(exchange)) {
+    if (isDisconnected || (isDelaying && recordSubmission(exchange))) {
       handler.onFailure(new IOException("delayed"));
     } else {
       network.sendExchange(exchange, handler);

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -17,6 +20,9 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.LedgerSpec;
+import org.tarnwell.cli.wallet.WalletCommandRunner;
+import org.tarnwell.client.ClientOptions;
+import org.tarnwell.client.NetworkClient;
 
 /**
  * What the commands report during and after failures. Each test leaves the shared cluster whole.
@@ -92,6 +98,51 @@ class OutageIT {
           .requireSuccess();
     }
     assertThat(cluster.getBalance(payer)).isEqualTo("640");
+  }
+
+  @Test
+  void waitWithoutATimeoutOutlastsAnOutageAtItsStart() throws Exception {
+    Path payee = directory.resolve("payee.key");
+    cluster.createWallet(payee, 0);
+    String uri = cluster.runWallet("request", payee, "--amount", 1).getString("uri");
+    cluster.runWallet("pay", payer, "--request", uri).requireSuccess();
+    DelayingTransport transport = new DelayingTransport();
+    transport.isDisconnected = true;
+    try (NetworkClient client =
+        NetworkClient.openNetwork(
+            cluster.processes.getNetworkFile(),
+            ClientOptions.DEFAULTS.withTransport(transport).withTimeout(Duration.ofSeconds(2)))) {
+      CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS)
+          .execute(() -> transport.isDisconnected = false);
+      assertThat(
+              WalletCommandRunner.runWait(
+                  client,
+                  "--network",
+                  cluster.processes.getNetworkFile(),
+                  "--key",
+                  payee,
+                  "--request",
+                  uri))
+          .isZero();
+    }
+  }
+
+  @Test
+  void failedWriteOfAReceiptBlocksNoRepeat() throws Exception {
+    String payee = cluster.createWallet(directory.resolve("payee.key"), 0);
+    Path network = cluster.processes.getNetworkFile();
+    Path receipt = directory.resolve("receipt.json");
+    List<Object> arguments = new ArrayList<>(List.of("wallet", "pay", "--network", network));
+    arguments.addAll(List.of("--key", payer, "--to", payee, "--amount", 1));
+    arguments.addAll(List.of("--id", UUID.randomUUID(), "--receipt", receipt));
+    ProcessBuilder limited = CommandRun.createBuilder(Map.of(), arguments.toArray());
+    limited.command().addAll(0, List.of("prlimit", "--fsize=1500", "--"));
+    assertThat(CommandRun.runProcess(limited).requireSuccess().errors())
+        .contains("receipt was not saved");
+
+    CommandRun.runMain(arguments.toArray()).requireSuccess();
+    CommandRun.runMain("receipt", "verify", "--network", network, receipt).requireSuccess();
+    assertThat(cluster.getBalance(payer)).isEqualTo("998");
   }
 
   @Test

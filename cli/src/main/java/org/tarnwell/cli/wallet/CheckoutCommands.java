@@ -14,11 +14,13 @@ import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.Errors;
 import org.tarnwell.cli.common.RequestReport;
 import org.tarnwell.cli.common.Terminal;
+import org.tarnwell.client.ClientException;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.PaymentRequest;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
@@ -121,7 +123,7 @@ final class CheckoutCommands {
       receipt.checkPath();
       Duration timeout = network.getTimeout();
       if (!hasOption("--timeout")) {
-        Duration remaining = Duration.between(readLedgerTime(wallet), request.expiry());
+        Duration remaining = Duration.between(estimateLedgerTime(wallet), request.expiry());
         timeout = remaining.isNegative() ? timeout : timeout.plus(remaining);
       }
       RequestResult result = wallet.waitForPayment(request, timeout).join();
@@ -130,6 +132,19 @@ final class CheckoutCommands {
           RequestReport.createReport(result),
           "the request has no final status (%s). Repeat the command to keep waiting."
               .formatted(result.detail()));
+    }
+
+    /** The host's clock sets only how long to wait for a ledger that does not answer. */
+    private static Instant estimateLedgerTime(Wallet wallet) {
+      try {
+        return readLedgerTime(wallet);
+      } catch (CompletionException failure) {
+        if (failure.getCause() instanceof ClientException cause
+            && cause.getCode() == ProblemCode.TIMEOUT) {
+          return Instant.now();
+        }
+        throw failure;
+      }
     }
   }
 

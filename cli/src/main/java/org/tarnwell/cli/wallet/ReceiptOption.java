@@ -63,12 +63,24 @@ final class ReceiptOption {
     }
     try {
       checkPath(debit -> debit.computeHash().equals(receipt.debit().result().computeHash()));
-      Files.writeString(file, Json.writeIndented(receipt));
+      writeReceipt(file, receipt);
     } catch (IOException | CommandException failure) {
       throw new CommandException(
           "the payment completed, but its receipt was not saved (%s). Run: tarnwell wallet status --id %s --receipt FILE"
               .formatted(Errors.describeError(failure), result.id()),
           failure);
+    }
+  }
+
+  /** A failure leaves file empty, because {@link #checkPath} protects any other content. */
+  private static void writeReceipt(Path file, Receipt receipt) throws IOException {
+    try {
+      Files.writeString(file, Json.writeIndented(receipt));
+    } catch (IOException failure) {
+      if (Files.isRegularFile(file)) {
+        Files.writeString(file, "");
+      }
+      throw failure;
     }
   }
 

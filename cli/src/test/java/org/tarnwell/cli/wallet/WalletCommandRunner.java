@@ -25,6 +25,11 @@ public final class WalletCommandRunner {
     return runCommand(new RotateCommand(), client, options);
   }
 
+  /** Returns the exit code of wallet wait. */
+  public static int runWait(NetworkClient client, Object... options) throws Exception {
+    return runCommand(new CheckoutCommands.WaitCommand(), client, options);
+  }
+
   private static int runCommand(WalletSubcommand command, NetworkClient client, Object... options)
       throws IOException, InterruptedException {
     CommandLine commandLine = new CommandLine(command);
