@@ -141,7 +141,12 @@ public final class LiquidityManager {
     if (Objects.requireNonNull(chain.findEpoch(ledgerId, 1)).operator() == self) {
       return Long.MAX_VALUE;
     }
-    long fullStake = chain.listLedgers().stream().mapToLong(LedgerRecord::stake).max().orElse(0);
+    long fullStake = estimateFullStake(chain);
     return INHERITED_BUDGET_STAKES * Math.min(fullStake, Long.MAX_VALUE / INHERITED_BUDGET_STAKES);
+  }
+
+  /** Returns the largest posted stake, because blocks do not state the network's stake amount. */
+  static long estimateFullStake(ChainView chain) {
+    return chain.listLedgers().stream().mapToLong(LedgerRecord::stake).max().orElse(0);
   }
 }

@@ -38,6 +38,16 @@ public final class TransactionSubmitter {
   /** The same bound for the ledger of a deposed operator, once every ranked member has passed. */
   private static final int MAX_LEDGERS_AS_LAST_RESORT = 8;
 
+  /**
+   * The balance, in stakes per operated ledger, with which a node exceeds that bound. Half of it
+   * remains if every ledger takes a stake and its whole liquidity budget.
+   */
+  private static final int RESERVE_STAKES_PER_LEDGER =
+      2 * (1 + LiquidityManager.INHERITED_BUDGET_STAKES);
+
+  /** How long after the last turn such a node leaves the ledger to members below the bound. */
+  private static final int RESERVE_DELAY_BLOCKS = 2;
+
   private record Conviction(Transaction evidence, long firstHeight) {}
 
   private final Signer signer;
@@ -113,6 +123,7 @@ public final class TransactionSubmitter {
         acceptedCount++;
       }
     }
+    submitSuccessionFromReserve(operator);
   }
 
   private void submitRedemptions(LedgerRecord ledger, int self) {
@@ -166,9 +177,37 @@ public final class TransactionSubmitter {
     if (accepts ? !vacancy.isTurnOpen(self, chain.getHeight()) : vacancy.passed().contains(self)) {
       return false;
     }
-    Succession succession = new Succession(ledger, vacancy.epoch(), self, accepts);
-    submitAfterSync(new Transaction.Succeed(succession, signer.signRecord(succession)));
+    signAndSubmitSuccession(new Succession(ledger, vacancy.epoch(), self, accepts));
     return accepts;
+  }
+
+  /** Accepts at most one ledger beyond MAX_LEDGERS_AS_LAST_RESORT, if the account allows it. */
+  private void submitSuccessionFromReserve(OperatorRecord operator) {
+    int self = operator.id();
+    for (LedgerRecord ledger : chain.listLedgers()) {
+      Vacancy vacancy = ledger.vacancy();
+      if (vacancy != null
+          && vacancy.cause() != Vacancy.Cause.RESIGNATION
+          && vacancy.isTurnOpen(self, chain.getHeight())
+          && chain.getHeight()
+              >= vacancy.rankedAt() + vacancy.ranking().size() + RESERVE_DELAY_BLOCKS
+          && countLedgers(self) >= MAX_LEDGERS_AS_LAST_RESORT
+          && hasCapacity.test(ledger.id())) {
+        host.fetchAccount(
+            operator.getAccountKey(),
+            account -> {
+              long stakeCount = RESERVE_STAKES_PER_LEDGER * (countLedgers(self) + 1);
+              if (account.balance() / stakeCount >= LiquidityManager.estimateFullStake(chain)) {
+                signAndSubmitSuccession(new Succession(ledger.id(), vacancy.epoch(), self, true));
+              }
+            });
+        return;
+      }
+    }
+  }
+
+  private void signAndSubmitSuccession(Succession succession) {
+    submitAfterSync(new Transaction.Succeed(succession, signer.signRecord(succession)));
   }
 
   /** For a claim to a seat or a ledger: a node whose syncs hang can neither vote nor lead. */

@@ -6,9 +6,11 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -58,7 +60,7 @@ public final class ChainFixture {
   final Chain chain;
   public ChainView view;
 
-  /** Supports only submitTransaction and syncStore. */
+  /** Supports only submitTransaction, fetchAccount and syncStore. */
   public final NodeHost host;
 
   public ChainFixture() {
@@ -68,6 +70,10 @@ public final class ChainFixture {
   }
 
   ChainFixture(int operatorCount, IntFunction<IntStream> listMembers) {
+    this(operatorCount, listMembers, ACCOUNT_BALANCE);
+  }
+
+  ChainFixture(int operatorCount, IntFunction<IntStream> listMembers, long accountBalance) {
     this.operatorCount = operatorCount;
     signers = IntStream.rangeClosed(0, operatorCount).mapToObj(ChainFixture::createSigner).toList();
     List<GenesisOperator> operators = new ArrayList<>();
@@ -76,7 +82,7 @@ public final class ChainFixture {
     for (int index = 0; index < operatorCount; index++) {
       int id = index;
       operators.add(new GenesisOperator(getKey(id), "a:1", "http://a"));
-      accounts.add(new GenesisAccount(getKey(id), ACCOUNT_BALANCE));
+      accounts.add(new GenesisAccount(getKey(id), accountBalance));
       List<Seat> members =
           listMembers
               .apply(id)
@@ -108,6 +114,10 @@ public final class ChainFixture {
                   }
                   if (method.getName().equals("syncStore")) {
                     ((Runnable) arguments[0]).run();
+                  } else if (method.getName().equals("fetchAccount")) {
+                    @SuppressWarnings("unchecked")
+                    var callback = (Consumer<ChainFact.Account>) arguments[1];
+                    callback.accept(created.getAccount((PublicKey) arguments[0]));
                   } else if (arguments[0] instanceof Transaction transaction) {
                     submitted.add(transaction);
                     created.submitTransaction(transaction);

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EpochRequest;
@@ -77,16 +78,66 @@ class TransactionSubmitterTest {
     assertThat(Objects.requireNonNull(fixture.view.findLedger(2)).vacancy().passed()).contains(5);
   }
 
-  /** Operators 0 to 2 are the members of 22 deposed operators, and take 7 ledgers each. */
-  @Test
-  void everyDeposedOperatorHasASuccessor() {
+  /**
+   * Operators 0 to 2 are the members of 22 deposed operators, and have 8 ledgers after taking 7.
+   */
+  private static ChainFixture createVacancies(long accountBalance) {
     ChainFixture network =
-        new ChainFixture(26, ledger -> IntStream.range(0, 4).filter(id -> id != ledger).limit(3));
+        new ChainFixture(
+            26,
+            ledger -> IntStream.range(0, 4).filter(id -> id != ledger).limit(3),
+            accountBalance);
     IntStream.range(4, 26)
         .forEach(ledger -> network.submitAccusations(ledger, ledger, Accusation.Kind.SILENCE));
+    return network;
+  }
+
+  private static long countSuccessions(ChainFixture network) {
+    return IntStream.range(4, 26).filter(ledger -> network.getEpoch(ledger).operator() < 3).count();
+  }
+
+  /** The ninth ledger needs 9 * 22 stakes after 7 are posted, and the tenth 10 * 22 after 8. */
+  @ParameterizedTest
+  @CsvSource({
+    "204,true,7",
+    "205,true,8",
+    "227,true,8",
+    "228,true,9",
+    "1000,true,22",
+    "1000,false,7"
+  })
+  void exceedsEightLedgersOnlyWithAReserveAndCapacity(
+      long stakeCount, boolean hasCapacity, long expectedCount) {
+    ChainFixture network = createVacancies(stakeCount * ChainFixture.STAKE);
+    // The first forfeiture, after 30 blocks, would add awards to the account.
+    network.runSubmitters(28, id -> id == 0, _ -> hasCapacity);
+    assertThat(countSuccessions(network)).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void exceedsEightLedgersOnlyTwoBlocksAfterTheLastTurn() {
+    ChainFixture network = createVacancies(1000 * ChainFixture.STAKE);
+    for (int index = 0; index < 20 && countSuccessions(network) < 7; index++) {
+      network.runSubmitters(1, id -> id == 0, _ -> true);
+    }
+    network.runSubmitters(2, id -> id == 0, _ -> true);
+    assertThat(countSuccessions(network)).isEqualTo(7);
+    network.runSubmitters(1, id -> id == 0, _ -> true);
+    assertThat(countSuccessions(network)).isEqualTo(8);
+  }
+
+  @Test
+  void wellFundedMembersFillEveryVacancy() {
+    ChainFixture network = createVacancies(1000 * ChainFixture.STAKE);
     network.runSubmitters(30, id -> id < 4, _ -> true);
-    long successionCount =
-        IntStream.range(4, 26).filter(ledger -> network.getEpoch(ledger).operator() < 3).count();
+    assertThat(countSuccessions(network)).isEqualTo(22);
+  }
+
+  @Test
+  void everyDeposedOperatorHasASuccessor() {
+    ChainFixture network = createVacancies(ChainFixture.ACCOUNT_BALANCE);
+    network.runSubmitters(30, id -> id < 4, _ -> true);
+    long successionCount = countSuccessions(network);
     assertThat(successionCount).isGreaterThanOrEqualTo(21);
 
     expectFailure("vacancy-without-candidate", () -> assertThat(successionCount).isEqualTo(22));
