@@ -19,7 +19,8 @@ An exemption may stay if the brief does not promise its case. Otherwise it must 
 | An operator that any fault has touched may be deposed. | Stays. | It must still get its stake back. The brief promises no more, scripts and `checkLedgersKept` bound the absence, and [J17](bug-j17-minority-and-partitioned-member.md) is open. |
 | A captured quorum may convict its participants, and former members that turn Byzantine may certify. | Stays. | Both need a dishonest majority. |
 | `Progress` counts only blocks without a fault and with room. | Stays. | The brief has none of its deadlines. Its 8 blocks for an escalated call cover several dishonest leaders, which is [J22](bug-j22-successive-dishonest-leaders.md). |
-| A vacancy without a candidate need not end. | Stays. | It needs every honest member at 8 ledgers, which is [that bug](bug-vacancy-without-candidate.md). |
+| A vacancy without a candidate need not end. | **Removed.** | It hid [an open bug](bug-vacancy-without-candidate.md), which has its own test. |
+| A captured quorum's reports may convict before their window closes. | **Narrowed** to 3 blocks. | The chain convicts on receipt, and the window now [waits for newcomers](bug-redraw-seats-dead-majority.md). It must close when that wait ends. `DishonestMajorityTest` fails if the chain closes it later. |
 | A member whose disk hangs, and a substitute, may lose its seat. | Stays. | The first cannot vote, and no draw chose the second ([J16](bug-j16-substitute-seat.md)). |
 | `BoundedWork` allows three messages per completed call. | Stays. | It is no promise. The allowance is per ledger, a loop completes no call, and `SimulatedNetworkTest` shows that both limits can fail. |
 

@@ -31,8 +31,6 @@ public final class FaultModel implements SimulationObserver {
   /** Below this, so few staked operators are honest that redraws end a stall only by luck. */
   private static final double MIN_LIVE_DRAW_PROBABILITY = 0.2;
 
-  private static final int MAX_LEDGERS_PER_OPERATOR = 8;
-
   private record EpochKey(int ledger, int epoch) {}
 
   private record Rollback(
@@ -100,21 +98,6 @@ public final class FaultModel implements SimulationObserver {
    */
   public boolean hasIntactMajority(int ledger) {
     return !isCaptured(ledger) && !ledgersWithoutMajority.get(ledger);
-  }
-
-  /** Returns whether journal/bug-vacancy-without-candidate.md keeps ledger vacant. */
-  public boolean lacksCandidate(int ledger) {
-    EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
-    return world.getChain().getLedger(ledger).vacancy() != null
-        && epoch.listMembers().stream()
-            .filter(member -> member != epoch.operator() && !isByzantine(member))
-            .allMatch(member -> countOperatedLedgers(member) >= MAX_LEDGERS_PER_OPERATOR);
-  }
-
-  private long countOperatedLedgers(int node) {
-    return IntStream.range(0, world.getChainLedgerCount())
-        .filter(ledger -> world.getChain().getCurrentEpoch(ledger).operator() == node)
-        .count();
   }
 
   public int countStalledLedgers() {

@@ -23,6 +23,11 @@ import org.tarnwell.replication.message.PeerMessage;
 
 /** An honest node never signs conflicting attestations, is never convicted and loses no stake. */
 public final class HonestNodeSafety implements SimulationObserver {
+  /** How long a report window may wait for its newcomers: one removal of an absent member. */
+  private static final int OUTCOME_TIMEOUT_BLOCKS = 3;
+
+  private record Conviction(int operator, long height) {}
+
   /** Bounds the memory of long runs. No random seed has as many updates on one ledger. */
   private static final int REMEMBERED_HEIGHTS = 4096;
 
@@ -47,6 +52,9 @@ public final class HonestNodeSafety implements SimulationObserver {
   private final Map<SignerEpoch, Long> lastSignedMicros = new HashMap<>();
   private final Map<Stake, Long> escrowedAmounts = new LinkedHashMap<>();
 
+  /** For each captured ledger, the first conviction by its reports that has no outcome yet. */
+  private final Map<Integer, Conviction> pendingConvictions = new LinkedHashMap<>();
+
   public HonestNodeSafety(World world, FaultModel model) {
     this.world = world;
     this.model = model;
@@ -58,11 +66,15 @@ public final class HonestNodeSafety implements SimulationObserver {
         .filter(
             stake ->
                 model.mustProgress(stake.ledger())
-                    && !model.lacksCandidate(stake.ledger())
                     && !model.mayLoseStake(stake.operator(), stake.ledger()))
         .mapToInt(Stake::operator)
         .findFirst()
         .orElse(-1);
+  }
+
+  /** Returns whether an honest node's conviction still lacks the outcome that excuses it. */
+  public boolean hasPendingConviction() {
+    return !pendingConvictions.isEmpty();
   }
 
   @Override
@@ -111,11 +123,13 @@ public final class HonestNodeSafety implements SimulationObserver {
     for (OperatorRecord operator : block.operators()) {
       if (operator.convicted()
           && !model.isByzantine(operator.id())
-          && !(model.isExposed(operator.id()) && hasCapturedVerdict(block, operator.id()))) {
-        throw new InvariantViolation(
-            "HonestNodesAreNeverConvicted", "operator=%d is convicted", operator.id());
+          && !(model.isExposed(operator.id()) && hasQuorumEvidence(block))) {
+        pendingConvictions.putIfAbsent(
+            requireCapturedFreeze(block, operator.id()),
+            new Conviction(operator.id(), block.height()));
       }
     }
+    checkPendingConvictions(block);
     for (StakeEvent event : block.stakeEvents()) {
       Stake stake = new Stake(event.operator(), event.ledger());
       boolean mayLoseStake = model.mayLoseStake(event.operator(), event.ledger());
@@ -154,29 +168,46 @@ public final class HonestNodeSafety implements SimulationObserver {
   }
 
   /** Returns whether block holds evidence that only a quorum's majority vouches for. */
-  private boolean hasCapturedVerdict(Block block, int convicted) {
+  private static boolean hasQuorumEvidence(Block block) {
     return block.transactions().stream()
         .anyMatch(
             transaction ->
                 transaction instanceof Transaction.InvalidUpdate
-                    || transaction instanceof Transaction.AddCertificate
-                    || (transaction instanceof Transaction.Freeze freeze
-                        && mayConvictByFreeze(
-                            block, freeze.reports().getFirst().report(), convicted)));
+                    || transaction instanceof Transaction.AddCertificate);
   }
 
-  /**
-   * Returns whether report is of a captured epoch in which convicted took part, and block closes
-   * its window or leaves it open for the newcomers' presence.
-   */
-  private boolean mayConvictByFreeze(Block block, Report report, int convicted) {
-    int ledger = report.ledger();
-    EpochRecord epoch = world.getChain().getEpoch(ledger, report.epoch());
-    return model.isCaptured(ledger)
-        && epoch.listParticipants().contains(convicted)
-        && (block.outcomes().stream().anyMatch(outcome -> outcome.base().ledger() == ledger)
-            || world.getChain().getLedger(ledger).removals().stream()
-                .anyMatch(removal -> epoch.findSeat(removal.member()) == null));
+  /** Returns the captured ledger for which block holds reports of an epoch of convicted. */
+  private int requireCapturedFreeze(Block block, int convicted) {
+    for (Transaction transaction : block.transactions()) {
+      if (transaction instanceof Transaction.Freeze freeze && model.isExposed(convicted)) {
+        Report report = freeze.reports().getFirst().report();
+        EpochRecord epoch = world.getChain().getEpoch(report.ledger(), report.epoch());
+        if (model.isCaptured(epoch.ledger()) && epoch.listParticipants().contains(convicted)) {
+          return epoch.ledger();
+        }
+      }
+    }
+    throw new InvariantViolation(
+        "HonestNodesAreNeverConvicted", "operator=%d is convicted", convicted);
+  }
+
+  /** Only a captured ledger's outcome excuses a conviction, and only newcomers may delay it. */
+  private void checkPendingConvictions(Block block) {
+    block.outcomes().forEach(outcome -> pendingConvictions.remove(outcome.base().ledger()));
+    pendingConvictions.forEach(
+        (ledger, conviction) -> {
+          EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
+          if (block.height() >= conviction.height() + OUTCOME_TIMEOUT_BLOCKS
+              || world.getChain().getLedger(ledger).removals().stream()
+                  .allMatch(removal -> epoch.findSeat(removal.member()) != null)) {
+            throw new InvariantViolation(
+                "HonestNodesAreNeverConvicted",
+                "operator=%d was convicted at height=%d, and captured ledger=%d has no outcome",
+                conviction.operator(),
+                conviction.height(),
+                ledger);
+          }
+        });
   }
 
   private void checkHandshake(int signer, UpdateId id) {

@@ -262,9 +262,7 @@ public final class Progress implements CommittedUpdateListener, SimulationObserv
             VACANCY_BLOCKS,
             () -> {
               Vacancy vacancy = world.getChain().getLedger(ledger).vacancy();
-              return vacancy == null
-                  || vacancy.vacatedAt() != opened.vacatedAt()
-                  || model.lacksCandidate(ledger);
+              return vacancy == null || vacancy.vacatedAt() != opened.vacatedAt();
             },
             () -> "ledger=" + ledger + " " + world.getChain().getLedger(ledger).vacancy()));
   }
