@@ -17,9 +17,9 @@ With damage on several nodes, each would do so.
 | `Heartbeats`: the certificate at a lagging peer's head | Sends nothing in that call. |
 | `CertificateSubmitter`: a binary search of all certificates | Submits nothing in that call. |
 
-**Fix.** As in the table. Each of these reads also starts the update's repair from a peer.
+**Fix.** As in the table. Each of these reads also starts the update's repair from a peer. A damaged scan reports only its first key, so the binary search does that only when it probes the damaged height itself.
 
 **Cost.** A withdrawal waits while its results are damaged on the leader and most members. A damaged header at or above the snapshot still replaces the store.
 
 **Test.** `PayoutSubmitterTest.damagedUpdatesDelayOnlyTheirOwnWithdrawalsUntilTheRepair` and `withdrawalWithADamagedCertificateIsPaidByApproval`, `DamagedHeaderTest` and `ForgottenIdTest.membersWithADamagedHeaderOfThePaymentCommitNoRepeatAndRepairIt` fail without the fix.
-The guards in `Escalations` and `CertificateSubmitter` have no test with damage.
+`DamagedHeaderTest` has one case for each of the guards in `Heartbeats`, `Escalations` and `CertificateSubmitter`, and each failed with its guard removed.

@@ -13,4 +13,4 @@ Through the TypeScript SDK, a payment with such a chosen id stayed `unknown` for
 
 **Cost.** One more header read per history request.
 
-**Test.** `DamagedUpdatesTest.updateOfAForkDoesNotCountAsServed`.
+**Test.** `DamagedUpdatesTest.updateOfAForkDoesNotCountAsServed`, which fails if `recordFetch` compares only the height.

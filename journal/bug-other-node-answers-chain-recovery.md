@@ -14,4 +14,4 @@ A block hash is not compared: a node of this network with another hash shows a f
 
 **Cost.** The chain waits for a node whose address another process holds.
 
-**Test.** `RecoveryIdentityTest.nodeWithAnotherKeyEndsNoWait` and `onlyTheNamedNodeAnswers`, and `NodeIdentityTest`.
+**Test.** `RecoveryIdentityTest.nodeWithAnotherKeyEndsNoWait` and `onlyTheNamedNodeAnswers`, and `NodeIdentityTest`. They failed with each part of the fix removed: the query, its check by a node or the chain, and either comparison.

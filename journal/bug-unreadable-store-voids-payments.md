@@ -24,3 +24,4 @@ No message or stored format changed.
 The node repairs no `CURRENT` or manifest itself. A replaced store of format 1 or 2 counts as unreadable.
 
 **Test.** `QuarantinedStoreTest`, and `ledgerWaitsForAStoreWithAnUnknownHead`, `intactMembersRuleOutAnUnknownHead` and `storeOutsideTheEpochHoldsTheLastCopy` of `QuarantinedStoreRecoveryTest`.
+Each case of `ledgerWaitsForAStoreWithAnUnknownHead` failed with the check of its row removed, and two cases of `intactMembersRuleOutAnUnknownHead` failed with an unconditional wait.

@@ -2,11 +2,22 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
+import org.tarnwell.lab.simulator.runtime.SimulatedNode;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.Table;
 
 /**
@@ -51,6 +62,85 @@ class DamagedHeaderTest {
     scenario.simulation.runBlocks(8);
 
     assertThat(fetches).contains(new PeerMessage.FetchHistory(0, height));
+  }
+
+  /** At every tick, the member looks up the outcome of each request that it has forwarded. */
+  @Test
+  void damagedResultOfAnEscalatedRequestIsRepaired() {
+    Scenario scenario = new Scenario(3, 1);
+    SimulatedNode member = scenario.world.getNode(2);
+    Set<Bytes> damagedKeys = member.getDisk().getDamagedKeys();
+    var fetches = scenario.recordMessages(PeerMessage.FetchHistory.class);
+    // The answer to the call would cache the result, so the member gets no certificate.
+    scenario.dropMessages(
+        (_, recipient, message) ->
+            recipient == 2
+                && !(message instanceof PeerMessage.Propose)
+                && !(message instanceof PeerMessage.Status)
+                && !(message instanceof PeerMessage.History));
+    Call submit = new Call.Submit(ForgottenIdTest.signPayment(scenario));
+    member.receiveCall(new LedgerCall(0, true, submit), _ -> {});
+    var proposals = scenario.recordMessages(PeerMessage.Propose.class);
+    Set<Long> damagedHeights = new HashSet<>();
+    SimulationObserver damageBeforeNextTick =
+        new SimulationObserver() {
+          @Override
+          public void onSend(int sender, int recipient, PeerMessage message) {
+            if (sender == 2
+                && message.ledger() == 0
+                && Scenario.isCosignature(message)
+                && !proposals.isEmpty()) {
+              Update update = proposals.getLast().update();
+              long height = update.header().height();
+              if (update.body().entries().stream().anyMatch(Entry.Submission.class::isInstance)
+                  && damagedHeights.add(height)) {
+                damagedKeys.add(createResultKey(height));
+              }
+            }
+          }
+        };
+    scenario.world.getObservers().add(damageBeforeNextTick);
+
+    scenario.simulation.runBlocks(0.5);
+
+    assertThat(damagedHeights).hasSize(1);
+    assertThat(fetches).map(PeerMessage.FetchHistory::throughHeight).containsAll(damagedHeights);
+    assertThat(damagedKeys).isEmpty();
+  }
+
+  private static Bytes createResultKey(long height) {
+    return Bytes.wrapArray(
+        Table.RESULT_BLOCK
+            .beginKey(0, Long.BYTES + Integer.BYTES)
+            .putLong(height)
+            .putInt(0)
+            .array());
+  }
+
+  /** Without a HANDOVER row, a node searches its certificates for the unrecorded handover. */
+  @Test
+  void damagedCertificateInTheSearchForAHandoverStartsARepair() {
+    Scenario scenario = new Scenario(Topology.createTopology(12, 5), 1);
+    World world = scenario.world;
+    world.getNodes().forEach(node -> scenario.simulation.getModel().markImpaired(node.getId()));
+    world.getNode(5).killNode();
+    scenario.simulation.runUntil(
+        "a pending epoch", 15, () -> world.getChain().getLedger(0).pendingEpoch() != 0);
+    world.getNodes().forEach(node -> Scenario.preventTopUps(world, node.getId()));
+    scenario.simulation.runUntil(
+        "an update of epoch=2", 5, () -> scenario.getCommittedHead().epoch() == 2);
+    scenario.simulation.runBlocks(2);
+    SimulatedDisk disk = world.getNode(1).getDisk();
+    long height = Objects.requireNonNull(new LedgerLog(disk, 0).findHandover()).header().height();
+    var fetches = scenario.recordMessages(PeerMessage.FetchHistory.class);
+
+    disk.deleteKey(Table.HANDOVER.createKey(0));
+    disk.getDamagedKeys().add(Bytes.wrapArray(Table.CERTIFICATE.createKey(0, height)));
+    scenario.simulation.runBlocks(2);
+
+    assertThat(scenario.getEpoch().epoch()).isEqualTo(1);
+    assertThat(fetches).contains(new PeerMessage.FetchHistory(0, height));
+    assertThat(disk.getDamagedKeys()).isEmpty();
   }
 
   /** A node reads that header with every block. */

@@ -79,7 +79,12 @@ public final class SimulatedDisk implements Store {
 
   @Override
   public List<Row> scanRange(byte[] fromKey, byte[] toKey, int limit) {
-    return rows.listRows(fromKey, toKey, limit);
+    List<Row> found = rows.listRows(fromKey, toKey, limit);
+    // The real store also reports the start of the scan, and not the damaged key.
+    if (!damagedKeys.isEmpty() && found.stream().map(Row::key).anyMatch(damagedKeys::contains)) {
+      readDamagedKey = fromKey;
+    }
+    return found;
   }
 
   @Override
