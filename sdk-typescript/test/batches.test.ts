@@ -401,6 +401,10 @@ test("a payment before the first run needs confirmation for five days", async ()
   ledger.timeMillis += 5n * DAY_MILLIS;
   const { rows } = await ledger.createPayer([SALARY]).reviewRows();
   assert.equal(rows[0]?.similarPayment?.needsConfirmation, true);
+  // A refusal dates its batch, so it uses another id than the run after the five days.
+  const refusedBatch = { id: "February", rows: [{ to: recipient, ...SALARY }] };
+  await assertNeedsConfirmation(new BatchPayer(ledger.createContext(), refusedBatch, {}));
+  assert.equal(ledger.slots.size, 0);
   ledger.timeMillis++;
   assert.equal((await ledger.createPayer([SALARY]).sendRows())[0]?.status, "completed");
 });

@@ -133,7 +133,12 @@ test("a proof of an ended epoch needs a majority of the current members", async 
 });
 
 test("a request that may stay unsent shares no signature", async () => {
-  const wallet = new Wallet(createClient(() => currentRoute).client, createKey(ledger));
+  const { client } = createClient(() => currentRoute, undefined, 600_000);
+  await client.chain.fetchRoute(ledger);
+  // With a recent header no call waits for the ledger, so concurrent calls reach the signer together.
+  const header = { ...certificate.header, epoch: epoch + 1, chainHeight: 1000n };
+  client.chain.recordCertificate({ ...certificate, header });
+  const wallet = new Wallet(client, createKey(ledger));
   const payment = { to: wallet.address, amount: 1n };
   await wallet.preparePayment(payment);
   const signedRequests = await Promise.all([1, 2].map(() => wallet.preparePayment(payment)));
@@ -141,9 +146,7 @@ test("a request that may stay unsent shares no signature", async () => {
     signedRequests.push(signed);
     throw new Error("storage is full");
   };
-  await Promise.allSettled(
-    [1, 2].map(() => wallet.sendPayment(payment, { onSigned, timeoutMs: 5000 })),
-  );
+  await Promise.allSettled([1, 2].map(() => wallet.sendPayment(payment, { onSigned })));
   assert.deepEqual(
     signedRequests.map(({ batchPath }) => batchPath),
     Array(4).fill(undefined),

@@ -116,10 +116,12 @@ test("the review accepts files as people save them, and knows the SDK's and an e
 
   const uuidName = createRequestId();
   const earlierId = deriveId("00000000-0000-8000-8000-000000000000", `batch:${uuidName}`);
-  const savedFile = Buffer.from(
-    `Payroll\nname,address,amount,reference\nZo\xeb,${to},90,"100"`,
-    "latin1",
-  );
+  const createSavedFile = (reference: string) =>
+    Buffer.from(`Payroll\nname,address,amount,reference\nZo\xeb,${to},90,${reference}`, "latin1");
+  await reviewFile(panel, createSavedFile("100"));
+  await waitForText(panel, "Line 3: 90,100 may be one number or two cells.");
+  assert.equal(await panel.getByRole("button", { name: /^Pay / }).count(), 0);
+  const savedFile = createSavedFile('"100"');
   for (const [id, name] of [
     ["March", "March"],
     [earlierId, uuidName],

@@ -35,6 +35,23 @@ class BatchEditTest extends NetworkFixture {
 
   private void assertRefused(String batchId, int rowIndex, String reason, Payment... rows) {
     int outcomeCount = source.outcomes.size();
+    assertSendsNoRow(batchId, rowIndex, reason, rows);
+    assertThat(source.outcomes).hasSize(outcomeCount);
+  }
+
+  /** The refusal of a batch's first run commits exactly the record that dates the batch. */
+  private void assertFirstRunRefused(String batchId, int rowIndex, Payment... rows) {
+    List<UUID> earlierIds = List.copyOf(source.outcomes.keySet());
+    assertSendsNoRow(batchId, rowIndex, "outside this batch", rows);
+    UUID recordId = RequestIds.deriveId(BatchIds.deriveBatchUuid(batchId), "claim:0");
+    assertThat(source.outcomes.keySet())
+        .filteredOn(id -> !earlierIds.contains(id))
+        .containsExactly(recordId);
+    Result.Rejection record = (Result.Rejection) source.outcomes.get(recordId).proof().result();
+    assertThat(((Action.Transfer) record.request().action()).memo()).startsWith("release ");
+  }
+
+  private void assertSendsNoRow(String batchId, int rowIndex, String reason, Payment... rows) {
     long rowSubmissionCount = listRowSubmissions().count();
     assertThatThrownBy(() -> sendRows(batchId, rows))
         .cause()
@@ -43,8 +60,6 @@ class BatchEditTest extends NetworkFixture {
             InvalidRowException.class,
             exception -> assertThat(exception.getRowIndex()).isEqualTo(rowIndex));
     assertThat(listRowSubmissions().count()).isEqualTo(rowSubmissionCount);
-    // A refused run may commit only the record that dates the batch.
-    assertThat(source.outcomes).hasSizeLessThanOrEqualTo(outcomeCount + 1);
   }
 
   private void advanceLedgerTime(Duration duration) {
@@ -70,11 +85,18 @@ class BatchEditTest extends NetworkFixture {
 
   @Test
   void paymentBeforeTheFirstRunNeedsConfirmationForFiveDays() {
+    Payment excessive = new Payment(OTHER, FakeLedger.OPENING_BALANCE, "");
+    assertThatThrownBy(() -> sendRows("March", SALARY, excessive))
+        .hasMessageContaining("exceeds the balance");
     wallet.sendPayment(RECIPIENT, 5, "by hand").join();
     advanceLedgerTime(Duration.ofDays(5));
-    assertRefused("February", 1, "outside this batch", NEW_ROW, SALARY);
+    assertRefused("March", 1, "outside this batch", NEW_ROW, SALARY);
+    assertFirstRunRefused("February", 1, NEW_ROW, SALARY);
     advanceLedgerTime(Duration.ofMillis(1));
-    assertThat(sendRows("March", SALARY).getFirst().status()).isEqualTo(Status.COMPLETED);
+    // A refused run is a first run too, whatever its reason.
+    assertRefused("March", 0, "outside this batch", SALARY);
+    assertRefused("February", 0, "outside this batch", SALARY);
+    assertThat(sendRows("April", SALARY).getFirst().status()).isEqualTo(Status.COMPLETED);
   }
 
   @Test
@@ -160,7 +182,7 @@ class BatchEditTest extends NetworkFixture {
     sendRows(earlierId, SALARY);
     source.timeMillis = 1_800_000_000_000L;
     for (String batchId : List.of("March", UUID.randomUUID().toString())) {
-      assertRefused(batchId, 1, "outside this batch", NEW_ROW, SALARY);
+      assertFirstRunRefused(batchId, 1, NEW_ROW, SALARY);
       EDITED_SALARIES.forEach(edited -> assertRefused(batchId, 0, "outside this batch", edited));
     }
     assertThat(sendRows(earlierId, SALARY, EDITED_SALARIES.getFirst()))
@@ -195,7 +217,7 @@ class BatchEditTest extends NetworkFixture {
     source.saveOutcome(id, new Result.Rejection(rejected, Reason.UNKNOWN_RECIPIENT));
     wallet.sendPayment(RECIPIENT, 5, "").join();
     advanceLedgerTime(Duration.ofDays(60));
-    assertRefused("March", 0, "outside this batch", SALARY);
+    assertFirstRunRefused("March", 0, SALARY);
   }
 
   @Test
@@ -210,7 +232,7 @@ class BatchEditTest extends NetworkFixture {
   @Test
   void implicitBatchOnAnUpgradedLedgerNeedsConfirmationUnderAName() {
     sendRows(UUID.nameUUIDFromBytes(new byte[1]).toString(), SALARY);
-    assertRefused("March", 1, "outside this batch", NEW_ROW, SALARY);
+    assertFirstRunRefused("March", 1, NEW_ROW, SALARY);
   }
 
   @Test

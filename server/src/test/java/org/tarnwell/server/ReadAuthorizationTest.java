@@ -162,10 +162,16 @@ class ReadAuthorizationTest {
 
   @Test
   void batchOfManyWalletsChecksEachSignatureOnce() throws Exception {
+    // Only a valid signature may start the read that precedes a denial, so STRANGER costs one
+    // check.
+    assertThat(findCode(sendCall(READ, createReader(STRANGER))))
+        .isEqualTo(ProblemCode.UNAUTHORIZED);
+    assertThat(ServerFixture.readMetrics(fixture.apiPort))
+        .contains("tarnwell_credential_checks_total 1.0");
     List<LedgerCall> calls = new ArrayList<>();
     for (int id = 10; id < 310; id++) {
       Signer signer = createSigner(id);
-      Credential.Reader reader = createReader(id % 3 == 0 ? createSigner(id + 300) : signer);
+      Credential.Reader reader = createReader(id % 3 == 0 ? STRANGER : signer);
       calls.add(
           new LedgerCall(LEDGER, false, new Call.Read(signer.getPublicKey(), null, -1, 0), reader));
     }
@@ -177,7 +183,7 @@ class ReadAuthorizationTest {
       }
     }
     assertThat(ServerFixture.readMetrics(fixture.apiPort))
-        .contains("tarnwell_credential_checks_total 300.0");
+        .contains("tarnwell_credential_checks_total 201.0");
   }
 
   @Test
@@ -192,7 +198,9 @@ class ReadAuthorizationTest {
       assertThat(findCode(sendCall(new Call.Watch(WALLET, 0), createReader(VIEWER))))
           .isEqualTo(ProblemCode.UNAUTHORIZED);
     }
-    assertThat(fixture.node.calls).filteredOn(call -> !isKeyCheck(call)).hasSize(1);
+    assertThat(fixture.node.calls)
+        .map(ReadAuthorizationTest::isKeyCheck)
+        .containsExactly(false, true, true);
   }
 
   /** Returns whether call is the linearizable read that precedes a denial. */
@@ -336,7 +344,8 @@ class ReadAuthorizationTest {
         assertThat(response.headers().firstValue("www-authenticate")).hasValue("Bearer");
       }
     }
-    assertThat(fixture.node.calls).allMatch(ReadAuthorizationTest::isKeyCheck);
+    // One for the token of STRANGER on each path of the wallet.
+    assertThat(fixture.node.calls).hasSize(4).allMatch(ReadAuthorizationTest::isKeyCheck);
   }
 
   /** Each call to the node is a lookup, so their number determines the response time. */
