@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by** a reading of [the fix for moved nodes](bug-skip-file-skips-moved-nodes.md). A developer repeated it on real processes.
+**Found by** a reading of [the fix for moved nodes](bug-skip-file-skips-moved-nodes.md). A developer and an independent tester of the core each repeated it on real processes.
 
 **How it showed.** A restored chain with a skip file was paused for 6 s just after its start. The three moved nodes reached it half a second after the pause, when it had already skipped them. It signed a second branch.
 

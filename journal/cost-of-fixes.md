@@ -33,6 +33,7 @@ Batches take about 1.7 times as long, for the reads and commits that detect a co
 | The chain, after a reboot, a restore or the upgrade | Every participant answers, or the skip file exists | [J10](bug-j10-chain-rollback.md) |
 | A restored chain beside a node of 0.3.0 | That node is upgraded or skipped | [Old nodes](bug-old-node-hides-replaced-blocks.md) |
 | A chain that has recovered the earlier of two branches from replaced stores | One branch's stores are removed | [Both branches](bug-replaced-stores-hold-both-branches.md) |
+| A rebooted or restored chain beside an unreadable replaced store | That store is repaired or moved away, or its node is skipped | [Unreadable stores](bug-unreadable-store-forks-chain.md) |
 | A new operator | The chain's administrator admits it | [J9](bug-j9-open-registration.md) |
 | Requests, while no participant holds the whole history | One does; new plain payments for a day at most | [J5](bug-j5-repeated-id.md), [gaps](bug-history-gap-refuses-all-payments.md) |
 | A read with a wrong key | The ledger commits | [Lagging members](bug-lagging-members-deny-valid-key.md) |

@@ -48,6 +48,5 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 - A batch review with only paid and `unknown` rows reads no history, and so shows no similar payment.
 - Replaced stores of 0.1.0 or 0.2, one that is moved while the node runs, and a restored newcomer with the last copy and no route to the chain.
 - A delivery or a page of blocks over 1 MiB from a peer that the node does not know as a participant.
-- After the chain has signed a second branch, a node may execute a replaced store's updates against it, and convict their operator.
 - A node that dies between the two passes of the chain's recovery may need another touch of the skip file.
 - The wait for an unreadable replaced store, beside nodes of 0.3.0, a dead member or a stopped chain.

@@ -380,6 +380,55 @@ class ChainRecoveryTest {
     requireHistoryPrefix(kept);
   }
 
+  private static Path createUnreadableStore(Path store) throws IOException {
+    return Files.writeString(Files.createDirectories(store).resolve("CURRENT"), "damaged");
+  }
+
+  @Test
+  void waitsForTheRepairOfANodesUnreadableStore() throws Exception {
+    List<SignedBlock> published = List.copyOf(blocks);
+    quarantineNodeBlocks(published);
+    Path replaced = findReplacedNodeStore();
+    Path repaired = Files.move(replaced, directory.resolve("repaired"));
+    createUnreadableStore(replaced.resolve("store"));
+    restartNodeWithoutBlocks();
+    replaceDirectory(true);
+    startLastNode(0);
+    fixture.launchChain();
+    requireWait("nodes of operators=[0, 1, 2]");
+
+    Files.move(replaced, directory.resolve("damaged"));
+    Files.move(repaired, replaced);
+    restartNodeWithoutBlocks();
+    requireHistoryPrefix(published);
+  }
+
+  @Test
+  void unreadableStoresCauseNoWaitBesideANodeThatHasFollowedTheChain() throws Exception {
+    createUnreadableStore(directory.resolve("data/store-corrupt-1"));
+    int height = blocks.size();
+    restartNodeWithoutBlocks();
+    LoopThread chain = fixture.startChain();
+    waitUntil("the node has caught up", () -> blocks.size() > height);
+    requireOneGrowingHistory();
+    fixture.stopServer(chain);
+    replaceDirectory(true);
+    createUnreadableStore(data.resolve("before-restore-1/store"));
+    startLastNode(0);
+    fixture.launchChain();
+    requireOneGrowingHistory();
+  }
+
+  @Test
+  void waitsForItsOwnUnreadableStoreWhileEveryNodeIsBehind() throws Exception {
+    restartNodeWithoutBlocks();
+    replaceDirectory(true);
+    createUnreadableStore(data.resolve("before-restore-1/store"));
+    startLastNode(0);
+    fixture.launchChain();
+    requireWait("of the chain is unreadable");
+  }
+
   /** Fails as soon as the chain signs instead of reporting expectedStatus. */
   private void requireWait(String expectedStatus) {
     waitUntil(

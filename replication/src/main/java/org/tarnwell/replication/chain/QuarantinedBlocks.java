@@ -21,26 +21,36 @@ public final class QuarantinedBlocks {
   private long maxHeight;
   private long latestTimestampMs;
 
+  /** Whether damage may hide a block that the live store lacks. */
+  private boolean isAnyTipUnknown;
+
   public QuarantinedBlocks(Store liveStore) {
     this.liveStore = liveStore;
     long liveHeight = findTipHeight(liveStore, 0);
     for (Store store : liveStore.listQuarantinedStores()) {
       maxHeight = Math.max(maxHeight, findTipHeight(store, liveHeight));
       latestTimestampMs = Math.max(latestTimestampMs, readTipTimestampMs(store, liveHeight));
+      isAnyTipUnknown |= store.mayHaveLostWrite(ChainView.createTipKey());
     }
+  }
+
+  /** Records that the live store has reached the chain's tip, so no other holds a later block. */
+  public void confirmTip() {
+    isAnyTipUnknown = false;
   }
 
   /**
    * Returns the blocks from fromHeight on that descend from parent. Of two branches it selects the
    * one that the chain extended last. The page's tipHeight also counts a store that lacks the block
-   * at fromHeight, because its later blocks may descend from parent.
+   * at fromHeight, because its later blocks may descend from parent, and one whose end is
+   * unreadable.
    *
    * @param maxTimestampMs if a store of any branch ends with a later block, tipHeight is at least
    *     fromHeight
    * @param liveHeight the live store's newest block; once that has caught up, no store is opened
    */
   public BlockPage readPage(long fromHeight, Hash parent, long maxTimestampMs, long liveHeight) {
-    long tipHeight = liveHeight;
+    long tipHeight = isAnyTipUnknown ? Math.max(liveHeight, fromHeight) : liveHeight;
     List<SignedBlock> selectedBlocks = List.of();
     long selectedTimestampMs = -1;
     if (maxHeight > liveHeight && (maxHeight >= fromHeight || latestTimestampMs > maxTimestampMs)) {

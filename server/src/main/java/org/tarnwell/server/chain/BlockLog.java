@@ -207,10 +207,15 @@ public final class BlockLog {
     return getHeight() == 0 ? 0 : readBlock(getHeight()).timestampMs();
   }
 
-  /** Returns whether a store that was moved aside ends with a block later than timestampMs. */
-  boolean hasQuarantinedBlockAfter(long timestampMs) {
+  /**
+   * Returns whether a store that was moved aside may hold a block signed after the log's newest.
+   */
+  boolean mayHaveLaterQuarantinedBlock() {
     return store.listQuarantinedStores().stream()
-        .anyMatch(source -> readLastTimestampMs(source) > timestampMs);
+        .anyMatch(
+            source ->
+                readLastTimestampMs(source) > getTipTimestampMs()
+                    || source.mayHaveLostWrite(createBlockKey(getHeight() + 1)));
   }
 
   /** Returns 0 without a block. This binary search can end early in a damaged store. */

@@ -422,11 +422,13 @@ final class BlockRecovery {
       waitForOperators("under half of the participants have answered", "enough", unsettled);
     } else if (!log.isCurrent() && quarantineQueryHeight != log.getHeight()) {
       includeQuarantinedStores();
-    } else if (includesQuarantinedStores && log.hasQuarantinedBlockAfter(getMaxTimestampMs())) {
+    } else if (includesQuarantinedStores
+        && log.getHeight() > liveStoreHeight
+        && log.mayHaveLaterQuarantinedBlock()) {
       reportedOperators = List.of();
       waitForNodes(
-          ("a before-restore-* of the chain holds a block that was signed later than the block of"
-                  + " height=%d, on another branch or above a gap; move the stores of the branch to"
+          ("a before-restore-* of the chain is unreadable, or holds a block that was signed later"
+                  + " than the block of height=%d; repair it, or move the stores of the branch to"
                   + " discard out of every data directory, and restore the chain again")
               .formatted(log.getHeight()));
     } else if (!skipsClocks && !isClockConfirmed()) {
@@ -465,31 +467,30 @@ final class BlockRecovery {
 
   private void waitForOperators(String cause, String quantity, List<Integer> operators) {
     reportedOperators = operators;
+    // The most specific parts come first, because /ready truncates the text.
     String reason =
-        ("%s, so the chain signs nothing above height=%d until %s nodes of operators=%s have shown"
-                + " their newest blocks; start them, or, if they are gone for good or no block after that"
-                + " height was signed, create or touch the file %s in the data directory")
-            .formatted(cause, log.getHeight(), quantity, operators, ChainRuntime.SKIP_FILE);
+        "the chain signs nothing above height=%d until %s nodes of operators=%s have shown their newest blocks"
+            .formatted(log.getHeight(), quantity, operators);
     if (!legacyOperators.isEmpty()) {
-      reason +=
-          "; the nodes of "
-              + legacyOperators
-              + " run release 0.3.0, and show the blocks in"
-              + " their before-restore-* and store-corrupt-* only after an upgrade";
+      reason += "; " + legacyOperators + " run release 0.3.0, which does not show replaced stores";
     }
     List<Integer> ahead =
         operators.stream().filter(id -> heights.getOrDefault(id, 0L) > log.getHeight()).toList();
     if (!ahead.isEmpty()) {
       reason +=
-          "; the nodes of "
+          "; "
               + ahead
-              + " report later blocks but have supplied none that extends"
-              + " this log, which may follow a discarded branch";
+              + " report later blocks but supply none, as for a replaced store that is damaged or of another branch";
     }
+    reason +=
+        "; start them, or, if they are gone for good or no block after that height was signed,"
+            + " create or touch the file "
+            + ChainRuntime.SKIP_FILE
+            + " in the data directory";
     if (lastSkipTimeMs != 0) {
-      reason += "; the file predates this report, so touch it again to skip these nodes";
+      reason += "; the file predates this report, so touch it again";
     }
-    waitForNodes(reason);
+    waitForNodes(reason + "; " + cause);
   }
 
   private void waitForNodes(String next) {

@@ -190,7 +190,11 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     node.startNode(genesis);
     updateHostedLedgers();
     store.syncBlocking();
-    follower.startPolling(onFirstTip);
+    follower.startPolling(
+        () -> {
+          recoveryBlocks.confirmTip();
+          onFirstTip.run();
+        });
     scheduleHeapCheck();
   }
 

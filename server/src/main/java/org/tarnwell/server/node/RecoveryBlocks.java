@@ -17,6 +17,10 @@ final class RecoveryBlocks {
     this.quarantined = new QuarantinedBlocks(store);
   }
 
+  void confirmTip() {
+    quarantined.confirmTip();
+  }
+
   /** With a parent, also searches the stores that were moved aside for its descendants. */
   BlockPage readPage(long fromHeight, @Nullable Hash parent, long maxTimestampMs) {
     long liveHeight = node.getChainHeight();
