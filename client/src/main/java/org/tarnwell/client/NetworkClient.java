@@ -62,6 +62,7 @@ public final class NetworkClient implements AutoCloseable {
   private final HistoryReader history;
   private final RequestTracker requests;
   private final Map<Address, WalletReader> readers = new ConcurrentHashMap<>();
+  private final Map<Address, Signer> signers = new ConcurrentHashMap<>();
   private volatile @Nullable Signer defaultViewKey;
 
   public NetworkClient(NetworkDescriptor network, ClientOptions options) {
@@ -193,12 +194,14 @@ public final class NetworkClient implements AutoCloseable {
     requireNetwork(signer);
     WalletReader reader = new WalletReader(caller, address, new ReadKey(signer, address.ledger()));
     readers.put(address, reader);
+    signers.put(address, signer);
     return new Wallet(this, reader, signer, pending);
   }
 
   /** Forgets the key that reads address. Its {@link Wallet} objects keep their own. */
   public void removeWallet(Address address) {
     readers.remove(address);
+    signers.remove(address);
   }
 
   /** Sets the view key for every address of which this client has created no {@link Wallet}. */
@@ -347,12 +350,14 @@ public final class NetworkClient implements AutoCloseable {
 
   /**
    * Sends the same bytes until the request has a final status, or returns UNKNOWN after timeout.
-   * Repeating it is safe. Fails with {@link ConflictException} if the id had other content.
+   * Repeating it is safe. Fails with {@link ConflictException} if the id had other content. If the
+   * last {@link Wallet} of the address has its signing key, an expired payment's id is used up.
    */
   public CompletableFuture<RequestResult> sendRequest(SignedRequest request, Duration timeout) {
     long deadlineNs = Timing.computeDeadlineNs(timeout);
     return requests
         .sendRequest(getReader(request.request().wallet()), request, false, deadlineNs)
+        .thenCompose(result -> cancelIfExpired(request, result, deadlineNs))
         .thenCompose(result -> requests.confirmTerms(request.request(), result, deadlineNs));
   }
 
@@ -365,7 +370,20 @@ public final class NetworkClient implements AutoCloseable {
     long deadlineNs = computeDeadlineNs();
     return requests
         .sendIfAbsent(getReader(request.request().wallet()), request, deadlineNs)
+        .thenCompose(result -> cancelIfExpired(request, result, deadlineNs))
         .thenCompose(result -> requests.confirmTerms(request.request(), result, deadlineNs));
+  }
+
+  private CompletableFuture<RequestResult> cancelIfExpired(
+      SignedRequest request, RequestResult result, long deadlineNs) {
+    Address address = request.request().wallet();
+    Signer signer = signers.get(address);
+    return signer == null
+            || result.status() != RequestResult.Status.EXPIRED
+            || result.outcome() != null
+        ? CompletableFuture.completedFuture(result)
+        : new RequestSender(this, getReader(address), signer, null)
+            .cancelPreparedPayment(request, result, deadlineNs);
   }
 
   /** Returns the status of wallet's own request with id; UNKNOWN if it has no outcome. */

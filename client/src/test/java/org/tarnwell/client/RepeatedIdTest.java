@@ -13,6 +13,8 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -31,8 +33,15 @@ class RepeatedIdTest extends NetworkFixture {
 
   @TempDir Path directory;
 
+  /** The client then sends no Cancel, so an expiry rests on the members' statements alone. */
+  private void useKeyOnlyForReads() {
+    client.removeWallet(wallet.getAddress());
+    client.setDefaultViewKey(SENDER);
+  }
+
   @Test
   void expiryNeedsAMajorityPastIt() {
+    useKeyOnlyForReads();
     replaceAnswers(Call.Submit.class, (_, _) -> createProblem(ProblemCode.EXPIRED));
     network.behaviors.put(
         2,
@@ -55,6 +64,7 @@ class RepeatedIdTest extends NetworkFixture {
 
   @Test
   void provesExpiryWhileACensorKeepsTheEscalationSlotsFull() {
+    useKeyOnlyForReads();
     source.chainHeight = 101;
     replaceAnswers(Call.Submit.class, (_, _) -> createProblem(ProblemCode.OVERLOADED));
     network.behaviors.put(0, _ -> createProblem(ProblemCode.OVERLOADED));
@@ -115,6 +125,18 @@ class RepeatedIdTest extends NetworkFixture {
     replaceAnswers(Call.class, (_, _) -> createProblem(ProblemCode.NOT_FOUND));
     assertThat(wallet.sendPayment(ID, RECIPIENT, 5, "").join().status()).isEqualTo(Status.UNKNOWN);
     assertThat(listSubmissions()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiredIdOfAPreparedRequestPaysNoRepeat(boolean checksAbsence) {
+    SignedRequest request = signPayment(100);
+    source.chainHeight = 101;
+    CompletableFuture<RequestResult> result =
+        checksAbsence ? client.sendIfAbsent(request) : client.sendRequest(request);
+    assertThat(result.join().status()).isEqualTo(Status.EXPIRED);
+    assertThat(client.sendRequest(request).join().status()).isEqualTo(Status.EXPIRED);
+    assertThat(wallet.sendPayment(ID, RECIPIENT, 5, "").join().status()).isEqualTo(Status.EXPIRED);
   }
 
   @Test
