@@ -1,18 +1,23 @@
 # With a dead first address, Java sends the IP address as `Host`
 
-**Status:** open for programs that use the Java SDK in a JVM with default options. The command line is fixed.
+**Status:** fixed.
 
 **Found by** an independent tester of the clients' fixes.
 
 **How it showed.** The chain's host name had a dead first address, and a reverse proxy with a virtual host at the second. `wallet balance` timed out on the proxy's 404.
 
-**Cause.** The JDK's client cannot be given an address, so `HostRouter` [puts it into the URI](bug-first-dns-address-only.md), from which that client takes `Host`.
+**Cause.** The JDK's client cannot be given an address, so `HostRouter` [put it into the URI](bug-first-dns-address-only.md), from which that client takes `Host`.
 
-**Fix.** `HostRouter` sets the header to the name. The JDK permits that only with `-Djdk.httpclient.allowRestrictedHeaders=host`, which the launcher now passes. The tester's script passes.
+**Fix.** An exchange with a chosen address uses `HttpURLConnection` on a virtual thread, and its URL keeps the name. That covers a later address, and a name with an underscore.
+With TLS, `AddressConnector` is the socket factory, and connects to the address. Without TLS, the address is named as a proxy, so the request has an absolute target.
+If the JVM has `-Dsun.net.http.allowRestrictedHeaders=true`, as the launcher's does, a plain request keeps its usual target and sets the header.
 
-**Why the rest stays.** The JDK reads that property once for the whole JVM, so a library would set it too late in some programs, and remove a check from all their other HTTP clients. A resolver provider is JVM-wide too.
-Naming the address as a proxy keeps the header only without TLS. The chain of 0.3.0 accepts the absolute request target that this sends, but it was not built, since TLS would keep the bug. Another HTTP client would fix it, and there was no time to test one.
+**Failed attempts.**
 
-**Tests.** `JdkTransportTest.secondAddressGetsTheHostNameIfTheJvmAllowsTheHeader` failed before the fix. `secondAddressGetsTheHostNameInADefaultJvm` is marked as expected to fail.
+- Setting the header in the JDK's client fixed only the command line. It needs a property that holds for the whole JVM.
+- The first version passed the resolver's address as the proxy. The JDK resolved its name again, and connected to the dead one. Only the tester's script showed that.
 
-**Cost.** None.
+**Tests.** `JdkTransportTest`: the servers of its address tests require the name as `Host`, with and without TLS, in a default JVM. The plain case was an expected failure before the fix.
+The tester's script passes, and is the only check of the launcher's option.
+
+**Cost.** Without TLS and that option, a proxy must accept an absolute target, as HTTP/1.1 requires. The chain and the nodes do. Such exchanges take only the TLS settings of a caller's own `HttpClient`.

@@ -57,7 +57,7 @@ exec_java() {
     "-Djava.library.path=$build_directory/lib/native" \
     -Dcom.amazon.corretto.crypto.provider.useExternalLib=true \
     -Dcom.amazon.corretto.crypto.provider.registerEdKeyFactory=true \
-    -Djdk.httpclient.allowRestrictedHeaders=host \
+    -Dsun.net.http.allowRestrictedHeaders=true \
     "-Dtarnwell.root=$root" -XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError \
     "${locale_options[@]}" "${java_options[@]}" "${user_options[@]}" -cp "$@"
 }

@@ -8,7 +8,6 @@ import java.net.URI;
 import java.net.URL;
 import java.net.UnknownHostException;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,16 +15,13 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
-import javax.net.ssl.SNIHostName;
-import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces a host name by one of its addresses where the JDK's client would fail: that connects
- * only to a name's first address, and refuses the underscores of container and service names.
- * Thread-safe.
+ * Chooses one of a host name's addresses where the JDK's client would fail: that connects only to a
+ * name's first address, and refuses the underscores of container and service names. Thread-safe.
  */
-final class HostRouter implements AutoCloseable {
+final class HostRouter {
   private static final Pattern LITERAL_HOST = Pattern.compile("[0-9.]+|\\[.*]");
 
   /** A route to an address is chosen again after this time, so that it follows the name. */
@@ -36,43 +32,18 @@ final class HostRouter implements AutoCloseable {
     InetAddress[] resolveHost(String host) throws UnknownHostException;
   }
 
-  /** How to reach one origin. authority replaces that of its URIs, unless it is null. */
-  record Route(HttpClient client, @Nullable String authority) {
-    /**
-     * Returns a request for uri whose Host header is the authority of uri, if the JVM allows it.
-     */
-    HttpRequest.Builder createRequest(URI uri) {
-      HttpRequest.Builder request = HttpRequest.newBuilder(rewriteUri(uri));
-      if (authority == null) {
-        return request;
-      }
-      String uriAuthority = uri.getRawAuthority();
-      try {
-        return request.header("Host", uriAuthority.substring(uriAuthority.indexOf('@') + 1));
-      } catch (IllegalArgumentException _) {
-        // jdk.httpclient.allowRestrictedHeaders lacks "host", so the JDK sends the address.
-        return request;
-      }
-    }
-
-    private URI rewriteUri(URI uri) {
-      String query = uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery();
-      return authority == null
-          ? uri
-          : URI.create(uri.getScheme() + "://" + authority + uri.getRawPath() + query);
-    }
-  }
+  /** How to reach one origin: by connector, or by the JDK's client if that is null. */
+  record Route(@Nullable AddressConnector connector) {}
 
   private final HttpClient client;
   private final Resolver resolver;
   private final CompletableFuture<Route> defaultRoute;
   private final Map<String, CompletableFuture<Route>> routesByOrigin = new ConcurrentHashMap<>();
-  private final Map<String, HttpClient> clientsByHost = new ConcurrentHashMap<>();
 
   HostRouter(HttpClient client, Resolver resolver) {
     this.client = client;
     this.resolver = resolver;
-    defaultRoute = CompletableFuture.completedFuture(new Route(client, null));
+    defaultRoute = CompletableFuture.completedFuture(new Route(null));
   }
 
   CompletableFuture<Route> findRoute(URI uri) {
@@ -109,10 +80,7 @@ final class HostRouter implements AutoCloseable {
       }
       CompletableFuture.delayedExecutor(ADDRESS_LIFETIME_SECONDS, TimeUnit.SECONDS, Runnable::run)
           .execute(() -> forgetRoute(uri));
-      String literal = address.getHostAddress();
-      return new Route(
-          isSecure ? clientsByHost.computeIfAbsent(url.getHost(), this::createHostClient) : client,
-          (literal.contains(":") ? "[" + literal + "]" : literal) + ":" + port);
+      return new Route(new AddressConnector(address, port, client));
     } catch (IOException exception) {
       throw new CompletionException(exception);
     }
@@ -122,23 +90,5 @@ final class HostRouter implements AutoCloseable {
     ProxySelector selector = client.proxy().orElseGet(ProxySelector::getDefault);
     return selector != null
         && selector.select(uri).stream().anyMatch(proxy -> proxy.type() != Proxy.Type.DIRECT);
-  }
-
-  /** Returns a client that requires the certificate of host, whatever address a URI has. */
-  private HttpClient createHostClient(String host) {
-    SSLParameters parameters = client.sslParameters();
-    parameters.setServerNames(List.of(new SNIHostName(host)));
-    return HttpClient.newBuilder()
-        .version(client.version())
-        .proxy(HttpClient.Builder.NO_PROXY)
-        .sslParameters(parameters)
-        .sslContext(LazySslContext.createContext(client::sslContext, host))
-        .build();
-  }
-
-  @Override
-  public void close() {
-    client.shutdownNow();
-    clientsByHost.values().forEach(HttpClient::shutdownNow);
   }
 }

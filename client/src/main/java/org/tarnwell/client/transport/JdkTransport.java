@@ -1,5 +1,9 @@
 package org.tarnwell.client.transport;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -7,14 +11,21 @@ import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Flow;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** The default transport: HTTP/1.1 keep-alive connections of the JDK's client. */
 public final class JdkTransport implements Transport {
+  private static final int BUFFER_BYTES = 16_384;
+
+  private final HttpClient client;
   private final HostRouter router;
+  private final ExecutorService blockingExchanges = Executors.newVirtualThreadPerTaskExecutor();
 
   public JdkTransport() {
     this(createClient(null));
@@ -34,6 +45,7 @@ public final class JdkTransport implements Transport {
   }
 
   JdkTransport(HttpClient client, HostRouter.Resolver resolver) {
+    this.client = client;
     router = new HostRouter(client, resolver);
   }
 
@@ -63,35 +75,17 @@ public final class JdkTransport implements Transport {
   private void sendOnRoute(
       HostRouter.Route route, Exchange exchange, long deadlineNs, ResponseHandler handler) {
     ResponseSubscriber subscriber = new ResponseSubscriber(handler);
-    CompletableFuture<?> response;
+    AddressConnector connector = route.connector();
+    Future<?> response;
     try {
-      HttpRequest.Builder request =
-          route.createRequest(exchange.uri()).header("Accept", exchange.mediaType());
-      byte[] body = exchange.body();
-      if (body != null) {
-        request
-            .header("Content-Type", exchange.mediaType())
-            .POST(HttpRequest.BodyPublishers.ofByteArray(body));
-      }
       response =
-          route
-              .client()
-              .sendAsync(
-                  request.build(),
-                  info -> {
-                    subscriber.deliverEvent(() -> handler.onStatus(info.statusCode()));
-                    return HttpResponse.BodySubscribers.fromSubscriber(subscriber);
-                  });
+          connector == null
+              ? sendByName(exchange, subscriber)
+              : blockingExchanges.submit(() -> sendToAddress(connector, exchange, subscriber));
     } catch (RuntimeException exception) {
       handler.onFailure(exception);
       return;
     }
-    response.whenComplete(
-        (_, failure) -> {
-          if (failure != null) {
-            subscriber.onError(failure);
-          }
-        });
     // The client's own timeout does not cover the response body.
     subscriber
         .end
@@ -114,9 +108,78 @@ public final class JdkTransport implements Transport {
             });
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private Future<?> sendByName(Exchange exchange, ResponseSubscriber subscriber) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(exchange.uri()).header("Accept", exchange.mediaType());
+    byte[] body = exchange.body();
+    if (body != null) {
+      request
+          .header("Content-Type", exchange.mediaType())
+          .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+    }
+    CompletableFuture<?> response =
+        client.sendAsync(
+            request.build(),
+            info -> {
+              subscriber.deliverStatus(info.statusCode());
+              return HttpResponse.BodySubscribers.fromSubscriber(subscriber);
+            });
+    response.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            subscriber.onError(failure);
+          }
+        });
+    return response;
+  }
+
+  /** Blocks a virtual thread, whose interruption closes the socket. */
+  private static void sendToAddress(
+      AddressConnector connector, Exchange exchange, ResponseSubscriber subscriber) {
+    try {
+      HttpURLConnection connection = connector.openConnection(exchange.uri());
+      connection.setInstanceFollowRedirects(false);
+      connection.setUseCaches(false);
+      connection.setRequestProperty("Accept", exchange.mediaType());
+      byte[] body = exchange.body();
+      if (body != null) {
+        connection.setRequestProperty("Content-Type", exchange.mediaType());
+        connection.setDoOutput(true);
+        try (OutputStream output = connection.getOutputStream()) {
+          output.write(body);
+        }
+      }
+      readResponse(connection, subscriber);
+      subscriber.onComplete();
+    } catch (IOException | RuntimeException exception) {
+      subscriber.onError(exception);
+    }
+  }
+
+  private static void readResponse(HttpURLConnection connection, ResponseSubscriber subscriber)
+      throws IOException {
+    int status = connection.getResponseCode();
+    subscriber.deliverStatus(status);
+    try (InputStream input =
+        status < HttpURLConnection.HTTP_BAD_REQUEST
+            ? connection.getInputStream()
+            : connection.getErrorStream()) {
+      byte[] buffer = new byte[BUFFER_BYTES];
+      while (input != null && !subscriber.end.isDone()) {
+        int length = input.read(buffer);
+        if (length < 0) {
+          return;
+        }
+        subscriber.onNext(List.of(ByteBuffer.wrap(buffer, 0, length)));
+      }
+    }
+  }
+
   @Override
   public void close() {
-    router.close();
+    client.shutdownNow();
+    blockingExchanges.shutdownNow();
   }
 
   private static final class ResponseSubscriber implements Flow.Subscriber<List<ByteBuffer>> {
@@ -125,6 +188,10 @@ public final class JdkTransport implements Transport {
 
     ResponseSubscriber(ResponseHandler handler) {
       this.handler = handler;
+    }
+
+    void deliverStatus(int status) {
+      deliverEvent(() -> handler.onStatus(status));
     }
 
     synchronized void deliverEvent(Runnable event) {

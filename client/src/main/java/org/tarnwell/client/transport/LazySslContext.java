@@ -19,21 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class LazySslContext extends SSLContextSpi {
   private final Supplier<SSLContext> factory;
-  private final @Nullable String peerHost;
   private @Nullable SSLContext delegate;
 
-  private LazySslContext(Supplier<SSLContext> factory, @Nullable String peerHost) {
+  private LazySslContext(Supplier<SSLContext> factory) {
     this.factory = factory;
-    this.peerHost = peerHost;
   }
 
   static SSLContext createContext(Supplier<SSLContext> factory) {
-    return createContext(factory, null);
-  }
-
-  /** Unless peerHost is null, certificates are checked against it and not the connection's host. */
-  static SSLContext createContext(Supplier<SSLContext> factory, @Nullable String peerHost) {
-    return new SSLContext(new LazySslContext(factory, peerHost), null, "TLS") {};
+    return new SSLContext(new LazySslContext(factory), null, "TLS") {};
   }
 
   private synchronized SSLContext getDelegate() {
@@ -61,7 +54,7 @@ final class LazySslContext extends SSLContextSpi {
 
   @Override
   protected SSLEngine engineCreateSSLEngine(String host, int port) {
-    return getDelegate().createSSLEngine(peerHost == null ? host : peerHost, port);
+    return getDelegate().createSSLEngine(host, port);
   }
 
   @Override

@@ -2,29 +2,33 @@ package org.tarnwell.client.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
-import com.sun.net.httpserver.Filter;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.Base64;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JdkTransportTest {
   private static final InetAddress LISTENING = InetAddress.ofLiteral("127.0.0.1");
@@ -46,53 +50,125 @@ class JdkTransportTest {
   }
 
   @Test
+  void nameOfTheSecondAddressIsNotResolvedAgain() throws IOException {
+    InetAddress named = InetAddress.getByAddress("localhost", new byte[] {127, 0, 0, 3});
+    HttpServer server = HttpServer.create(new InetSocketAddress(named, 0), 8);
+    assertThat(fetchStatus(server, "http", "localhost", null, REFUSING, named)).isEqualTo(204);
+  }
+
+  @Test
   void secondAddressNeedsTheCertificateOfTheHostName() throws Exception {
-    assertThat(fetchStatusOverTls("dns:node.test")).isEqualTo(204);
+    assertThat(fetchStatusOverTls("dns:localhost")).isEqualTo(204);
     assertThatThrownBy(() -> fetchStatusOverTls("ip:127.0.0.1"))
         .hasCauseInstanceOf(SSLHandshakeException.class);
   }
 
-  @Test
-  void secondAddressGetsTheHostNameIfTheJvmAllowsTheHeader() throws Exception {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Djdk.httpclient.allowRestrictedHeaders=host",
-                "-cp",
-                System.getProperty("java.class.path"),
-                HostHeaderPrinter.class.getName())
-            .redirectErrorStream(true)
-            .start();
-    assertThat(process.inputReader().lines()).anyMatch(line -> line.matches("node\\.test:\\d+"));
-    assertThat(process.waitFor()).isZero();
+  @ParameterizedTest
+  @ValueSource(ints = {200, 302, 401, 503})
+  void secondAddressExchangesBodiesWithAnyStatus(int status) throws IOException {
+    String body = "0123456789".repeat(10_000);
+    HttpHandler echo =
+        exchange -> {
+          byte[] received = exchange.getRequestBody().readAllBytes();
+          exchange.getResponseHeaders().add("WWW-Authenticate", "Bearer");
+          exchange.getResponseHeaders().add("Location", "/other");
+          exchange.sendResponseHeaders(status, 0);
+          exchange.getResponseBody().write(received);
+          exchange.close();
+        };
+    ResponseRecorder response = postToSecondAddress(echo, body, Duration.ofSeconds(60));
+    assertThat(response.status.join()).isEqualTo(status);
+    assertThat(response.body.toString()).isEqualTo(body);
   }
 
   @Test
-  void secondAddressGetsTheHostNameInADefaultJvm() throws IOException {
-    String hostHeader = captureHostHeader();
-    expectFailure(
-        "second-address-loses-host-header", () -> assertThat(hostHeader).startsWith("node.test:"));
+  void truncatedResponseOfASecondAddressFails() {
+    HttpHandler truncate =
+        exchange -> {
+          exchange.sendResponseHeaders(200, 10);
+          exchange.getResponseBody().write(1);
+          exchange.getResponseBody().flush();
+          throw new IOException("closes the connection");
+        };
+    assertThatThrownBy(() -> postToSecondAddress(truncate, "", Duration.ofSeconds(60)))
+        .hasCauseInstanceOf(IOException.class);
   }
 
-  /** Runs in its own JVM, because the JDK reads allowRestrictedHeaders once. */
-  static final class HostHeaderPrinter {
-    public static void main(String[] args) throws IOException {
-      System.out.println(captureHostHeader());
+  @Test
+  void closingTheTransportClosesAPendingConnectionToASecondAddress() throws IOException {
+    ResponseRecorder response = new ResponseRecorder();
+    try (ServerSocket server = new ServerSocket(0, 8, LISTENING)) {
+      server.setSoTimeout(60_000);
+      Transport transport = startPost(server.getLocalPort(), "", Duration.ofSeconds(60), response);
+      // The first connection only selects the address.
+      server.accept().close();
+      try (Socket connection = server.accept()) {
+        connection.setSoTimeout(60_000);
+        assertThat(connection.getInputStream().readNBytes(4)).asString().isEqualTo("POST");
+        transport.close();
+        assertThat(connection.getInputStream().readAllBytes()).asString().contains("node.test");
+      }
+    }
+    assertThatThrownBy(response.status::join).hasCauseInstanceOf(IOException.class);
+  }
+
+  @Test
+  void silentSecondAddressTimesOut() {
+    assertThatThrownBy(() -> postToSecondAddress(_ -> {}, "", Duration.ofMillis(300)))
+        .hasCauseInstanceOf(TimeoutException.class);
+  }
+
+  private static ResponseRecorder postToSecondAddress(
+      HttpHandler handler, String body, Duration timeout) throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress(LISTENING, 0), 8, "/", handler);
+    server.start();
+    ResponseRecorder response = new ResponseRecorder();
+    try (Transport _ = startPost(server.getAddress().getPort(), body, timeout, response)) {
+      response.status.join();
+      return response;
+    } finally {
+      server.stop(0);
     }
   }
 
-  /** Returns the Host header that the second address of node.test receives. */
-  private static String captureHostHeader() throws IOException {
-    HttpServer server = HttpServer.create(new InetSocketAddress(LISTENING, 0), 8);
-    CompletableFuture<String> hostHeader = new CompletableFuture<>();
-    Filter recorder =
-        Filter.beforeHandler(
-            "records Host",
-            exchange -> hostHeader.complete(exchange.getRequestHeaders().getFirst("Host")));
-    assertThat(
-            fetchStatus(server, List.of(recorder), "http", "node.test", null, REFUSING, LISTENING))
-        .isEqualTo(204);
-    return hostHeader.join();
+  private static Transport startPost(
+      int port, String body, Duration timeout, ResponseRecorder response) {
+    Transport transport =
+        new JdkTransport(
+            JdkTransport.createClient(null), _ -> new InetAddress[] {REFUSING, LISTENING});
+    URI uri = URI.create("http://node.test:" + port + "/v1/batch");
+    transport.sendExchange(
+        new Transport.Exchange(uri, "text/plain", body.getBytes(StandardCharsets.UTF_8), timeout),
+        response);
+    return transport;
+  }
+
+  private static final class ResponseRecorder implements Transport.ResponseHandler {
+    /** Completes at the end of the response. */
+    final CompletableFuture<Integer> status = new CompletableFuture<>();
+
+    final StringBuilder body = new StringBuilder();
+    private int statusCode;
+
+    @Override
+    public void onStatus(int value) {
+      statusCode = value;
+    }
+
+    @Override
+    public void onData(ByteBuffer data) {
+      body.append(StandardCharsets.UTF_8.decode(data));
+    }
+
+    @Override
+    public void onComplete() {
+      status.complete(statusCode);
+    }
+
+    @Override
+    public void onFailure(Throwable cause) {
+      status.completeExceptionally(cause);
+    }
   }
 
   /** The client trusts the server's certificate, which is issued to subjectName. */
@@ -126,63 +202,38 @@ class JdkTransportTest {
         "-----BEGIN CERTIFICATE-----\n"
             + Base64.getMimeEncoder().encodeToString(store.getCertificate("node").getEncoded())
             + "\n-----END CERTIFICATE-----\n";
-    return fetchStatus(server, "https", "node.test", authorityPem, REFUSING, LISTENING);
+    return fetchStatus(server, "https", "localhost", authorityPem, REFUSING, LISTENING);
   }
 
-  /** Starts and stops server. host resolves to addresses. */
+  /**
+   * Starts and stops server, which requires host in the Host header. host resolves to addresses.
+   */
   private static int fetchStatus(
       HttpServer server,
       String scheme,
       String host,
       String authorityPem,
       InetAddress... addresses) {
-    return fetchStatus(server, List.of(), scheme, host, authorityPem, addresses);
-  }
-
-  private static int fetchStatus(
-      HttpServer server,
-      List<Filter> filters,
-      String scheme,
-      String host,
-      String authorityPem,
-      InetAddress... addresses) {
-    server
-        .createContext(
-            "/v1/blocks",
-            exchange -> {
-              exchange.sendResponseHeaders(
-                  exchange.getRequestURI().getQuery().equals("from=1") ? 204 : 400, -1);
-              exchange.close();
-            })
-        .getFilters()
-        .addAll(filters);
+    String expectedHost = host + ":" + server.getAddress().getPort();
+    server.createContext(
+        "/v1/blocks",
+        exchange -> {
+          boolean isExpected =
+              exchange.getRequestURI().getQuery().equals("from=1")
+                  && expectedHost.equals(exchange.getRequestHeaders().getFirst("Host"));
+          exchange.sendResponseHeaders(isExpected ? 204 : 400, -1);
+          exchange.close();
+        });
     server.start();
-    CompletableFuture<Integer> status = new CompletableFuture<>();
+    ResponseRecorder response = new ResponseRecorder();
     try (Transport transport =
         new JdkTransport(JdkTransport.createClient(authorityPem), Map.of(host, addresses)::get)) {
       URI uri =
           URI.create(
               "%s://%s:%d/v1/blocks?from=1".formatted(scheme, host, server.getAddress().getPort()));
       transport.sendExchange(
-          new Transport.Exchange(uri, "application/json", null, Duration.ofSeconds(60)),
-          new Transport.ResponseHandler() {
-            @Override
-            public void onStatus(int value) {
-              status.complete(value);
-            }
-
-            @Override
-            public void onData(ByteBuffer data) {}
-
-            @Override
-            public void onComplete() {}
-
-            @Override
-            public void onFailure(Throwable cause) {
-              status.completeExceptionally(cause);
-            }
-          });
-      return status.join();
+          new Transport.Exchange(uri, "application/json", null, Duration.ofSeconds(60)), response);
+      return response.status.join();
     } finally {
       server.stop(0);
     }
