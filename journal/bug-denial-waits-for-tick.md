@@ -15,6 +15,6 @@ The SDK of 0.3.0 escalates a limited number of calls at a time, and stops checki
 
 **Test.** `UncommittedLookupTest.consecutiveDenialsOfAMemberWaitForNoTick` failed before the fix.
 
-**Cost.** Members verify up to one more certificate per update. The SDK of 0.3.0 is still close to its timeout: on an overloaded machine it named all 3,000 in four runs, and 2,997 in one.
+**Cost.** Members verify up to one more certificate per update. The SDK of 0.3.0 is [still close to its timeout](bug-old-review-misses-unopened-recipients.md): on an overloaded machine it named all 3,000 in four runs, and 2,997 in one.
 
 **Flood.** `check_open` needs no key. During 4.5 million such denials in 20 s, no payment, request, balance or other `check_open` failed, and the slowest took 242 ms.

@@ -19,7 +19,7 @@ Its lookup runs during the wait, so a repeat finds its outcome on a stalled ledg
 **Cost.**
 
 - Without a header that admits the expiry, a call signs only when the ledger resumes, or at its timeout. TypeScript's `onSigned` is delayed as much.
-- Preparing a request waits too if the client knows an older header. A request that is prepared without any header, or at the timeout, has the chain's expiry, which a lagging ledger refuses until it catches up.
+- Preparing a request waits too if the client knows an older header. A request that is prepared without any header, or at the timeout, has the chain's expiry, which [a lagging ledger refuses](bug-expiry-chosen-without-header.md) until it catches up.
 - After a stall, the first payments on a lagging ledger wait 2 s and an update more.
 
 **Tests.** `LaggingLedgerTest.paymentsThatStartDuringAStallComplete` and `repeatFindsItsOutcomeDuringAStall`; `lagging-ledger.test.ts`.

@@ -11,6 +11,6 @@
 **Fix.** `NetworkClient.chooseCredentialHeight` checks for a lag first.
 
 **Cost.** The command now asks the ledger for its head. It waits up to 3 s if no node answers, and about a block if the head is over 180 blocks old.
-It does not wait for a stalled ledger, whose tokens keep the chain's height. If that ledger also lags, print them again once it has resumed.
+It does not wait for a stalled ledger, whose tokens keep the chain's height. [If that ledger also lags](bug-expiry-chosen-without-header.md), print them again once it has resumed.
 
 **Test.** `LaggingLedgerTest.nodesAcceptTheCredentialHeight`.

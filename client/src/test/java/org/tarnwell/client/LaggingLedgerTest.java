@@ -1,6 +1,7 @@
 package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** The mock chain has the height of ledger 0, and ledger 1 stays at LEDGER_HEIGHT. */
 class LaggingLedgerTest extends NetworkFixture {
@@ -109,6 +112,37 @@ class LaggingLedgerTest extends NetworkFixture {
 
     assertThat(Credential.Reader.computeExpiry(height))
         .isBetween(LEDGER_HEIGHT + 180, LEDGER_HEIGHT + Credential.Reader.MAX_LIFETIME_BLOCKS);
+  }
+
+  @Test
+  void nodesAcceptAnExpiryThatIsChosenWithoutAHeader() {
+    Wallet payer = openPayer(35);
+    var runningBehaviors = Map.copyOf(network.behaviors);
+    replaceHeads(FakeNetwork.createProblem(ProblemCode.TIMEOUT));
+    SignedRequest prepared =
+        payer.prepareRequest(ID, new Action.Transfer(RECIPIENT, 5, 1, "")).join();
+    network.behaviors.putAll(runningBehaviors);
+
+    expectFailure(
+        "expiry-chosen-without-header",
+        () ->
+            assertThat(prepared.request().expiry())
+                .isBetween(LEDGER_HEIGHT, LEDGER_HEIGHT + Limits.MAX_EXPIRY_BLOCKS));
+    assertThat(payer.sendPayment(ID, RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void nodesAcceptACredentialHeightThatIsChosenWithoutAHeader() {
+    openPayer(1000);
+    replaceHeads(FakeNetwork.createProblem(ProblemCode.TIMEOUT));
+
+    long height = client.chooseCredentialHeight(1, LEDGER_HEIGHT + 1000).join();
+
+    expectFailure(
+        "expiry-chosen-without-header",
+        () ->
+            assertThat(Credential.Reader.computeExpiry(height))
+                .isBetween(LEDGER_HEIGHT, LEDGER_HEIGHT + Credential.Reader.MAX_LIFETIME_BLOCKS));
   }
 
   private void replaceHeads(Answer answer) {

@@ -122,24 +122,38 @@ class UncommittedLookupTest {
                     && problem.code() == ProblemCode.NOT_FOUND);
   }
 
-  /** The Java SDK of 0.3.0 looks up a request's attempt only after the denial of its id. */
   @Test
-  void earlierClientFindsAPaymentWhileTheLedgerCannotCommit() {
-    SimulatedRequest attempt = scenario.payLocally();
-    assertThat(scenario.awaitOutcome(attempt, 1)).isEqualTo(SimulatedRequest.State.COMPLETED);
-    scenario.blockChainAccess(List.of(0, 1, 2, 3));
-    List.of(4, 5).forEach(member -> scenario.faults.killNode(member, Scenario.UNTIL_HEALED));
-    Address payer = scenario.getWallet(0);
-    Call attemptLookup = new Call.GetOutcome(payer.key(), attempt.getRequest().id());
-    assertThat(callNodes(List.of(0), List.of(attemptLookup)))
-        .hasOnlyElementsOfType(Answer.Outcome.class);
-
-    Call requestLookup = new Call.GetOutcome(payer.key(), new UUID(1, 1));
-    Answer.Problem answer =
-        (Answer.Problem) callNodes(List.of(0), List.of(requestLookup)).getFirst();
+  void earlierClientChecksEveryUnopenedRecipient() {
+    assertThat(countUncheckedRecipients(scenario.getWallet(0))).isZero();
+    int uncheckedCount = countUncheckedRecipients(scenario.wallets.getAddress(0, 7));
     expectFailure(
-        "old-client-hides-paid-request",
-        () -> assertThat(answer.code()).isEqualTo(ProblemCode.NOT_FOUND));
+        "old-review-misses-unopened-recipients", () -> assertThat(uncheckedCount).isZero());
+  }
+
+  /**
+   * Models a review by the TypeScript SDK of 0.3.0, at one member. Its 2,048 concurrent checks
+   * share 64 slots. Each tries to take one every twentieth of a block, and times out after 10
+   * tries.
+   */
+  private int countUncheckedRecipients(Address recipient) {
+    LedgerCall call = new LedgerCall(0, true, new Call.CheckOpen(recipient.key()));
+    int[] failureCounts = new int[2048];
+    int stepsPerRetry = 64;
+    List<Answer> answers = new ArrayList<>();
+    int sentCount = 0;
+    for (int step = 0; sentCount < 10_000; step++) {
+      for (int index = step % stepsPerRetry; index < failureCounts.length; index += stepsPerRetry) {
+        if (sentCount - answers.size() < 64) {
+          sentCount++;
+          failureCounts[index] = 0;
+          scenario.world.getNode(1).receiveCall(call, answers::add);
+        } else if (++failureCounts[index] == 10) {
+          return 10_000 - sentCount;
+        }
+      }
+      scenario.simulation.runBlocks(0.05 / stepsPerRetry);
+    }
+    return 0;
   }
 
   private void repeatCheckOpen(int node, List<Answer> answers) {
