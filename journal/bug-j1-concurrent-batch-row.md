@@ -15,8 +15,22 @@
 - A run also claims a log that is named by its recipients and amounts. Runs with different batch ids conflict there, so only one of them signs.
 
 **What is open.** No read shows a signature in flight. If two batches with *different* rows share one, or a user pays it by hand in the moment between the read and the commit, both payments apply.
-A lock on the whole wallet would exclude the first case, and was rejected without being built: it serializes unrelated batches, and an interrupted one stops all others for 30 blocks.
 The second equals a payment by hand just after the row, which nothing refuses.
+
+**Failed attempt.** The commit "Compare the rows of concurrent batches", which the next one reverts, closes the first case in Java. Two arbitrary batches have only their wallet in common, so all runs claim one log.
+Each stores 48 bits per row in rejections, 16 rows in each, and two claims conflict only if they share a row. So an interrupted batch stops no unrelated one, as it would under a lock.
+It ran on a real cluster, alternately with the unchanged SDK, at a load average above 100 on 32 cores. The timed batches had one row each, and shared none.
+
+| | unchanged | one log |
+| --- | --- | --- |
+| Pairs that started together and paid their shared row twice | 11 of 20 | 0 of 20 |
+| 100 concurrent batches, in seconds | 5.5, 2.5, 4.5 | 14.2, 11.2, 16.8 |
+| The same with 40 ms added to each exchange, one run | 2.1 | 28.7 |
+| A single batch after those | 1.9 | 17.3 |
+
+It works, and was not kept because it stops plain use. Parallel reads could shorten the last line, but one log takes one commit per record, so a wallet finishes under 4 batches a second at that latency, and a faster program falls behind without bound.
+The fingerprints also use the [quota of rejections](bug-batch-needs-rejection-quota.md). By arithmetic, 525,000 rows in 63 blocks exhaust a ledger's quota, and anyone who exhausts it stops every batch of more than 224 distinct rows.
+A fix without these costs needs a condition in the signed transfer, and so a new format.
 
 **Tests.** `BatchOverlapTest` and `sdk-typescript/test/batches.test.ts`; the cases of a payment by hand and of another batch id failed before the fix.
 `BatchOverlapTest.rowInFlightIsNotPaidByABatchWithOtherRows` is marked as expected to fail.

@@ -12,8 +12,10 @@
 
 **What is open.** Release 0.1.0 prints its own `MalformedException`, which no answer can improve ([outdated-clients.md](outdated-clients.md)). The counts are unchanged. Concurrent runs sign equal requests, and a debit does not show which signature applied ([batch-identity.md](batch-identity.md)). The output says "paid during this run", which is true of each.
 
-Two ways to count a row once were examined, and not built. Giving it to the run with the newest earlier claim is a guess: if that run has crashed, the one that paid says "nothing was paid now".
-A node could state which signature applied, but that needs a new field in its answer, which no proof would cover.
+**Failed attempt.** The commit "Count a row in the run that releases first", which the next one reverts, gives a debit to the first run that releases a claim from before it. The counts then added up.
+But in its test, a run that had alone paid a row returned it with `isRepeat`, which promises that the call sent nothing. The command line would say "Nothing was paid now". That replaces two true statements by a false one.
+
+**No exact count exists.** In the same tests, two runs in one block sent the same bytes, since signatures are deterministic. Whichever copy the leader applies, the ledger and every answer are equal, yet another run has paid.
 
 **Test.** `WalletRepeatIT`: `repeatableCommandsThatTimeOutAreUnknown`, `invalidArgumentsExitWithTwo` and `dryRunRefusesAnExpiredRequest`. All failed before the fix. `BatchOverlapTest.concurrentRunsCountARowOnce` is marked as expected to fail.
 
