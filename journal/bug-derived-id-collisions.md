@@ -17,7 +17,7 @@
 
 **Tests.** `sdk-typescript/test/repeats.test.ts`: "a batch row whose id", "a payment with the recovery key's id prefix" and "an unused id that only"; all failed before the fix.
 
-**Cost.** A refund of case (b) waits for the next block, and so for the chain. If a wallet has signed a plain payment under an unpaid request's id, by release 0.3.0 or the HTTP API, `getStatus` reports that payment;
-`getRequestStatus` reports the request. Release 0.3.0 does not list a refund under a second id, and cannot send one for that payment either.
+**Cost.** A refund of case (b) waits for the next block, and so for the chain. `getStatus` also reported a plain payment under an unpaid request's id, until [a later fix](bug-plain-payment-under-request-id.md).
+Release 0.3.0 does not list a refund under a second id, and cannot send one for that payment either.
 
 **Java.** `ReservedIdTest.rowWhoseIdHasTheFormOfARequestsIdHasAStatusAndRepeats` and `WalletRepeatIT.paymentWithTheRecoveryPrefixIsRefundedOnce` failed before the fix.

@@ -1,15 +1,21 @@
 # The id of an unpaid request shows as completed after a plain payment under it
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a review of changed tests. The [fix for derived ids](bug-derived-id-collisions.md) removed an assertion of `CheckoutTest`, and of its TypeScript twin, that this lookup is a conflict.
 
-**How it shows.** A wallet signs a plain payment whose id is that of a payment request, through the HTTP API or an SDK of 0.3.0. Its own `getStatus` of that id then answers `completed` with that payment,
-although the request is unpaid. The merchant's answer is right, and so is the payer's lookup by the request itself.
+**How it showed.** A wallet signed a plain payment whose id is that of a payment request, through the HTTP API or an SDK of 0.3.0. Its own `getStatus` of that id then answered `completed` with that payment,
+although the request was unpaid. The merchant's answer was right, and so was the payer's lookup by the request itself.
 
-**Why it stays.** One in 65,536 batch rows has an id of the same form, and the id alone does not tell the two apart. Restoring the conflict would again refuse those rows' status in plain use, which is
-the worse bug: no current SDK signs such a payment. New row ids would make a begun batch pay again.
-The rows of a named batch could be exempted by their prefix. But those of a batch whose id is a random UUID, and the refunds of such ids, have an arbitrary prefix, as a request's id has.
-The payment cannot decide it either: a request's id hashes an expiry and a nonce that a plain payment lacks.
+**Cause.** One in 65,536 derived ids has the form of a request's id, so both SDKs took any own outcome under such an id for a row or a refund.
 
-**Test.** `CheckoutTest.idOfAnUnpaidRequestIsNotCompletedByAPlainPayment` is marked as expected to fail, as is "a plain payment does not complete" in `sdk-typescript/test/merchant.test.ts`.
+**Fix.** That lookup is a conflict again, unless something shows that the id is derived: the prefix of named batches and key changes, a refund's memo, or a *marker*.
+A batch with any other prefix commits the marker, a rejection under `deriveId(rowId, "marker")`, before it signs such a row. Finding one needs no commit.
+
+**Failed attempts.** None.
+
+**Tests.** `CheckoutTest.idOfAnUnpaidRequestIsNotCompletedByAPlainPayment` and "a plain payment does not complete" in `merchant.test.ts` were expected failures before the fix.
+`ReservedIdTest`, `StatusFallbackTest` and `repeats.test.ts` check that rows and refunds keep their status.
+
+**Cost.** One more rejection per 65,536 rows of a batch whose id is a UUID other than version 7. Such a row of an earlier release has no marker, and so has the same debit as a plain payment.
+Its status by id is a conflict, as in 0.3.0; a repeat of its batch reports it. The status by id of a cancelled refund with such an id is a conflict too.

@@ -4,6 +4,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { RowFields } from "./batch-history.js";
+import { computeMarkerId } from "./derived-ids.js";
 import { BatchInUseError, ConflictError } from "./errors.js";
 import { BATCH_NAMESPACE, deriveId } from "./ids.js";
 import type { OutcomeReader } from "./outcome-reader.js";
@@ -166,23 +167,30 @@ export class BatchClaims {
 
   /** Makes one attempt. Returns true if a conflicting claim has taken the index. */
   async #appendRecord(kind: "claim" | "release", nonce = this.#nonce): Promise<boolean> {
-    const { wallet, sender } = this.context;
     const memo = `${kind} ${nonce} ${this.log.rowCount} ${this.#computeDigest(this.log.rowCount)}`;
+    await this.#commitRecord(this.#deriveRecordId(this.#nextIndex), memo);
+    const outcome = await this.#findRecord();
+    return outcome !== undefined && this.#recordOutcome(outcome);
+  }
+
+  /** Records that rowId, which has the form of a payment request's id, is that of a row. */
+  commitMarker(rowId: string): Promise<void> {
+    return this.#commitRecord(computeMarkerId(rowId), "marker");
+  }
+
+  /** Returns once the id has an outcome, which may be that of another run's record. */
+  async #commitRecord(id: string, memo: string): Promise<void> {
+    const { wallet, sender } = this.context;
     const transfer = { recipient: wallet.address, amount: RECORD_AMOUNT, maxFee: 0n, memo };
     const action = { kind: "transfer" as const, ...transfer };
     try {
       const result = await runWithOptions(this.options, (signal) =>
-        sender.submitOnce(
-          { id: this.#deriveRecordId(this.#nextIndex), action, isNewId: false },
-          signal,
-        ),
+        sender.submitOnce({ id, action, isNewId: false }, signal),
       );
       if (result.status === "unknown") throw result.cause;
     } catch (error) {
       if (!(error instanceof ConflictError)) throw error;
     }
-    const outcome = await this.#findRecord();
-    return outcome !== undefined && this.#recordOutcome(outcome);
   }
 
   #findRecord(index = this.#nextIndex): Promise<Answer_Outcome | undefined> {

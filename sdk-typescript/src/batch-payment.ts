@@ -2,6 +2,7 @@
 import { parseAddress } from "./address.js";
 import { BatchClaims, type ClaimContext, createBatchLog, createRowLog } from "./batch-claims.js";
 import { BatchHistory, countEqualFields, type SimilarPayment } from "./batch-history.js";
+import { needsMarker } from "./derived-ids.js";
 import {
   BatchInUseError,
   ChangedRowError,
@@ -482,6 +483,7 @@ export class BatchPayer {
     const action = this.#transfers[rowIndex] as Transfer;
     const limitExpiry = (expiry: bigint) => this.#limitExpiry(expiry);
     const onUnused = async () => {
+      if (needsMarker(id)) await this.#claims.commitMarker(id);
       await readHistory();
       if (slot.tree.hasOutsideDebit) throw new OutsideDebitError();
     };

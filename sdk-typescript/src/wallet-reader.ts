@@ -1,6 +1,7 @@
 import { formatAddress, parseAddress } from "./address.js";
 import { predatesFormatThree } from "./batch-history.js";
 import { ReaderCredentials } from "./credentials.js";
+import { computeMarkerId, showsDerivation } from "./derived-ids.js";
 import { EntryTimes } from "./entry-times.js";
 import { ConflictError, FormatError, hasProblemCode } from "./errors.js";
 import { type HistoryPage, HistoryReader, MAX_PAGE_ENTRIES } from "./history-reader.js";
@@ -178,7 +179,12 @@ export class WalletReader {
     const payment = await this.outcomes.findRequestPayment(id, bound, signal);
     // One in 65,536 derived ids has the form of a request's id too.
     if (own) {
-      if (!payment && !(await this.outcomes.findOutcome(getAttemptId(id, 0), bound, signal)))
+      if (
+        !payment &&
+        !(await this.outcomes.findOutcome(getAttemptId(id, 0), bound, signal)) &&
+        (showsDerivation(id, own.proof.result) ||
+          (await this.outcomes.findOutcome(computeMarkerId(id), bound, signal)))
+      )
         return this.outcomes.completeOutcome(id, own, signal);
       throw new ConflictError(
         `id=${id} is that of a payment request, and this wallet has signed another payment under it: use getRequestStatus or getPaymentResult`,

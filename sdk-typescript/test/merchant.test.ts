@@ -26,7 +26,6 @@ import {
 import { createWallet, readKeyFile } from "../src/node.js";
 import { getAttemptId, getLookupId } from "../src/payment-request.js";
 import { Cluster } from "./cluster.js";
-import { expectFailure } from "./expected-failure.js";
 import { sendRawTransfer } from "./raw-requests.js";
 
 const cluster = new Cluster();
@@ -137,11 +136,7 @@ test("a plain payment does not complete the id of an unpaid request", async () =
   const { id } = createPaymentRequest({ to: treasury.address, amount: 6n });
   const payment = await sendRawTransfer(client, key, { id, to: treasury.address, amount: 1n });
   assert.equal(payment.status, "completed");
-  const { status } = await payer.getStatus(id).catch((error) => {
-    assert.ok(error instanceof ConflictError);
-    return { status: "conflict" };
-  });
-  await expectFailure("plain-payment-under-request-id", () => assert.notEqual(status, "completed"));
+  await assert.rejects(payer.getStatus(id), ConflictError);
 });
 
 test("one node's answer does not decide whether a wallet is open", async () => {

@@ -111,6 +111,22 @@ test("a payment that an earlier release made under a request's id repeats, and i
   assert.equal(await shop.getBalance(), 1200n);
 });
 
+/** Returns a version 4 UUID from which deriveId gives an id of a payment request's form. */
+function findParentId(deriveId: (parentId: string) => string): string {
+  for (let index = 0; ; index++) {
+    const parentId = `12345678-9abc-4000-8000-${`${index}`.padStart(12, "0")}`;
+    if (deriveId(parentId).endsWith("0000")) return parentId;
+  }
+}
+
+/** Pays a row of a batch without a name, and returns its id, which has a request's form. */
+async function payRowWithRequestForm(payer: Wallet): Promise<string> {
+  const id = findParentId((parentId) => computeRowId(parentId, treasury.address, 0n));
+  const [row] = await payer.sendBatch({ id, rows: [{ to: treasury.address, amount: 5n }] });
+  assert.match(row?.id ?? "", /0000$/);
+  return row?.id ?? "";
+}
+
 test("completed payments are reported while no node answers a call that needs a commit", async () => {
   const [payer, recipient] = await Promise.all([createFundedWallet(0), createFundedWallet(1)]);
   const to = recipient.wallet.address;
@@ -119,6 +135,7 @@ test("completed payments are reported while no node answers a call that needs a 
   for (const request of [paid, ambiguous]) await payer.wallet.payRequest(request);
   for (const { id, amount } of [unpaid, ambiguous])
     await sendRawTransfer(client, payer.key, { id, to, amount });
+  const rowId = await payRowWithRequestForm(payer.wallet);
   const stalledClient = cluster.createClient({
     async fetch(url, init) {
       if (`${init?.body}`.includes('"nonce"')) throw new TypeError("the ledger cannot commit");
@@ -133,15 +150,16 @@ test("completed payments are reported while no node answers a call that needs a 
     customer.getStatus(paid.id),
     shop.getStatus(paid.id),
     shop.getRequestStatus(paid),
-    customer.getStatus(unpaid.id),
+    customer.getStatus(rowId),
     shop.getIncomingStatus(unpaid.id, customer.address),
+    customer.getStatus(unpaid.id, options),
     shop.getStatus(unpaid.id, options),
     shop.getRequestStatus(unpaid, options),
     customer.getStatus(ambiguous.id, options),
   ]);
   assert.deepEqual(
     results.map(({ status }) => status),
-    [...Array(5).fill("completed"), ...Array(3).fill("unknown")],
+    [...Array(5).fill("completed"), ...Array(4).fill("unknown")],
   );
 });
 
@@ -222,6 +240,16 @@ test("a batch row whose id has the form of a request's has a status", async () =
   const [row] = await wallet.sendBatch({ id: `${index}`, rows });
   assert.match(row?.id ?? "", /0000$/);
   assert.equal((await wallet.getStatus(row?.id ?? "")).status, "completed");
+});
+
+test("a refund and a row of an unnamed batch have a status under an id of a request's form", async () => {
+  const { wallet } = await createFundedWallet(0);
+  assert.equal((await wallet.getStatus(await payRowWithRequestForm(wallet))).status, "completed");
+  const payment = findParentId((parentId) => computeRefundId(wallet.address, parentId));
+  await wallet.sendPayment({ id: payment, to: treasury.address, amount: 7n });
+  const { id } = await treasury.refundPayment({ payment, payer: wallet.address });
+  assert.match(id, /0000$/);
+  assert.equal((await treasury.getStatus(id)).status, "completed");
 });
 
 test("a payment with the recovery key's id prefix is refunded once, before and after the shop has such a key", async () => {

@@ -69,7 +69,11 @@ final class AttemptSender {
     Result.Posting credit = incoming.findRequestCredit(requestId, 0, deadlineNs);
     if (own.isPresent()) {
       UUID attemptId = RequestIds.deriveAttemptId(requestId, 0);
-      if (credit == null && tracker.findCurrentOutcome(wallet, attemptId, deadlineNs).isEmpty()) {
+      UUID markerId = DerivedIds.deriveMarkerId(requestId);
+      if (credit == null
+          && tracker.findCurrentOutcome(wallet, attemptId, deadlineNs).isEmpty()
+          && (DerivedIds.showsDerivation(requestId, own.get().proof().result())
+              || tracker.findCurrentOutcome(wallet, markerId, deadlineNs).isPresent())) {
         return Scheduler.awaitResult(
             tracker.finishOutcome(wallet, requestId, own.get(), deadlineNs));
       }

@@ -201,19 +201,28 @@ final class BatchClaims {
   /** Makes one attempt. Returns true if a conflicting claim has taken the index. */
   private boolean appendRecord(String kind, String runNonce) throws InterruptedException {
     String memo = kind + " " + runNonce + " " + ownRowCount + " " + computeDigest(ownRowCount);
+    return recordOutcome(commitRecord(deriveRecordId(nextIndex), memo));
+  }
+
+  /** Records that rowId, which has the form of a payment request's id, is that of a row. */
+  void commitMarker(UUID rowId) throws InterruptedException {
+    commitRecord(DerivedIds.deriveMarkerId(rowId), "marker");
+  }
+
+  /** Returns the outcome of id, which may be that of another run's record. */
+  private ResultProof commitRecord(UUID id, String memo) throws InterruptedException {
     // No balance covers this amount, and the rejection stores the request.
     Action action = new Action.Transfer(wallet.address(), Long.MAX_VALUE, 0, memo);
     try {
       RequestResult result =
-          Scheduler.awaitResult(
-              sender.sendIfAbsent(deriveRecordId(nextIndex), action, client.computeDeadlineNs()));
+          Scheduler.awaitResult(sender.sendIfAbsent(id, action, client.computeDeadlineNs()));
       ResultProof outcome = result.outcome();
       if (outcome == null) {
         throw new ClientException(ProblemCode.TIMEOUT, result.detail());
       }
-      return recordOutcome(outcome);
+      return outcome;
     } catch (ConflictException conflict) {
-      return recordOutcome(conflict.getProof());
+      return conflict.getProof();
     }
   }
 

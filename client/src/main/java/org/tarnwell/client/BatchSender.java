@@ -543,6 +543,11 @@ final class BatchSender {
             Objects.requireNonNull(rowClaims).limitExpiry(usualExpiry),
             claims.limitExpiry(usualExpiry));
     List<Slot> absentSlots = proveAbsence(group, expiry);
+    for (Slot slot : absentSlots) {
+      if (DerivedIds.needsMarker(slot.id)) {
+        claims.commitMarker(slot.id);
+      }
+    }
     readLaterDebits();
     List<Slot> slots = absentSlots.stream().filter(slot -> !slot.tree.hasOutsideDebit()).toList();
     List<SignedRequest> signed =

@@ -67,7 +67,10 @@ final class StatusFallback {
           ? incoming.proveCredit(id, credit, deadlineNs)
           : attempts.getPayerStatus(id, deadlineNs);
     }
-    return credit == null && findOutcome(RequestIds.deriveAttemptId(id, 0), deadlineNs).isEmpty()
+    return credit == null
+            && findOutcome(RequestIds.deriveAttemptId(id, 0), deadlineNs).isEmpty()
+            && (DerivedIds.showsDerivation(id, own.get().proof().result())
+                || findOutcome(DerivedIds.deriveMarkerId(id), deadlineNs).isPresent())
         ? Scheduler.awaitResult(
             client.getRequestTracker().finishOutcome(wallet, id, own.get(), deadlineNs))
         : RequestTracker.createAbsent(id);

@@ -463,7 +463,7 @@ public final class Wallet {
   /**
    * Returns the status of the payment request with id, which this wallet pays or was paid; or, if
    * id does not have that form, of this wallet's own request. A wallet from a key file also proves
-   * its own request's expiry. Fails with CONFLICT if id names both.
+   * its own request's expiry. Fails with CONFLICT if the wallet has signed a payment request's id.
    */
   public CompletableFuture<RequestResult> getStatus(UUID id) {
     long deadlineNs = client.computeDeadlineNs();

@@ -1,7 +1,6 @@
 package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -188,15 +187,7 @@ class CheckoutTest extends NetworkFixture {
   void idOfAnUnpaidRequestIsNotCompletedByAPlainPayment() {
     PaymentRequest request = network.createRequest(RECIPIENT, 300);
     sendRawPayment(wallet, request.id(), 1, "");
-    Status status =
-        wallet
-            .getStatus(request.id())
-            .thenApply(RequestResult::status)
-            .exceptionally(_ -> Status.UNKNOWN)
-            .join();
-
-    expectFailure(
-        "plain-payment-under-request-id", () -> assertThat(status).isNotEqualTo(Status.COMPLETED));
+    assertFailsWith(wallet.getStatus(request.id()), ProblemCode.CONFLICT);
   }
 
   @Test

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -125,6 +127,40 @@ class ReservedIdTest extends NetworkFixture {
     assertThat(wallet.sendPayment(id, RECIPIENT, 5, "").join().status())
         .isEqualTo(Status.COMPLETED);
     assertThat(source.getState(SENDER.getPublicKey()).sequence()).isEqualTo(1);
+  }
+
+  /** Returns a version 4 UUID from which deriveId gives an id of a payment request's form. */
+  static UUID findParentId(UnaryOperator<UUID> deriveId) {
+    return LongStream.iterate(Long.MIN_VALUE, bits -> bits + 1)
+        .mapToObj(bits -> new UUID(0x1234_5678_9abc_4000L, bits))
+        .filter(parentId -> RequestTerms.isRequestId(deriveId.apply(parentId)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Pays a row of a batch without a name, and returns its id, which has a request's form. */
+  static UUID payRowWithRequestForm(Wallet payer) {
+    UUID batchUuid = findParentId(id -> RequestIds.deriveRowId(id, RECIPIENT, BigInteger.ZERO));
+    List<Payment> rows = List.of(new Payment(RECIPIENT, 5, "row"));
+    UUID id = payer.sendBatch(batchUuid.toString(), rows, (_, _) -> {}).join().getFirst().id();
+    assertThat(id).matches(RequestTerms::isRequestId);
+    return id;
+  }
+
+  @Test
+  void rowOfAnUnnamedBatchWhoseIdHasTheFormOfARequestsIdHasAStatus() {
+    UUID id = payRowWithRequestForm(wallet);
+    assertThat(wallet.getStatus(id).join().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void refundWhoseIdHasTheFormOfARequestsIdHasAStatus() {
+    UUID paymentId = findParentId(id -> RequestIds.deriveRefundId(id, wallet.getAddress(), 0));
+    wallet.sendPayment(paymentId, RECIPIENT, 5, "").join();
+    Wallet shop = client.getWallet(1, RECIPIENT_KEY);
+    UUID id = shop.refundInFull(paymentId, wallet.getAddress(), null).join().id();
+    assertThat(id).matches(RequestTerms::isRequestId);
+    assertThat(shop.getStatus(id).join().status()).isEqualTo(Status.COMPLETED);
   }
 
   @Test

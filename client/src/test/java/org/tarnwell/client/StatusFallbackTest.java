@@ -18,6 +18,7 @@ class StatusFallbackTest extends NetworkFixture {
     Wallet shop = client.getWallet(1, RECIPIENT_KEY);
     PaymentRequest request = network.createRequest(RECIPIENT, 100);
     wallet.payRequest(request).join();
+    UUID rowId = ReservedIdTest.payRowWithRequestForm(wallet);
     UUID plainId = network.createRequest(RECIPIENT, 7).id();
     sendRawPayment(wallet, plainId, 7, "");
     failLinearizableReads();
@@ -27,7 +28,7 @@ class StatusFallbackTest extends NetworkFixture {
                 wallet.getStatus(request.id()),
                 shop.getStatus(request.id()),
                 shop.getStatus(request),
-                wallet.getStatus(plainId),
+                wallet.getStatus(rowId),
                 shop.getIncomingStatus(plainId, wallet.getAddress())))
         .extracting(status -> status.join().status())
         .containsOnly(Status.COMPLETED);
@@ -47,6 +48,7 @@ class StatusFallbackTest extends NetworkFixture {
     assertThat(
             List.of(
                 wallet.getStatus(ambiguous.id()),
+                wallet.getStatus(unpaid.id()),
                 shop.getStatus(unpaid.id()),
                 shop.getStatus(unpaid)))
         .extracting(status -> status.join().status())
