@@ -47,7 +47,6 @@ final class BatchClaims {
   /** By nonce, the other unreleased claims of other runs. */
   private final Map<String, Long> compatibleExpiries = new HashMap<>();
 
-  private @Nullable RowFingerprints fingerprints;
   private int nextIndex;
   private long firstTimeMillis = Long.MAX_VALUE;
   private @Nullable Long ownExpiry;
@@ -91,18 +90,14 @@ final class BatchClaims {
    * another batchUuid conflict.
    */
   BatchClaims createRowLog(UUID batchUuid, List<Payment> rows) {
-    RowFingerprints rowFingerprints = new RowFingerprints(client, wallet, sender, rows);
-    BatchClaims log =
-        new BatchClaims(
-            client,
-            wallet,
-            sender,
-            RequestIds.deriveId(BatchIds.BATCH_NAMESPACE, "wallet"),
-            rowFingerprints.getRecordCount(),
-            _ -> hashText(batchUuid.toString()),
-            "a batch with another id has started to pay the same rows, so this one sends no more");
-    log.fingerprints = rowFingerprints;
-    return log;
+    return new BatchClaims(
+        client,
+        wallet,
+        sender,
+        RequestIds.deriveId(BatchIds.BATCH_NAMESPACE, "rows:" + hashRows(rows, false)),
+        0,
+        _ -> hashText(batchUuid.toString()),
+        "a batch with another id has started to pay the same rows, so this one sends no more");
   }
 
   /**
@@ -155,9 +150,6 @@ final class BatchClaims {
   long limitExpiry(long expiry) throws InterruptedException {
     if (ownExpiry != null && expiry - ownExpiry > client.getOptions().expiryBlocks() / 3) {
       ownExpiry = null;
-    }
-    if (ownExpiry == null && fingerprints != null) {
-      fingerprints.commitRecords(nonce);
     }
     while (ownExpiry == null) {
       if (appendRecord("claim", nonce)) {
@@ -235,7 +227,7 @@ final class BatchClaims {
   }
 
   /** Takes the outcome at nextIndex. Returns whether it is a conflicting claim. */
-  private boolean recordOutcome(ResultProof outcome) throws InterruptedException {
+  private boolean recordOutcome(ResultProof outcome) {
     nextIndex++;
     firstTimeMillis = Math.min(firstTimeMillis, outcome.header().getHeader().timeMillis());
     if (!(outcome.result() instanceof Result.Rejection rejection
@@ -254,12 +246,7 @@ final class BatchClaims {
     } else if (!isClaim) {
       conflictingExpiries.remove(memo.group(2));
       compatibleExpiries.remove(memo.group(2));
-    } else if (fingerprints != null
-        && !computeDigest(rowCount).equals(memo.group(4))
-        && !fingerprints.sharesRow(memo.group(2), rowCount)) {
-      return false;
-    } else if ((fingerprints == null && rowCount > ownRowCount)
-        || !computeDigest(rowCount).equals(memo.group(4))) {
+    } else if (rowCount > ownRowCount || !computeDigest(rowCount).equals(memo.group(4))) {
       conflictingExpiries.merge(memo.group(2), expiry, Math::max);
       return true;
     } else {
