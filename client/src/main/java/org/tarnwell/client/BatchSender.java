@@ -250,7 +250,14 @@ final class BatchSender {
         // The rows' results stand, and the claims expire.
       }
     }
-    return rowResults;
+    return rowResults.stream()
+        .map(
+            result ->
+                result.outcome() instanceof ResultProof outcome
+                        && claims.isCountedByAnotherRun(outcome.header().getHeader().height())
+                    ? result.markAsRepeat()
+                    : result)
+        .toList();
   }
 
   /**
