@@ -47,8 +47,6 @@ final class BatchClaims {
   /** By nonce, the other unreleased claims of other runs. */
   private final Map<String, Long> compatibleExpiries = new HashMap<>();
 
-  private final Map<String, Long> claimHeights = new HashMap<>();
-  private final Map<String, Long> releaseHeights = new HashMap<>();
   private int nextIndex;
   private long firstTimeMillis = Long.MAX_VALUE;
   private @Nullable Long ownExpiry;
@@ -243,8 +241,6 @@ final class BatchClaims {
     boolean isClaim = memo.group(1).equals("claim");
     long expiry = rejection.request().expiry();
     int rowCount = Integer.parseInt(memo.group(3));
-    (isClaim ? claimHeights : releaseHeights)
-        .putIfAbsent(memo.group(2), outcome.header().getHeader().height());
     if (memo.group(2).equals(nonce)) {
       ownExpiry = isClaim ? expiry : null;
     } else if (!isClaim) {
@@ -257,17 +253,6 @@ final class BatchClaims {
       compatibleExpiries.put(memo.group(2), expiry);
     }
     return false;
-  }
-
-  /** Of the runs whose claims precede a debit at height, the first that releases counts it. */
-  boolean isCountedByAnotherRun(long height) {
-    return claimHeights.getOrDefault(nonce, Long.MAX_VALUE) >= height
-        || releaseHeights.entrySet().stream()
-            .anyMatch(
-                release ->
-                    !release.getKey().equals(nonce)
-                        && claimHeights.getOrDefault(release.getKey(), Long.MAX_VALUE) < height
-                        && height <= release.getValue());
   }
 
   private UUID deriveRecordId(int index) {

@@ -250,14 +250,7 @@ final class BatchSender {
         // The rows' results stand, and the claims expire.
       }
     }
-    return rowResults.stream()
-        .map(
-            result ->
-                result.outcome() instanceof ResultProof outcome
-                        && claims.isCountedByAnotherRun(outcome.header().getHeader().height())
-                    ? result.markAsRepeat()
-                    : result)
-        .toList();
+    return rowResults;
   }
 
   /**
