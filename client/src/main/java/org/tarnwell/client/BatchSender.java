@@ -77,7 +77,6 @@ final class BatchSender {
   /** Set by a review that finds an unpaid row. */
   private @Nullable BatchClaims rowClaims;
 
-  private long slotEndHeight;
   private boolean hasSubmittedRows;
 
   /** What ended the run after it had submitted a row. */
@@ -161,10 +160,6 @@ final class BatchSender {
     // The history may hold a concurrent run's debits, which must be recognized as the batch's own.
     readTrees(absentSlots, new ArrayList<>());
     refuseReplacedRows();
-    if (claims.getFirstTimeMillis() == Long.MAX_VALUE) {
-      // A used slot without a claim is that of release 0.2.
-      remainingBlocks = slotEndHeight - startChainHeight;
-    }
     if (remainingBlocks > 0 && hasOpenRows()) {
       throw new ClientException(
           ProblemCode.CONFLICT,
@@ -456,7 +451,6 @@ final class BatchSender {
   private void recordLookup(Slot slot, RequestResult result) {
     ResultProof outcome = result.outcome();
     if (outcome != null) {
-      slotEndHeight = Math.max(slotEndHeight, outcome.header().getHeader().chainHeight() + 31);
       history.recordBatchTime(outcome.header().getHeader().timeMillis());
     }
     slot.tree.recordResult(slot, findContent(slot, result), result);

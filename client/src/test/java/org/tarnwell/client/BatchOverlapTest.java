@@ -216,13 +216,6 @@ class BatchOverlapTest extends NetworkFixture {
   }
 
   @Test
-  void recentBatchOfRelease02IsRefusedWithAndWithoutAnEdit() {
-    source.applyTransfer(createSalaryRequest(0), network.ledgers.get(1));
-    assertThatThrownBy(sendRows("March", SALARY, TRAVEL)::join)
-        .hasMessageContaining("wait 31 blocks");
-  }
-
-  @Test
   void concurrentRunsCountARowOnce() {
     CompletableFuture<List<RequestResult>> second = new CompletableFuture<>();
     List<RequestResult> first =
