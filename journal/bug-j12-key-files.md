@@ -10,8 +10,14 @@
 
 **Fix.** Both SDKs try those decodings after a passphrase fails. A file from a locale with another charset opens on the command line in that locale, where `wallet passphrase` converts it.
 
-**What is open.** Any default location is readable by the same thief, and the command has no second secret. Requiring `--recovery-key` would break every script, and a script could still name the same directory.
-Writing no recovery key is worse: the thief then names one.
+**What is open.** Any default location is readable by a thief of the user's files, and the command has no second secret. Writing no recovery key is worse: the thief then names one.
+
+**Failed attempts.** Two changes were built, and run on a real cluster:
+
+| change | result |
+| --- | --- |
+| Write the recovery key under `XDG_DATA_HOME` by default | It left the wallet's directory, but not the home directory. After a restore of the wallet's directory alone, `recover` had no key, and `rotate-key` exited with 1 and advised moving the funds. Without the change both completed. So an ordinary backup, or a container with one volume, loses a key that cannot be replaced. |
+| Require `--recovery-key` outside the wallet's directory | `wallet create` as in the README exited with 1. `--recovery-key ../a.recovery` passed, which leaves both keys on one disk, and a plain `rotate-key` then exited with 1. It breaks every script, and cannot tell whether a path is offline. |
 
 **Tests.** `KeyFilesTest.readsAFileWhosePassphraseRelease02DecodedByItsLocale`, and its counterpart in `files.test.ts`, which failed before the fix.
 `WalletRepeatIT.newWalletLeavesNoRecoveryKeyBesideItsSigningKey` is marked as expected to fail.
