@@ -4,7 +4,7 @@ import { hasProblemCode, ProblemError, TimeoutError } from "./errors.js";
 import { createReadNonce } from "./ids.js";
 import { normalizeRecord } from "./json.js";
 import type { NetworkClient } from "./network-client.js";
-import type { Credential, WalletKeys } from "./schema.generated.js";
+import type { Credential, ProblemCode, WalletKeys } from "./schema.generated.js";
 import { addAbortCallback, runWithTimeout, waitForDelay } from "./timeouts.js";
 import { checkEntryLink, getProvenHeader, type WalletEntry } from "./verification.js";
 
@@ -47,22 +47,55 @@ export class HistoryReader {
     return (await this.#sendRead(after, count, undefined, signal)).entries;
   }
 
-  /** Returns the sequence of the last entry that isBefore a time, among the first entryCount. */
+  /** Halves an unavailable page, because a period may end before its lost entry. */
+  async readEntriesBeforeGap(
+    after: bigint,
+    limit: number,
+    signal: AbortSignal,
+  ): Promise<WalletEntry[]> {
+    for (let count = limit; count > 1; count = Math.floor(count / 2)) {
+      const entries = await this.#findEntries(after, count, signal);
+      if (entries.length > 0) return entries;
+    }
+    return this.readEntries(after, 1, signal);
+  }
+
+  /**
+   * Returns the sequence of the last entry that isBefore a time, among the first entryCount. If
+   * that entry is unavailable, it returns the sequence of a verified earlier one, or 0.
+   */
   async findLastSequenceBefore(
     isBefore: (entry: WalletEntry) => Promise<boolean>,
     entryCount: bigint,
     signal: AbortSignal,
   ): Promise<bigint> {
-    let [low, high] = [0n, entryCount];
-    // Recent times are the common case, so the search first steps back from the end, doubling.
-    for (let step = 1n; low < high; step *= 2n) {
-      const middle = (low + high + 1n) / 2n;
-      const sequence = high - step + 1n > middle ? high - step + 1n : middle;
-      const [entry] = await this.readEntries(sequence - 1n, 1, signal);
-      if (await isBefore(entry as WalletEntry)) low = sequence;
-      else high = sequence - 1n;
+    let [cursor, high] = [0n, entryCount];
+    for (const isGapEarlier of [true, false]) {
+      // Recent times are the common case, so the search first steps back from the end, doubling.
+      for (let step = 1n, low = cursor; low < high; step *= 2n) {
+        const middle = (low + high + 1n) / 2n;
+        const sequence = high - step + 1n > middle ? high - step + 1n : middle;
+        const [entry] = await this.#findEntries(sequence - 1n, 1, signal);
+        if (entry ? await isBefore(entry) : isGapEarlier) {
+          low = sequence;
+          if (entry) cursor = sequence;
+        } else high = sequence - 1n;
+      }
     }
-    return low;
+    return cursor;
+  }
+
+  /**
+   * Returns no entries if a majority of the members answers unavailable, as for a page with a lost
+   * entry. That proves nothing, so it may only select the next read.
+   */
+  async #findEntries(after: bigint, count: number, signal: AbortSignal): Promise<WalletEntry[]> {
+    try {
+      return (await this.#sendRead(after, count, undefined, signal, ["unavailable"])).entries;
+    } catch (error) {
+      if (hasProblemCode(error, "unavailable")) return [];
+      throw error;
+    }
   }
 
   /**
@@ -111,6 +144,7 @@ export class HistoryReader {
     limit: number,
     nonce: string | undefined,
     signal: AbortSignal,
+    finalCodes: ProblemCode[] = [],
   ): Promise<HistoryPage> {
     const { dispatcher, verifier, chain } = this.client;
     const ledger = this.#ledger;
@@ -121,7 +155,7 @@ export class HistoryReader {
         call: { kind: "read", ...read },
         answerKind: "wallet_page",
         getCredential: this.getCredential,
-        finalCodes: ["not_found", "unauthorized"],
+        finalCodes: ["not_found", "unauthorized", ...finalCodes],
         async verifyAnswer(page) {
           await verifier.verifyPage(ledger, read, page);
           if (nonce === undefined && page.entries.length < limit)

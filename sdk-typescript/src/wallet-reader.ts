@@ -145,16 +145,22 @@ export class WalletReader {
         : 0n,
     );
     let previous: WalletEntry | undefined;
+    let limit = MAX_PAGE_ENTRIES;
     while (cursor < sequence) {
-      const count = Math.min(MAX_PAGE_ENTRIES, Number(sequence - cursor));
-      const readPage = (signal: AbortSignal) => this.#history.readEntries(cursor, count, signal);
-      for (const entry of await runWithOptions(options, readPage)) {
+      const count = Math.min(limit, Number(sequence - cursor));
+      const entries = await runWithOptions(options, (signal) =>
+        toMillis === undefined
+          ? this.#history.readEntries(cursor, count, signal)
+          : this.#history.readEntriesBeforeGap(cursor, count, signal),
+      );
+      limit = Math.min(2 * entries.length, MAX_PAGE_ENTRIES);
+      for (const entry of entries) {
         if (previous) checkEntryLink(previous, entry);
         if (toMillis !== undefined && !(await isBefore(entry, toMillis))) return;
         previous = entry;
         yield entry;
       }
-      cursor += BigInt(count);
+      cursor += BigInt(entries.length);
     }
   }
 

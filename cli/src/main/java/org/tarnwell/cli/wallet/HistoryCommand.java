@@ -67,7 +67,7 @@ final class HistoryCommand extends ReadSubcommand {
     if (follow && (from != null || to != null)) {
       throw createUsageError("--follow excludes --from and --to. Use --after.");
     }
-    WalletView firstPage = readPage(wallet, after, from == null && to == null ? limit : 1);
+    WalletView firstPage = readPage(wallet, after, from == null && to == null ? limit : 0);
     if (isJson() && !follow) {
       List<HistoryRow> rows = new ArrayList<>();
       visitSelection(wallet, firstPage, entry -> rows.add(HistoryRow.createRow(entry)));

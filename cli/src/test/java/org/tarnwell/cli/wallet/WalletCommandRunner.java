@@ -30,6 +30,11 @@ public final class WalletCommandRunner {
     return runCommand(new CheckoutCommands.WaitCommand(), client, options);
   }
 
+  /** Returns the exit code of wallet history. */
+  public static int runHistory(NetworkClient client, Object... options) throws Exception {
+    return runCommand(new HistoryCommand(), client, options);
+  }
+
   private static int runCommand(WalletSubcommand command, NetworkClient client, Object... options)
       throws IOException, InterruptedException {
     CommandLine commandLine = new CommandLine(command);

@@ -1,0 +1,68 @@
+// Statements on a real cluster, whose nodes appear to have lost some of a wallet's entries.
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { formatJson, parseJson, Wallet } from "../src/index.js";
+import { Cluster } from "./cluster.js";
+
+const [FIRST_LOST, LAST_LOST, ENTRY_COUNT] = [6, 12, 17];
+
+const cluster = new Cluster();
+/** The time of each entry, by its sequence. */
+const times = new Map<number, Date>();
+let reader: Wallet;
+
+before(async () => {
+  await cluster.startCluster();
+  const client = cluster.createClient();
+  const { wallet, key } = await cluster.createWallet(client, 0, 1000n);
+  const { wallet: payee } = await cluster.createWallet(client, 0);
+  for (let sequence = 3; sequence <= ENTRY_COUNT; sequence++)
+    await wallet.sendPayment({ to: payee.address, amount: 1n });
+  for await (const { sequence, timeMillis } of wallet.readStatement())
+    times.set(Number(sequence), new Date(Number(timeMillis)));
+  const gapClient = cluster.createClient({
+    async fetch(url, init) {
+      const call = `${url}`.endsWith("/v1/batch")
+        ? parseJson("Batch", `${init?.body}`).calls[0]?.call
+        : undefined;
+      if (
+        call?.kind !== "read" ||
+        call.after >= LAST_LOST ||
+        Number(call.after) + call.limit < FIRST_LOST
+      )
+        return fetch(url, init);
+      const answer = { kind: "problem", code: "unavailable", detail: "history gap" } as const;
+      return new Response(formatJson("Batch.Item", { index: 0, answer }));
+    },
+  });
+  reader = new Wallet(gapClient, key);
+});
+
+after(() => cluster.deleteCluster());
+
+async function listSequences(first: number, last: number, timeoutMs: number): Promise<number[]> {
+  const sequences: number[] = [];
+  for await (const entry of reader.readStatement({
+    from: times.get(first),
+    to: times.get(last + 1),
+    timeoutMs,
+  }))
+    sequences.push(Number(entry.sequence));
+  return sequences;
+}
+
+test("a statement of a period after lost entries completes", async () => {
+  assert.deepEqual(await listSequences(14, 17, 60_000), [14, 15, 16, 17]);
+});
+
+test("a statement of a period before lost entries completes", async () => {
+  assert.deepEqual(await listSequences(2, 4, 60_000), [2, 3, 4]);
+});
+
+test("a statement omits no lost entry", async () => {
+  for (const [first, last] of [
+    [4, 7],
+    [12, 14],
+  ] as const)
+    await assert.rejects(listSequences(first, last, 3000), { name: "TimeoutError" });
+});
