@@ -1,6 +1,6 @@
 # A mistyped raw account key received a withdrawal (J13)
 
-**Status:** open for a `PublicKey` in Java, the HTTP API and `operator import`. Fixed for `wallet withdraw` and TypeScript.
+**Status:** open for a request that a program builds itself, for the HTTP API or Java's `submitAction`. Fixed for `wallet withdraw`, `operator import` and both SDKs' `withdrawFunds`.
 
 **Found by** an earlier review ([command-trust.md](command-trust.md)).
 
@@ -8,14 +8,12 @@
 
 **Cause.** A raw key has no checksum.
 
-**Fix.** `--raw-account` and `rawAccountKey` need an account that has a balance, or the signing key's own. A repeat of an id with an outcome is not refused.
+**Fix.** `--raw-account`, `rawAccountKey` and a `PublicKey` in Java's `withdrawFunds` need an account that has a balance, or the signing key's own. A repeat of an id with an outcome is not refused.
+Java takes the `twa1...` address as a string, because an `AccountAddress` can also come from `parseRawKey`. The column `public_key` of an import needs an open wallet.
 
-**What is open.** The ledger and `Wallet.withdrawFunds` get 32 bytes, and cannot tell a mistyped key from a new account whose address was checked. The column `public_key` of an import names new wallets by design.
+**Why no fix is possible for the rest.** A signed request holds 32 bytes. The first withdrawal to a new account and one to a mistyped key can be the same request in the same state, so a node must pay both or neither.
 
-The Java SDK's manual of 0.3.0 has programs pass `AccountAddress.parseAddress(text).key()`, so the balance check would refuse their first withdrawal to a new account. An overload for `AccountAddress` leaves that method as it is.
-Marking the keys that were parsed from hexadecimal would refuse a program that stores a checked key, and miss one that decodes the digits itself.
+**Tests.** `WalletRepeatIT.rawAccountNeedsABalanceUnlessTheWithdrawalIsARepeat`, `WithdrawalTest.mistypedRawKeyReceivesNoWithdrawal` and "a raw account key" in `repeats.test.ts` failed before the fix. `OperatorRepeatIT.importAcceptsARawKeyOnlyForAnOpenWallet` covers the import.
+`WalletRepeatIT.signedRequestPaysNoKeyThatNobodyHolds` is marked as expected to fail.
 
-**Tests.** `WalletRepeatIT.rawAccountNeedsABalanceUnlessTheWithdrawalIsARepeat`, and "a raw account key" in `repeats.test.ts`, which failed before the fix.
-`WithdrawalTest.mistypedRawKeyReceivesNoWithdrawal` is marked as expected to fail.
-
-**Cost.** Such a withdrawal needs the chain before its debit. An empty account needs its `twa1...` address.
+**Cost.** Such a withdrawal needs the chain before its debit. An empty account, and an imported wallet that is not open, need their addresses, so programs of 0.3.0 that name them by key must change.

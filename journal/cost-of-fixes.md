@@ -41,4 +41,4 @@ Batches take about 1.7 times as long, for the reads and commits that detect a co
 | New payments, while most members lack the history | A majority has copied it | [J5](bug-payments-wait-for-backfilling-majority.md) |
 | A ledger whose other participants restart beside a dead member | That member returns, or about 35 s pass | [Rollbacks](bug-undetected-rollback.md) |
 | A freeze that redraws most seats | Most newcomers prove their presence: at least 1 block | [Redraws](bug-redraw-seats-dead-majority.md) |
-| A deposit with a chosen id, or a rotation to an existing key | The wallet's whole history is read | [Rotations back](bug-gap-blocks-deposit-with-id.md) |
+| A rotation to an existing key | The wallet's whole history is read | [Rotations back](bug-gap-blocks-rotation-to-existing-key.md) |

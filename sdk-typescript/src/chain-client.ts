@@ -183,11 +183,23 @@ export class ChainClient {
   }
 
   /** Takes an account address, or a public key in hexadecimal. */
-  async fetchAccount(addressOrKey: string): Promise<ChainFact_Account> {
+  async fetchAccount(addressOrKey: string, signal?: AbortSignal): Promise<ChainFact_Account> {
     const key = (/^twa/i.test(addressOrKey) ? parseAccountAddress : parsePublicKey)(addressOrKey);
-    const account = await this.#fetchFact(`/v1/accounts/${key}`, "account");
+    const account = await this.#fetchFact(`/v1/accounts/${key}`, "account", signal);
     requireProof(account.key === key, `account is for key=${account.key}, expected ${key}`);
     return account;
+  }
+
+  /** Repeats fetchAccount until the chain answers. */
+  async waitForAccount(key: string, signal: AbortSignal): Promise<ChainFact_Account> {
+    while (true) {
+      try {
+        return await this.fetchAccount(key, signal);
+      } catch {
+        await waitForDelay(this.pollIntervalMs, signal);
+        signal.throwIfAborted();
+      }
+    }
   }
 
   /** Waits until the chain signs that a verified withdrawal is paid. The ledger's nodes submit it. */

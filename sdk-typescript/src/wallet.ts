@@ -164,7 +164,7 @@ export class Wallet extends WalletReader {
         id,
         () => this.#createWithdrawal(withdrawal),
         options,
-        () => this.#checkRawAccount(withdrawal),
+        (signal) => this.#checkRawAccount(withdrawal, signal),
       );
     } catch (error) {
       if (!(error instanceof ConflictError) || !id || (account ?? rawAccountKey)) throw error;
@@ -200,7 +200,7 @@ export class Wallet extends WalletReader {
     withdrawal: Omit<Withdrawal, "id">,
     options: CallOptions = {},
   ): Promise<SignedRequest> {
-    await this.#checkRawAccount(withdrawal);
+    await runWithOptions(options, (signal) => this.#checkRawAccount(withdrawal, signal));
     return this.#prepareAction(withdrawal, () => this.#createWithdrawal(withdrawal), options);
   }
 
@@ -446,9 +446,9 @@ export class Wallet extends WalletReader {
   }
 
   /** A mistyped key names an empty account. */
-  async #checkRawAccount({ rawAccountKey }: Withdrawal): Promise<void> {
+  async #checkRawAccount({ rawAccountKey }: Withdrawal, signal: AbortSignal): Promise<void> {
     if (rawAccountKey === undefined || parsePublicKey(rawAccountKey) === this.publicKey) return;
-    if ((await this.client.chain.fetchAccount(rawAccountKey)).balance > 0n) return;
+    if ((await this.client.chain.waitForAccount(rawAccountKey, signal)).balance > 0n) return;
     throw new FormatError(
       `rawAccountKey=${rawAccountKey} has no balance, so it may be mistyped: pass its owner's twa1... address as account`,
     );
@@ -458,7 +458,7 @@ export class Wallet extends WalletReader {
     id: string | undefined,
     createAction: (fee: bigint) => Action,
     options: SendOptions,
-    checkUnsent?: () => Promise<void>,
+    checkUnsent?: (signal: AbortSignal) => Promise<void>,
   ): Promise<RequestResult> {
     return runWithOptions(options, async (signal) => {
       this.#requireRole("signing");
@@ -471,7 +471,7 @@ export class Wallet extends WalletReader {
           : async () => {
               if (!selectedId.isNewId)
                 await refuseReservedId(this, this.outcomes, selectedId.id, signal);
-              await checkUnsent?.();
+              await checkUnsent?.(signal);
             };
       return this.#sender.submitOnce({ ...selectedId, action, onSigned, onUnused }, signal);
     });

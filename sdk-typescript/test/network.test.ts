@@ -361,6 +361,24 @@ test("a timeout gives the status unknown, and the same bytes complete later", as
   assert.equal((await payer.sendRequest(result.request)).status, "completed");
 });
 
+test("a withdrawal to a raw key repeats a failed query of its account", async () => {
+  const { wallet: owner } = await cluster.createWallet(client, 0, 10n);
+  await owner.withdrawFunds({ amount: 5n });
+  const { key } = await cluster.createWallet(client, 0, 10n);
+  let queryCount = 0;
+  const unreliableClient = cluster.createClient({
+    fetch: (url, init) =>
+      `${url}`.includes("/v1/accounts/") && ++queryCount < 3
+        ? Promise.reject(new TypeError("fetch failed"))
+        : fetch(url, init),
+  });
+  const result = await new Wallet(unreliableClient, key).withdrawFunds({
+    amount: 5n,
+    rawAccountKey: owner.publicKey,
+  });
+  assert.deepEqual([result.status, queryCount], ["completed", 3]);
+});
+
 test("a withdrawal is unknown until the chain pays it, and is paid once", async () => {
   const balance = await payer.getBalance();
   const getAccountBalance = async (key: string) => (await client.chain.fetchAccount(key)).balance;

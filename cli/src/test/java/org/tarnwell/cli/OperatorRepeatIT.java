@@ -103,6 +103,20 @@ class OperatorRepeatIT {
   }
 
   @Test
+  void importAcceptsARawKeyOnlyForAnOpenWallet() throws Exception {
+    Path customer = directory.resolve("raw-customer.key");
+    String key = cluster.runWallet("create", customer, "--ledger", 1).getString("public_key");
+    String rows = "public_key,balance\n" + key + ",30\n";
+    Path file =
+        Files.writeString(
+            directory.resolve("raw.csv"), rows + KeyFile.generateKey(1).getPublicKey() + ",40\n");
+    runOperator(1, "import", file).requireFailure("raw.csv:3: public_key names no open wallet");
+    assertThat(cluster.getBalance(customer)).isEqualTo("0");
+    runOperator(1, "import", Files.writeString(file, rows)).requireSuccess();
+    assertThat(cluster.getBalance(customer)).isEqualTo("30");
+  }
+
+  @Test
   void commandsWorkAfterARotationOfTheOperatorsWallet() throws Exception {
     Path rotatedKey = directory.resolve("rotated.key");
     cluster.runWallet("rotate-key", getNodeKey(2), "--output", rotatedKey).requireSuccess();

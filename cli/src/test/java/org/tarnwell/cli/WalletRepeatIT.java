@@ -31,6 +31,7 @@ import org.tarnwell.client.ClientOptions;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RequestIds;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.client.Wallet;
@@ -41,6 +42,7 @@ import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.wallet.AccountAddress;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletKeys;
@@ -117,6 +119,23 @@ class WalletRepeatIT {
       return NetworkClient.openNetwork(
           cluster.processes.getNetworkFile(),
           ClientOptions.DEFAULTS.withTransport(this).withTimeout(Duration.ofSeconds(15)));
+    }
+
+    @Override
+    public void close() {
+      network.close();
+    }
+  }
+
+  /** Fails each exchange whose path starts with failingPath. */
+  private record OutageTransport(Transport network, String failingPath) implements Transport {
+    @Override
+    public void sendExchange(Exchange exchange, ResponseHandler handler) {
+      if (exchange.uri().getPath().startsWith(failingPath)) {
+        handler.onFailure(new IOException("outage"));
+      } else {
+        network.sendExchange(exchange, handler);
+      }
     }
 
     @Override
@@ -314,7 +333,35 @@ class WalletRepeatIT {
     cluster.runWallet("withdraw", payer, withdrawal).requireSuccess();
     cluster.runWallet("deposit", payee, "--amount", 10).requireSuccess();
     cluster.runWallet("withdraw", payer, withdrawal).requireSuccess();
+    for (String failingPath : List.of("/v1/accounts", "/v1/batch")) {
+      try (NetworkClient client =
+          NetworkClient.openNetwork(
+              cluster.processes.getNetworkFile(),
+              ClientOptions.DEFAULTS
+                  .withTransport(new OutageTransport(new JdkTransport(), failingPath))
+                  .withTimeout(Duration.ofSeconds(2)))) {
+        assertThat(
+                WalletCommandRunner.runWithdrawal(
+                    client,
+                    "--network=" + cluster.processes.getNetworkFile(),
+                    "--key=" + payer,
+                    "--amount=5",
+                    "--raw-account=" + account,
+                    "--id=" + withdrawal[5]))
+            .isEqualTo(4);
+      }
+    }
     assertThat(cluster.getBalance(payer)).isEqualTo("" + (OPENING_BALANCE - 10));
+  }
+
+  @Test
+  void signedRequestPaysNoKeyThatNobodyHolds() throws Exception {
+    Action withdrawal = new Action.Withdraw(KeyFile.generateKey(null).getPublicKey(), 5);
+    try (NetworkClient client = cluster.openClient()) {
+      client.loadWallet(payer).submitAction(RequestIds.createId(), withdrawal).join();
+    }
+    String balance = cluster.getBalance(payer);
+    expectFailure("j13-raw-account-key", () -> assertThat(balance).isEqualTo("" + OPENING_BALANCE));
   }
 
   @Test
@@ -671,6 +718,20 @@ class WalletRepeatIT {
       Wallet rotated = client.loadWallet(recoverWallet("second.key"));
       assertThat(rotated.depositFunds(id, rotated.getSigner(), 100).join()).isEqualTo(entry);
       assertThat(transport.refusal).isNotDone();
+    }
+  }
+
+  @Test
+  void statementOfALaterPeriodCompletesDuringAGap() throws Exception {
+    extendHistory();
+    try (NetworkClient client = new HistoryGapTransport().openClient()) {
+      assertThat(
+              WalletCommandRunner.runHistory(
+                  client,
+                  "--network=" + cluster.processes.getNetworkFile(),
+                  "--key=" + payer,
+                  "--from=2999-01-01"))
+          .isZero();
     }
   }
 

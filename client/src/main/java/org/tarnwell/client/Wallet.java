@@ -20,6 +20,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.verification.OutcomeChecks;
+import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
@@ -587,9 +588,9 @@ public final class Wallet {
   }
 
   /**
-   * Moves amount from a chain account into this open wallet, once per account and id, and returns
-   * the DEPOSIT entry. After a TIMEOUT, repeat the call with the same id. The accounts of the
-   * wallet's present and former signing keys share their ids.
+   * Moves amount from a chain account into this open wallet, once per id, and returns the DEPOSIT
+   * entry. After a TIMEOUT, repeat the call with the same id. A repeat from another account fails
+   * with CONFLICT, unless both accounts are those of the wallet's present or former signing keys.
    */
   public CompletableFuture<Result.WalletEntry> depositFunds(UUID id, Signer account, long amount) {
     return sendDeposit(id, false, account, amount);
@@ -613,12 +614,21 @@ public final class Wallet {
   }
 
   /**
-   * Moves amount to a chain account, as {@link #submitOnce}. COMPLETED means that the chain has
-   * paid. Take account from {@link org.tarnwell.protocol.wallet.AccountAddress#parseAddress}, which
-   * has a checksum.
+   * Moves amount to the chain account with a twa1... address, as {@link #submitOnce}. COMPLETED
+   * means that the chain has paid.
    */
+  public CompletableFuture<RequestResult> withdrawFunds(
+      UUID id, String accountAddress, long amount) {
+    return submitOnce(
+        id, new Action.Withdraw(AccountAddress.parseAddress(accountAddress).key(), amount));
+  }
+
+  /** As above, to a key. That has no checksum, so it must pass {@link RawAccounts#checkAccount}. */
   public CompletableFuture<RequestResult> withdrawFunds(UUID id, PublicKey account, long amount) {
-    return submitOnce(id, new Action.Withdraw(Ed25519.requireValidKey(account), amount));
+    Action withdrawal = new Action.Withdraw(Ed25519.requireValidKey(account), amount);
+    return RawAccounts.checkAccount(client, this, id, account)
+        .thenCompose(_ -> submitOnce(id, withdrawal))
+        .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 
   /**

@@ -331,6 +331,9 @@ final class FakeNetwork implements AutoCloseable {
     if (path[2].equals("chain")) {
       return new ChainFact.Summary(height, 50, 0, ledgers.size(), 6, 0, 0, 0, 0, 0);
     }
+    if (path[2].equals("accounts")) {
+      return new ChainFact.Account(height, PublicKey.parseHex(path[3]), 0, 0, null, List.of());
+    }
     if (Integer.parseInt(path[3]) >= ledgers.size()) {
       return null;
     }

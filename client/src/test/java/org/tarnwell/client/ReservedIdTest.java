@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.RequestTerms;
@@ -34,7 +35,7 @@ class ReservedIdTest extends NetworkFixture {
             () -> wallet.submitAction(id, transfer),
             () -> wallet.preparePayment(id, RECIPIENT, 100, "order 17"),
             () -> wallet.prepareNewRequest(id, transfer),
-            () -> wallet.withdrawFunds(id, RECIPIENT.key(), 100))) {
+            () -> wallet.withdrawFunds(id, new AccountAddress(RECIPIENT.key()).toString(), 100))) {
       assertThatThrownBy(() -> repeat.get().join()).hasMessageContaining("payRequest");
     }
     assertThat(source.outcomes).hasSize(1);

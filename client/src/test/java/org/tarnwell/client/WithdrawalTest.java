@@ -2,7 +2,6 @@ package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -24,9 +24,11 @@ import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 class WithdrawalTest extends NetworkFixture {
+  private static final String ACCOUNT = new AccountAddress(RECIPIENT.key()).toString();
+
   @Test
   void submitsItsProofAndResumes() {
-    RequestResult result = wallet.withdrawFunds(ID, RECIPIENT.key(), 9).join();
+    RequestResult result = wallet.withdrawFunds(ID, ACCOUNT, 9).join();
     assertThat(result.status()).isEqualTo(Status.COMPLETED);
     assertThat(wallet.resumeWithdrawal(ID).join()).isEqualTo(result);
     assertThat(network.receivedTransactions)
@@ -44,7 +46,7 @@ class WithdrawalTest extends NetworkFixture {
                 client.getStatus(request.request()),
                 client.getStatus(wallet.getAddress(), ID),
                 wallet.getStatus(ID),
-                wallet.withdrawFunds(ID, RECIPIENT.key(), 9)))
+                wallet.withdrawFunds(ID, ACCOUNT, 9)))
         .allMatch(result -> result.join().status() == Status.UNKNOWN);
 
     network.isPaid = true;
@@ -87,23 +89,34 @@ class WithdrawalTest extends NetworkFixture {
 
   @Test
   void mistypedRawKeyReceivesNoWithdrawal() {
+    assertFailsWith(
+        wallet.withdrawFunds(ID, createMistypedKey(), 9), ProblemCode.INVALID_TRANSACTION);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> wallet.withdrawFunds(ID, createMistypedKey().toString(), 9).join());
+    assertThat(listSubmissions()).isEmpty();
+  }
+
+  @Test
+  void repeatToARawKeyNeedsNoBalance() {
+    saveWithdrawal();
+    assertThat(wallet.withdrawFunds(ID, RECIPIENT.key(), 9).join().status())
+        .isEqualTo(Status.COMPLETED);
+  }
+
+  private static PublicKey createMistypedKey() {
     String key = RECIPIENT.key().toString();
-    PublicKey mistyped =
-        IntStream.range(0, 256)
-            .mapToObj(value -> "%02x".formatted(value) + key.substring(2))
-            .filter(text -> !text.equals(key))
-            .<PublicKey>mapMulti(
-                (text, keys) -> {
-                  try {
-                    keys.accept(AccountAddress.parseRawKey(text).key());
-                  } catch (IllegalArgumentException _) {
-                    // The text is no curve point.
-                  }
-                })
-            .findFirst()
-            .orElseThrow();
-    network.isPaid = true;
-    wallet.withdrawFunds(ID, mistyped, 9).exceptionally(_ -> null).join();
-    expectFailure("j13-raw-account-key", () -> assertThat(source.outcomes).isEmpty());
+    return IntStream.range(0, 256)
+        .mapToObj(value -> "%02x".formatted(value) + key.substring(2))
+        .filter(text -> !text.equals(key))
+        .<PublicKey>mapMulti(
+            (text, keys) -> {
+              try {
+                keys.accept(AccountAddress.parseRawKey(text).key());
+              } catch (IllegalArgumentException _) {
+                // The text is no curve point.
+              }
+            })
+        .findFirst()
+        .orElseThrow();
   }
 }

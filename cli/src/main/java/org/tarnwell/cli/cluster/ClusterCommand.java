@@ -14,6 +14,7 @@ import org.tarnwell.cli.common.Subcommands;
 import org.tarnwell.cli.common.TimeoutOption;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Address;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -151,7 +152,10 @@ public final class ClusterCommand {
                 id.getId(),
                 wallet != null
                     ? payer.sendPayment(id.getId(), wallet, amount.getAmount(), "")
-                    : payer.withdrawFunds(id.getId(), recipient.getKey(), amount.getAmount())));
+                    : payer.withdrawFunds(
+                        id.getId(),
+                        new AccountAddress(recipient.getKey()).toString(),
+                        amount.getAmount())));
       }
     }
   }

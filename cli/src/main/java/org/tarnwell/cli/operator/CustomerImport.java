@@ -21,6 +21,7 @@ import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Reason;
 
 /**
@@ -50,6 +51,29 @@ final class CustomerImport {
   /** Changes nothing. Throws if a customer was enrolled with another balance than the file's. */
   List<Enrollment> listMissing(List<Customer> customers) {
     return runAll("Checked", customers, customer -> findEnrollment(customer, 0));
+  }
+
+  /** Changes nothing. Throws for a raw key whose wallet is not open, as that of a mistyped key. */
+  void checkRawKeys(List<Enrollment> enrollments) {
+    int ledger = wallet.getAddress().ledger();
+    runAll(
+        "Checked the keys of",
+        enrollments.stream()
+            .map(Enrollment::customer)
+            .filter(customer -> customer.ledger() == null)
+            .toList(),
+        customer ->
+            client
+                .isWalletOpen(new Address(ledger, customer.key()))
+                .thenApply(
+                    isOpen -> {
+                      if (!isOpen) {
+                        throw new CommandException(
+                            "nothing was imported:\n%s:%d: public_key names no open wallet on ledger=%d, so it may be mistyped. Use the column address, with the tw1... addresses that the customers give you."
+                                .formatted(fileName, customer.line(), ledger));
+                      }
+                      return Optional.empty();
+                    }));
   }
 
   /** Returns the enrollments that applied; the others had been enrolled by other means. */

@@ -81,6 +81,7 @@ final class ImportCommand extends NetworkSubcommand {
             expected.key().equals(signer.getPublicKey())
                 ? customers
                 : excludeImported(client, client.getWallet(ledger, signer), customers));
+    importer.checkRawKeys(missing);
 
     BigInteger total =
         missing.stream()

@@ -3,16 +3,17 @@ package org.tarnwell.cli.wallet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AccountOption;
 import org.tarnwell.cli.common.AmountOption;
 import org.tarnwell.cli.common.BaseCommand;
-import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.IdOption;
 import org.tarnwell.cli.common.NetworkOptions;
 import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RawAccounts;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.api.ChainFact;
@@ -115,28 +116,24 @@ final class AccountCommands {
       }
       PublicKey ownKey = wallet.getSigner().getPublicKey();
       PublicKey recipient = account == null ? ownKey : account.getKey();
-      if (account != null && account.isRaw() && !recipient.equals(ownKey)) {
-        requireFundedAccount(client, wallet, recipient);
-      }
-      return printRequestResult(
-          waitForRequest(
-              id.getId(),
-              id.isChosen()
-                  ? wallet.withdrawFunds(id.getId(), recipient, amount.getAmount())
-                  : wallet.submitAction(
+      Action withdrawal =
+          new Action.Withdraw(Ed25519.requireValidKey(recipient), amount.getAmount());
+      CompletableFuture<PublicKey> check =
+          account != null && account.isRaw()
+              ? RawAccounts.checkAccount(
+                  client, wallet, id.isChosen() ? id.getId() : null, recipient)
+              : CompletableFuture.completedFuture(recipient);
+      return reportTimeoutAsUnknown(
+          id.getId(),
+          () ->
+              printRequestResult(
+                  waitForRequest(
                       id.getId(),
-                      new Action.Withdraw(
-                          Ed25519.requireValidKey(recipient), amount.getAmount()))));
-    }
-
-    /** A mistyped key names an empty account. A repeat may find its own account emptied. */
-    private void requireFundedAccount(NetworkClient client, Wallet wallet, PublicKey recipient) {
-      if (client.getChain().getAccount(recipient).join().balance() == 0
-          && (!id.isChosen() || wallet.getStatus(id.getId()).join().outcome() == null)) {
-        throw new CommandException(
-            "nothing was sent: --raw-account %s has no balance, so it may be mistyped. Give --account with the twa1... address that its owner gets from wallet account."
-                .formatted(recipient));
-      }
+                      check.thenCompose(
+                          _ ->
+                              id.isChosen()
+                                  ? wallet.submitOnce(id.getId(), withdrawal)
+                                  : wallet.submitAction(id.getId(), withdrawal)))));
     }
   }
 }
