@@ -8,10 +8,10 @@
 
 **Cause.** A node of 0.3.0 ignores the key that the chain names in `/health`, and the chain could not tell its answer from a checked one.
 
-**Fix.** A node repeats the key that it has checked in a response header. Without the header, `HeightQuery` requires the operator's id in `/v1/status`, and a block with this chain's signature.
+**Fix.** A node repeats the key that it has checked in a response header. An answer without it does not end a wait for every participant.
 
-**Rejected.** Requiring the header would stop every chain that is upgraded before its nodes.
+**Failed attempt.** Identifying an old node by `/v1/status` and one of its blocks worked, but such a node still [hides its replaced stores](bug-old-node-hides-replaced-blocks.md).
 
-**Cost.** Two more requests for a node of 0.3.0. One that holds no block has no id, so the chain waits until it is upgraded or skipped.
+**Cost.** That of the other fix: the chain waits until each node of 0.3.0 is upgraded or skipped.
 
-**Test.** In `RecoveryIdentityTest`: `otherNodeOfThePreviousReleaseEndsNoWait`, `legacyNodeOfAnotherNetworkEndsNoWait` and `namedLegacyNodeEndsTheWaitAfterAReboot`.
+**Test.** In `RecoveryIdentityTest`: `otherNodeOfThePreviousReleaseEndsNoWait` and `legacyNodeOfAnotherNetworkEndsNoWait`.

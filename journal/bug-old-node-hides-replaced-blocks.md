@@ -1,6 +1,6 @@
-# A node of 0.3.0 does not show the blocks in its replaced stores
+# A node of 0.3.0 did not show the blocks in its replaced stores
 
-**Status:** open for a rollback that the chain cannot detect. It is fixed for every other start.
+**Status:** fixed.
 
 **Found by** a developer, as a limit of [the recovery from replaced stores](bug-restore-with-chain-convicts-operator.md).
 
@@ -8,12 +8,11 @@
 
 **Cause.** Such a node ignores `parent`, so the chain took the height of its live store for that of all its stores.
 
-**Fix.** A chain that is empty, was restored, contradicts its tip marker or has recovered a block waits until that node is upgraded or skipped, and `/ready` says so.
-The tip marker keeps this fact across a restart. In the same scenario the chain now waits, and recovers every block after the upgrade.
+**Fix.** Whenever the chain waits for every participant, it waits until that node is upgraded or skipped, and `/ready` says so.
+In the same scenario the chain now waits, and recovers every block after the upgrade.
 
-**Cost.** Restoring an upgraded chain beside nodes of 0.3.0 takes a touch of the skip file. The documented order of the upgrade, nodes first, avoids that.
+**Failed attempt.** Waiting only after an evident loss of blocks. A disk that is rolled back across a reboot, with no live store ahead of it, looks like a plain reboot, and that chain still forked.
 
-**What remains.** A chain whose disk is rolled back across a reboot, with no live store ahead of it, sees only a reboot. No route of 0.3.0 reveals a replaced store.
-Waiting at every such start would close this, but would stop each chain that is upgraded or rebooted beside one old node, until a skip that has the same risk.
+**Cost.** An upgrade, a reboot or a restore of the chain beside a node of 0.3.0 takes a touch of the skip file. The documented order of the upgrade, nodes first, avoids that.
 
-**Tests.** In `ChainRecoveryTest`, `outdatedChainWaitsForTheReplacedStoresOfALegacyNode` covers the fix. `undetectedRollbackBesideARestoredLegacyNodeSignsNoSecondBlock` is expected to fail.
+**Tests.** In `ChainRecoveryTest`: `outdatedChainWaitsForTheReplacedStoresOfALegacyNode` and `undetectedRollbackBesideARestoredLegacyNodeSignsNoSecondBlock`. Both scenarios forked before the fix.

@@ -471,9 +471,9 @@ class ChainRecoveryTest {
     fixture.deleteTipMarker();
     lastNode = ServerFixture.startLegacyNode(fixture.lastApiPort, 3, published.subList(0, 1));
 
-    SignedBlock actual = awaitBlockAfterStart(published.size());
-    expectFailure(
-        "old-node-hides-replaced-blocks", () -> assertThat(actual).isEqualTo(published.getLast()));
+    restartNodeWithoutBlocks();
+    fixture.launchChain();
+    requireWait("[3] run release 0.3.0");
   }
 
   /** Only the stopped node of operator 3 holds the newest blocks. */

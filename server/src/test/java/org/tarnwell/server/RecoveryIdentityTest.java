@@ -90,16 +90,6 @@ class RecoveryIdentityTest {
   }
 
   @Test
-  void namedLegacyNodeEndsTheWaitAfterAReboot() throws Exception {
-    mockNode =
-        ServerFixture.startLegacyNode(fixture.lastApiPort, 3, List.of(runChainUntilReboot()));
-    int height = fixture.node.blocks.size();
-
-    fixture.startChain();
-    waitUntil("the chain grows", () -> fixture.node.blocks.size() > height + 2);
-  }
-
-  @Test
   void onlyTheNamedNodeAnswers() throws Exception {
     fixture.startNode();
     fixture.launchChain();

@@ -44,9 +44,6 @@ public final class BlockLog {
   private static final byte[] SNAPSHOT_KEY = {'s'};
   private static final byte[] OVERVIEW_KEY = {'o'};
 
-  /** The tip marker's value from the detection of a loss until the next published block. */
-  private static final Hash OUTDATED_MARKER = Hashing.hashBytes(new byte[0]);
-
   private final RocksStore store;
   private final Chain chain;
   private final BlockClock clock = new BlockClock();
@@ -116,7 +113,7 @@ public final class BlockLog {
     isCurrent =
         !published.equals(Hash.ZERO)
             && (published.equals(Hashing.hashRecord(tip)) || published.equals(tip.parent()));
-    if (!isCurrent && !published.equals(Hash.ZERO)) {
+    if (!isCurrent) {
       markOutdated();
     }
     isUpgradeInPlace = isFromEarlierRelease;
@@ -136,16 +133,11 @@ public final class BlockLog {
     return isCurrent;
   }
 
-  /** Returns whether a restore or a loss of blocks is evident, which it is not after a reboot. */
-  boolean isOutdated() {
-    return tipMarker.readHash().equals(OUTDATED_MARKER);
-  }
-
   /** Records, also for the next start, that the log may lack published blocks. */
   void markOutdated() {
     isCurrent = false;
     isUpgradeInPlace = false;
-    tipMarker.writeHash(OUTDATED_MARKER);
+    tipMarker.writeHash(Hash.ZERO);
   }
 
   /**

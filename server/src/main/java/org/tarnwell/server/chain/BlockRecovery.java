@@ -34,6 +34,7 @@ import org.tarnwell.server.runtime.Log;
  * (journal/chain-recovery.md). Confined to the core loop.
  */
 final class BlockRecovery {
+  private static final int MAX_HEALTH_BYTES = 1024;
   private static final int HEIGHT_TIMEOUT_MS = 2000;
 
   /** Exceeds the timeout of {@link NodeProbe}, so a node that it shows as reachable can answer. */
@@ -233,30 +234,39 @@ final class BlockRecovery {
       differingClocks.remove(operator.id());
       boolean isSlow =
           slowOperators.contains(operator.id()) && !skippedOperators.contains(operator.id());
-      new HeightQuery(
-              connector,
-              log,
-              operator,
+      connector
+          .createConnection(operator.apiUrl(), MAX_HEALTH_BYTES)
+          .sendGetAndClose(
+              "/health?network_id="
+                  + log.getNetworkId()
+                  + "&node_key="
+                  + operator.key()
+                  + querySuffix,
               isSlow ? RETRY_HEIGHT_TIMEOUT_MS : HEIGHT_TIMEOUT_MS,
-              result -> recordResult(operator, result))
-          .requestHealth(querySuffix);
+              response -> recordResponse(operator, response));
     }
     finishQuery();
   }
 
-  private void recordResult(OperatorRecord operator, HeightQuery.Result result) {
+  private void recordResponse(OperatorRecord operator, HttpClientConnection.Response response) {
     unreachable.remove(operator.id());
-    if (result.lastResponse().isConnectionRefused()) {
+    if (response.isConnectionRefused()) {
       unreachable.add(operator.id());
-    } else if (result.lastResponse().isTimeout()) {
+    } else if (response.isTimeout()) {
       slowOperators.add(operator.id());
     }
-    Liveness health = result.health();
+    Liveness health = response.findValue(Liveness.class);
+    // A node of release 0.3.0 answers for any key, and only for its live store.
+    boolean isLegacy =
+        health != null
+            && !response
+                .headers()
+                .contains(Liveness.NODE_KEY_HEADER, operator.key().toString(), false);
     Liveness signed = findSignedHealth(operator.id());
     legacyOperators.remove(operator.id());
-    if (signed != null && (health == null || result.ignoresParameters())) {
+    if (signed != null && (health == null || isLegacy)) {
       health = signed;
-    } else if (result.ignoresParameters() && includesQuarantinedStores && log.isOutdated()) {
+    } else if (isLegacy && includesQuarantinedStores) {
       legacyOperators.add(operator.id());
     }
     if (health != null) {
