@@ -146,6 +146,24 @@ test("the review accepts files as people save them, and knows the SDK's and an e
   await page.context().close();
 });
 
+test("the page continues an interrupted batch whose name is a UUID", async () => {
+  const [{ page, wallet }, payee] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
+  const id = createRequestId();
+  const rows = [10n, 20n].map((amount) => ({ to: payee.address, amount }));
+  const controller = new AbortController();
+  await wallet.sendBatch(
+    { id, rows },
+    { signal: controller.signal, onResult: () => controller.abort() },
+  );
+  const panel = page.locator("#batch");
+  await reviewFile(panel, `${HEADER}${payee.address},10,\n${payee.address},20,\n`, id);
+  await waitForText(panel, "1 to pay, 1 paid earlier");
+  await clickButton(panel, "Pay 21");
+  await waitForText(panel, "1 paid earlier, 1 paid during this run");
+  assert.equal(await payee.getBalance(), 30n);
+  await page.context().close();
+});
+
 test("stored batch: an approval does not cover a payment that was made after the review", async () => {
   const [{ page, wallet }, ann, bob] = await Promise.all([
     openFundedWallet(900n),

@@ -1,4 +1,4 @@
-import { type BatchReview, deriveId, type Wallet } from "@tarnwell/sdk";
+import { BatchInUseError, type BatchReview, deriveId, type Wallet } from "@tarnwell/sdk";
 import { useState } from "preact/hooks";
 import { ActionButton } from "../action-button.js";
 import { Form, readFileBytes } from "../form.js";
@@ -38,8 +38,14 @@ async function reviewDraft(
   });
   try {
     if (UUID_PATTERN.test(name)) {
-      const draft = await reviewId(deriveId(BATCH_NAMESPACE, `batch:${name.toLowerCase()}`));
-      if (draft.review.rows.some(({ status }) => status !== "unpaid")) return draft;
+      const draft = await reviewId(deriveId(BATCH_NAMESPACE, `batch:${name.toLowerCase()}`)).catch(
+        (error) => {
+          // The other id may be `name`. If it is a third one, the next review fails alike.
+          if (!(error instanceof BatchInUseError && error.hasOtherId)) throw error;
+          return undefined;
+        },
+      );
+      if (draft?.review.rows.some(({ status }) => status !== "unpaid")) return draft;
     }
     return await reviewId(name);
   } catch (error) {
