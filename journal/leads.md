@@ -45,7 +45,6 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 - Seen once, on a machine with a load of 185 on 32 cores: with one update lost everywhere and the members wiped, a ledger was stalled after several freezes, and a balance read timed out after 60 s.
 - Seen in 6 of 9 runs, before and after [the guards of background reads](bug-background-read-drops-store.md): a node replaced its store after 40 KB in the middle of a 500 KB archive were zeroed. The read was not identified; the replay of recent updates or of the index would explain it.
 - One very late page raises `FetchPacer`'s latency for all peers, which may defer a fast peer for up to 64 ticks.
-- A batch review with only paid and `unknown` rows reads no history, and so shows no similar payment.
 - Replaced stores of 0.1.0 or 0.2, one that is moved while the node runs, and a restored newcomer with the last copy and no route to the chain.
 - A delivery or a page of blocks over 1 MiB from a peer that the node does not know as a participant.
 - A node that dies between the two passes of the chain's recovery may need another touch of the skip file.

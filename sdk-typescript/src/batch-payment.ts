@@ -220,7 +220,11 @@ export class BatchPayer {
     if (remainingBlocks <= 0n) this.#minReadHeight = claimEndHeight;
     const absentSlots = await this.#readTrees(this.#trees.flatMap((tree) => tree.listFirstSlots()));
     const history = this.#history;
-    if (!this.#hasOpenRows) return { ...this.#createReview(history), balance, sequence, height };
+    if (
+      !this.#hasOpenRows &&
+      [...this.#results.values()].every(({ status }) => status === "completed")
+    )
+      return { ...this.#createReview(history), balance, sequence, height };
     for await (const entry of wallet.readStatement(this.options)) {
       history.addEntry(entry);
       this.#historyCursor = entry.sequence;

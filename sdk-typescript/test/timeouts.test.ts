@@ -90,6 +90,15 @@ test("a review shows the similar payment of a row that an unknown row blocks", a
   );
 });
 
+test("a review shows the similar payment of an unknown row if no row is unpaid", async () => {
+  const { payer, payee } = await createPaidWallets();
+  const batch = { id: "payroll", rows: [{ to: payee.wallet.address, amount: 900n }] };
+  await payer.wallet.sendBatch({ ...batch, allowsSimilarRows: true });
+  const wallet = new Wallet(createClientWithoutCredits(), payer.key);
+  const [row] = (await wallet.reviewBatch(batch)).rows;
+  assert.deepEqual([row?.status, row?.similarPayment?.needsConfirmation], ["unknown", true]);
+});
+
 test("verifyReceipt reports an invalid answer of the chain as unavailable", async () => {
   const { receipt } = await createPaidWallets();
   const chainKey = getKeyInfo(createKey(0)).publicKey;

@@ -147,10 +147,13 @@ final class BatchSender {
 
     List<Slot> absentSlots = new ArrayList<>();
     readTrees(collectSlots(SlotTree::listFirstSlots), absentSlots);
-    if (!hasOpenRows()) {
+    if (Arrays.stream(results)
+        .allMatch(result -> result != null && result.status() == Status.COMPLETED)) {
       return createReview(view.getBalance());
     }
-    if (RequestIds.hasRecoveryPrefix(batchUuid) && view.state().getKeys().recoveryKey() != null) {
+    if (hasOpenRows()
+        && RequestIds.hasRecoveryPrefix(batchUuid)
+        && view.state().getKeys().recoveryKey() != null) {
       throw new ReservedIdException(batchUuid, ReservedIdException.OF_RECOVERY_KEY);
     }
     historyCursor = client.readHistory(wallet, null, null, history::addEntry);
