@@ -31,7 +31,7 @@ Batches take about 1.7 times as long, for the reads and commits that detect a co
 | --- | --- | --- |
 | A frozen ledger without a majority of running, intact members | Every participant, newcomer and just-departed member answers, or is listed in `lost_operators` | [J7](bug-j7-restored-members-late-operator.md), [newcomers](bug-newcomer-copy-is-rolled-back.md) |
 | The chain, after a reboot, a restore or the upgrade | Every participant answers, or the skip file exists | [J10](bug-j10-chain-rollback.md) |
-| A restored chain beside a node of 0.3.0 | That node is upgraded or skipped | [Old nodes](bug-old-node-hides-replaced-blocks.md) |
+| An upgraded, rebooted or restored chain beside a node of 0.3.0 | That node is upgraded or skipped | [Old nodes](bug-old-node-hides-replaced-blocks.md) |
 | A chain that has recovered the earlier of two branches from replaced stores | One branch's stores are removed | [Both branches](bug-replaced-stores-hold-both-branches.md) |
 | A rebooted or restored chain beside an unreadable replaced store | That store is repaired or moved away, or its node is skipped | [Unreadable stores](bug-unreadable-store-forks-chain.md) |
 | A new operator | The chain's administrator admits it | [J9](bug-j9-open-registration.md) |
