@@ -18,6 +18,7 @@ With damage on several nodes, each would do so.
 | `CertificateSubmitter`: a binary search of all certificates | Submits nothing in that call. |
 
 **Fix.** As in the table. Each of these reads also starts the update's repair from a peer. A damaged scan reports only its first key, so the binary search does that only when it probes the damaged height itself.
+That search runs only for a handover that 0.3.0 stored and the chain has not recorded. Each participant of the ending epoch also submits that handover from its `EPOCH_STATE`, so the chain gets it even if every search fails (`DamagedHeaderTest.handoverReachesTheChainAlthoughNoSearchSucceeds`).
 
 **Cost.** A withdrawal waits while its results are damaged on the leader and most members. A damaged header at or above the snapshot still replaces the store.
 

@@ -15,4 +15,4 @@ A restore can still forget a request that no block shows yet. `operator resign` 
 **Test.** `TransactionSubmitterTest.resignedOperatorPassesItsTurnAlsoAsTheLastResort`.
 
 **Cost.** If all members have resigned, a vacancy waits for their replacements, and the ledger serves meanwhile. The store has one more row per resigned operator.
-A resignation that ended before the upgrade is not recorded.
+A resignation from [long before the upgrade](bug-upgrade-forgets-resignation.md) is not recorded.

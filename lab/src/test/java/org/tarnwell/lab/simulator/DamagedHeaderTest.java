@@ -117,9 +117,7 @@ class DamagedHeaderTest {
             .array());
   }
 
-  /** Without a HANDOVER row, a node searches its certificates for the unrecorded handover. */
-  @Test
-  void damagedCertificateInTheSearchForAHandoverStartsARepair() {
+  private static Scenario createUnrecordedHandover() {
     Scenario scenario = new Scenario(Topology.createTopology(12, 5), 1);
     World world = scenario.world;
     world.getNodes().forEach(node -> scenario.simulation.getModel().markImpaired(node.getId()));
@@ -130,6 +128,47 @@ class DamagedHeaderTest {
     scenario.simulation.runUntil(
         "an update of epoch=2", 5, () -> scenario.getCommittedHead().epoch() == 2);
     scenario.simulation.runBlocks(2);
+    return scenario;
+  }
+
+  /** The handover is also the proof in the EPOCH_STATE of each participant of epoch 1. */
+  @Test
+  void handoverReachesTheChainAlthoughNoSearchSucceeds() {
+    Scenario scenario = createUnrecordedHandover();
+    World world = scenario.world;
+    LedgerLog log = new LedgerLog(world.getNode(1).getDisk(), 0);
+    long height = Objects.requireNonNull(log.findHandover()).header().height();
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.History);
+    for (SimulatedNode node : world.getNodes()) {
+      node.killNode();
+      node.getDisk().deleteKey(Table.HANDOVER.createKey(0));
+      node.getDisk().getDamagedKeys().add(Bytes.wrapArray(Table.CERTIFICATE.createKey(0, height)));
+    }
+    scenario.simulation.runBlocks(1);
+    assertThat(scenario.getEpoch().epoch()).isEqualTo(1);
+
+    for (SimulatedNode node : world.getNodes()) {
+      if (node.getId() != 5) {
+        world
+            .getNetwork()
+            .getLink(node.getId(), world.getNetwork().getChainEndpoint())
+            .addBlock(-1);
+        node.startNode();
+      }
+    }
+    scenario.simulation.runBlocks(3);
+
+    assertThat(scenario.getEpoch().epoch()).isEqualTo(2);
+    assertThat(world.getNodes())
+        .allMatch(node -> new LedgerLog(node.getDisk(), 0).findHandover() == null)
+        .noneMatch(node -> node.getDisk().getDamagedKeys().isEmpty());
+  }
+
+  /** Without a HANDOVER row, a node searches its certificates for the unrecorded handover. */
+  @Test
+  void damagedCertificateInTheSearchForAHandoverStartsARepair() {
+    Scenario scenario = createUnrecordedHandover();
+    World world = scenario.world;
     SimulatedDisk disk = world.getNode(1).getDisk();
     long height = Objects.requireNonNull(new LedgerLog(disk, 0).findHandover()).header().height();
     var fetches = scenario.recordMessages(PeerMessage.FetchHistory.class);

@@ -10,11 +10,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
+import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
+import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.Table;
 
 /** Freezes in which fewer than a majority of the members have an intact disk. */
 class LostStateScenariosTest {
@@ -206,6 +209,45 @@ class LostStateScenariosTest {
     expectFailure(
         "base-without-a-copy",
         () -> assertThat(scenario.getCommittedHead().height()).isGreaterThan(base.height()));
+  }
+
+  /** The destination's nodes bring the debit's certificate to the report window. */
+  @Test
+  void ledgerResumesAfterTheLossOfACreditedDebit() {
+    Scenario scenario = new Scenario(Topology.createTopology(8, 3), 1);
+    List<DiskImage> images = captureDisks(scenario, scenario.listMembers());
+    long backupHeight = scenario.getReplica(0).headHeight();
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 4, 5), 2)).isEqualTo(State.COMPLETED);
+    stopNode(scenario, 0, 1000);
+    declareLost(scenario, 0, scenario.listMembers());
+    scenario.world.getChain().getState().configureLostOperators(Set.of(0));
+    images.forEach(
+        image -> scenario.world.getNode(image.node()).replaceDisk(image.disk().createCopy(), true));
+    assertThat(scenario.awaitOutcome().base().height()).isGreaterThan(backupHeight);
+    scenario.simulation.runBlocks(25);
+
+    expectFailure(
+        "lost-debit-stalls-ledger",
+        () -> assertThat(scenario.getCommittedHead().epoch()).isGreaterThan(1));
+  }
+
+  /** The operator keeps running, so its memory holds a state after the lost update. */
+  @Test
+  void ledgerResumesAfterTheLossOfAnUpdateAboveEverySnapshot() {
+    Scenario scenario = new Scenario(3, 1);
+    long lostHeight = completePayment(scenario).height();
+    completePayment(scenario);
+    scenario.world.getNode(0).getDisk().deleteKey(Table.BODY.createKey(0, lostHeight));
+    for (int member : scenario.listMembers()) {
+      stopNode(scenario, member, 2);
+      scenario.world.getNode(member).replaceDisk(new SimulatedDisk(), false);
+    }
+    scenario.simulation.runBlocks(25);
+    assertThat(scenario.getReplica(1).headHeight()).isGreaterThanOrEqualTo(lostHeight - 1);
+
+    expectFailure(
+        "lost-recent-update-stalls-ledger",
+        () -> assertThat(scenario.getCommittedHead().epoch()).isGreaterThan(1));
   }
 
   /** The members' own copies are complete, but they cannot know that. */

@@ -3,8 +3,10 @@ package org.tarnwell.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
 import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
@@ -289,6 +292,99 @@ class QuarantinedStoreRecoveryTest {
     restoreNodes(scenario, backups);
     assertWaitsForRepair(scenario, holder, repair);
     assertResumes(scenario);
+  }
+
+  /** Once a peer has answered, 0.3.0 waits for it only if it is intact and has a higher head. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void heartbeatsDelayTheReportOfALegacyMember(boolean isHeadUnknown) {
+    Scenario scenario = new Scenario(3, 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    long committedHeight = completePayments(scenario, 5).height();
+    killNodes(scenario);
+    damageOtherLogs(scenario, 0);
+    Runnable repair = isHeadUnknown ? damageRow(scenario, 0, Table.LOG_STATE.createKey(0)) : null;
+    scenario.world.getNode(0).setLegacyPeers(Set.of(1));
+    restoreNodes(scenario, backups);
+    List<PeerMessage.Status> earlyAnswers = new ArrayList<>();
+    SimulationObserver recordEarlyAnswers =
+        new SimulationObserver() {
+          @Override
+          public void onSend(int sender, int recipient, PeerMessage message) {
+            if (sender == 0
+                && recipient == 1
+                && message.ledger() == 0
+                && message instanceof PeerMessage.Status status
+                && status.epoch() == 1
+                && status.echo() != 0
+                && new LedgerLog(getDisk(scenario, 1), 0).getState().headHeight()
+                    < committedHeight) {
+              earlyAnswers.add(status);
+            }
+          }
+        };
+    scenario.world.getObservers().add(recordEarlyAnswers);
+
+    if (repair != null) {
+      assertWaitsForRepair(scenario, 0, repair);
+    }
+    assertResumes(scenario);
+
+    assertThat(earlyAnswers)
+        .isNotEmpty()
+        .allMatch(status -> !status.hasLostState() && status.head().height() > committedHeight);
+  }
+
+  /**
+   * The newcomer that replaces dead member 3 moved its store aside before it was drawn. After a
+   * restart it cannot know that, and the wait ends with the damage.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unreadableStoreFromBeforeANewcomersEpochCausesNoWait(boolean isRestarted) {
+    Scenario scenario = new Scenario(Topology.createTopology(5, 3), 1);
+    scenario
+        .world
+        .getNodes()
+        .forEach(node -> scenario.simulation.getModel().markImpaired(node.getId()));
+    scenario.world.getNode(4).killNode();
+    Set<Bytes> damagedKeys = getDisk(scenario, 4).getDamagedKeys();
+    damagedKeys.add(Bytes.wrapArray(Table.LOG_STATE.createKey(0)));
+    replaceStore(scenario, 4, new SimulatedDisk());
+    startNodes(scenario);
+    scenario.simulation.runBlocks(10);
+    completePayments(scenario, 5);
+
+    scenario.world.getNode(3).killNode();
+    scenario.world.getNode(2).killNode();
+    scenario.world.getNode(2).replaceDisk(new SimulatedDisk(), true);
+    scenario.simulation.runBlocks(0.1);
+    scenario.world.getNode(2).startNode();
+    scenario.simulation.runUntil(
+        "a pending epoch with node=4",
+        30,
+        () -> {
+          int pendingEpoch = scenario.world.getChain().getLedger(0).pendingEpoch();
+          return pendingEpoch != 0
+              && scenario.world.getChain().getEpoch(0, pendingEpoch).listMembers().contains(4);
+        });
+    scenario.world.getChain().getState().configureLostOperators(Set.of(3));
+    scenario.world.getNode(2).killNode();
+    if (isRestarted) {
+      scenario.world.getNode(4).killNode();
+    }
+    scenario.world.getNode(2).setLostOperators(Set.of(3));
+    scenario.simulation.runBlocks(0.1);
+    scenario.world.getNode(2).startNode();
+    if (isRestarted) {
+      scenario.world.getNode(4).startNode();
+      scenario.simulation.runBlocks(2);
+      damagedKeys.clear();
+    }
+
+    scenario.simulation.runUntil(
+        "a commit of a new epoch", 60, () -> scenario.getCommittedHead().epoch() > 1);
+    completePayments(scenario, 1);
   }
 
   /** Every vote threshold includes one of the members that stay intact. */

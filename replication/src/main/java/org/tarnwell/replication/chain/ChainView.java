@@ -39,7 +39,7 @@ public final class ChainView implements ChainReader {
   private static final int PARAMETERS_ROW = 8;
   static final int PAYOUT_ROWS = 9;
   static final int UNTRACKED_HEIGHT_ROW = 10;
-  private static final int RESIGNATION_ROWS = 11;
+  static final int RESIGNATION_ROWS = 11;
 
   /** A chain height. */
   public record Height(long value) {}
@@ -51,6 +51,7 @@ public final class ChainView implements ChainReader {
   public record VaultEvents(List<VaultEvent> events) {}
 
   private final Rows rows;
+  private final Rows intactRows;
   private final NodeSettings settings;
   private final NavigableMap<Integer, OperatorRecord> operators = new TreeMap<>();
   private final NavigableMap<Integer, LedgerRecord> ledgers = new TreeMap<>();
@@ -58,12 +59,14 @@ public final class ChainView implements ChainReader {
   private Tip tip;
   private final long untrackedHeight;
   private NetworkParameters parameters;
+  private boolean hasAppliedBlock;
   private long forkHeight;
   private long tipTimestampMs;
   private long firstTipHeight = Long.MAX_VALUE;
 
   public ChainView(Store store, NodeSettings settings) {
     this.rows = new Rows(store);
+    this.intactRows = new Rows(store.getTolerantView());
     this.settings = settings;
     Tip stored = rows.findRow(Tip.class, createTipKey());
     this.tip = stored == null ? new Tip(0, Hash.ZERO, 0) : stored;
@@ -103,6 +106,10 @@ public final class ChainView implements ChainReader {
       return false;
     }
     forkHeight = 0;
+    if (!hasAppliedBlock) {
+      hasAppliedBlock = true;
+      recordEarlierResignations();
+    }
     for (OperatorRecord operator : block.operators()) {
       operators.put(operator.id(), operator);
       rows.putRow(OperatorRecord.class, Table.OPERATOR.createKey(operator.id()), operator);
@@ -120,7 +127,7 @@ public final class ChainView implements ChainReader {
       rows.putRow(NetworkParameters.class, Table.BLOCK.createKey(PARAMETERS_ROW), parameters);
     }
     recordPayouts(block);
-    recordResignations(block);
+    recordResignations(block.ledgers(), block.height());
     block.vaultEvents().stream()
         .collect(Collectors.groupingBy(VaultEvent::ledger))
         .forEach(
@@ -149,15 +156,37 @@ public final class ChainView implements ChainReader {
     return forkHeight;
   }
 
-  private void recordResignations(Block block) {
-    for (LedgerRecord ledger : block.ledgers()) {
+  /**
+   * Release 0.3.0 recorded no resignations. Only an operator that has seats and no stake reads the
+   * kept blocks for its own.
+   */
+  private void recordEarlierResignations() {
+    recordResignations(ledgers.values(), tip.height());
+    for (OperatorRecord operator : operators.values()) {
+      if (operator.key().equals(settings.signer().getPublicKey())
+          && operator.seatCount() > 0
+          && operator.stakedLedgerCount() == 0) {
+        long minHeight = Math.max(0, tip.height() - RELAY_BLOCKS);
+        for (long height = tip.height();
+            height > minHeight && !hasResigned(operator.id());
+            height--) {
+          SignedBlock kept = intactRows.findRow(SignedBlock.class, createBlockKey(height));
+          if (kept != null) {
+            recordResignations(kept.block().ledgers(), height);
+          }
+        }
+      }
+    }
+  }
+
+  private void recordResignations(Collection<LedgerRecord> records, long height) {
+    for (LedgerRecord ledger : records) {
       Vacancy vacancy = ledger.vacancy();
       if (vacancy != null && vacancy.cause() == Vacancy.Cause.RESIGNATION) {
-        int operator = Objects.requireNonNull(findCurrentEpoch(ledger.id())).operator();
+        int operator =
+            Objects.requireNonNull(findEpoch(ledger.id(), ledger.currentEpoch())).operator();
         rows.putRow(
-            Height.class,
-            Table.BLOCK.createKey(RESIGNATION_ROWS, operator),
-            new Height(block.height()));
+            Height.class, Table.BLOCK.createKey(RESIGNATION_ROWS, operator), new Height(height));
       }
     }
   }
@@ -210,6 +239,11 @@ public final class ChainView implements ChainReader {
   /** Records that the chain itself has just shown the newest applied block as its tip. */
   public void confirmTip() {
     firstTipHeight = Math.min(firstTipHeight, tip.height());
+  }
+
+  /** Returns whether this view holds every block from before this process started. */
+  public boolean isTipConfirmed() {
+    return firstTipHeight != Long.MAX_VALUE;
   }
 
   /** Returns whether epoch is known to have been registered after this process started. */

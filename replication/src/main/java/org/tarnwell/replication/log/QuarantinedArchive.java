@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -34,7 +35,7 @@ final class QuarantinedArchive {
   /** Cached, because opening the stores blocks the node. */
   private final List<QuarantinedHead> heads;
 
-  private final boolean hasUnknownHead;
+  private boolean hasUnknownHead;
 
   /** The heads of the stores whose snapshot lacks a chunk. */
   private final Set<UpdateId> damagedSnapshotHeads = new HashSet<>();
@@ -49,7 +50,27 @@ final class QuarantinedArchive {
 
   /** A requester whose chain shows this node outside its epoch fetches from Long.MAX_VALUE. */
   boolean omitsEmptyPage(PeerMessage.FetchUpdates fetch) {
-    return hasUnknownHead && (fetch.fromHeight() == Long.MAX_VALUE || !isParticipant());
+    if (!hasUnknownHead
+        || (fetch.fromHeight() != Long.MAX_VALUE && isParticipant())
+        || !hasParticipatedBeforeStart()) {
+      return false;
+    }
+    // The administrator may have deleted the store since.
+    hasUnknownHead = QuarantinedHead.isAnyHeadUnknown(context.store(), ledger);
+    return hasUnknownHead;
+  }
+
+  /** The stores were moved aside before this process started, and so hold no later epoch. */
+  private boolean hasParticipatedBeforeStart() {
+    // Until the chain has shown its tip, this node may lack the record of such an epoch.
+    return !context.chain().isTipConfirmed()
+        || IntStream.range(1, epochs.getRecord().nextEpoch())
+            .mapToObj(epochs::findEpoch)
+            .anyMatch(
+                epoch ->
+                    epoch != null
+                        && LedgerEpochs.isParticipant(epoch, context.self())
+                        && !context.chain().isRegisteredSinceStart(epoch));
   }
 
   private boolean isParticipant() {

@@ -15,6 +15,7 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.Succession;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.replication.storage.Table;
 
 class TransactionSubmitterTest {
   private final ChainFixture fixture = new ChainFixture();
@@ -141,6 +142,43 @@ class TransactionSubmitterTest {
     assertThat(successionCount).isGreaterThanOrEqualTo(21);
 
     expectFailure("vacancy-without-candidate", () -> assertThat(successionCount).isEqualTo(22));
+  }
+
+  /** Operator 0 resigns under 0.3.0, which writes no row for that. Nobody can take its seats. */
+  private static ChainFixture resignBeforeUpgrade(int blockCount) {
+    ChainFixture network =
+        new ChainFixture(6, ledger -> IntStream.range(0, 6).filter(id -> id != ledger));
+    network.requestEpoch(0, EpochRequest.Kind.RESIGN);
+    network.runSubmitters(blockCount, _ -> true, id -> id == 3);
+    network.store.deleteKey(Table.BLOCK.createKey(ChainView.RESIGNATION_ROWS, 0));
+    network.view = new ChainView(network.store, network.createSettings(0));
+    return network;
+  }
+
+  /** Operator 1 resigns, and only operator 0 has capacity. Returns who then operates ledger 1. */
+  private static int offerLedger(ChainFixture network) {
+    network.runSubmitters(8, _ -> true, id -> id == 3);
+    assertThat(network.getEpoch(0).operator()).isEqualTo(3);
+    network.requestEpoch(1, EpochRequest.Kind.RESIGN);
+    network.runSubmitters(8, _ -> true, id -> id == 0);
+    return network.getEpoch(1).operator();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 50})
+  void resignationFromBeforeTheUpgradeCounts(int blockCount) {
+    assertThat(offerLedger(resignBeforeUpgrade(blockCount))).isEqualTo(1);
+  }
+
+  @Test
+  void resignationFromBeforeTheKeptBlocksCounts() {
+    ChainFixture network = resignBeforeUpgrade(50);
+    for (long height = 1; height < network.view.getHeight(); height++) {
+      network.store.deleteKey(ChainView.createBlockKey(height));
+    }
+    int operator = offerLedger(network);
+
+    expectFailure("upgrade-forgets-resignation", () -> assertThat(operator).isEqualTo(1));
   }
 
   @Test

@@ -15,6 +15,18 @@ record MessageFrame(byte[] bytes, boolean isExtension) {
         PeerConnection.encodeFrame(
             PeerConnection.MESSAGE, Encoding.encodeValue(PeerMessage.class, message)),
         message instanceof PeerMessage.RelayRedemption
-            || message instanceof PeerMessage.SilenceCount);
+            || message instanceof PeerMessage.SilenceCount
+            || endsLegacyWait(message));
+  }
+
+  /**
+   * A recovering member of 0.3.0 reports on any heartbeat with hasLostState from a peer whose
+   * earlier process has answered. Until it hears that member, the sender cannot tell whether it
+   * must wait.
+   */
+  private static boolean endsLegacyWait(PeerMessage message) {
+    return message instanceof PeerMessage.Status status
+        && status.hasLostState()
+        && status.echo() == 0;
   }
 }

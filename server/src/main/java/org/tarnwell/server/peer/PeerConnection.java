@@ -231,6 +231,7 @@ final class PeerConnection {
   }
 
   void handleMessage(PeerMessage message) {
+    getLink().isLegacy = !hasExtensions;
     transport.deliverMessage(getLink().getId(), message);
   }
 

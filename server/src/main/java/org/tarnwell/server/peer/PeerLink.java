@@ -59,6 +59,9 @@ final class PeerLink {
   /** When the {@link PeerScheduler} next handles this peer's frames at once. */
   long allowanceEndNanos = System.nanoTime();
 
+  /** Whether the newest message came without {@link PeerTls#EXTENDED_PROTOCOL}. */
+  boolean isLegacy;
+
   PeerLink(PeerTransport transport, int id) {
     this.transport = transport;
     this.id = id;

@@ -207,6 +207,12 @@ public final class PeerTransport implements AutoCloseable {
                 failed.getFirst().findDialFailure());
   }
 
+  /** Returns whether the newest message from peer came from a node of release 0.3.0. */
+  public boolean isLegacyPeer(int peer) {
+    PeerLink link = linksById.get(peer);
+    return link != null && link.isLegacy;
+  }
+
   /** Consecutive sends of one message instance share its encoding. */
   @SuppressWarnings("ReferenceEquality")
   public void sendMessage(int peer, PeerMessage message) {

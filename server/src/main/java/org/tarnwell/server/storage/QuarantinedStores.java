@@ -66,6 +66,10 @@ public final class QuarantinedStores implements AutoCloseable {
       for (Path directory : damaged) {
         if (!Files.isRegularFile(directory)) {
           directories.add(directory);
+          // mv puts the store there if its target exists.
+          if (Files.isDirectory(directory.resolve(name))) {
+            directories.add(directory.resolve(name));
+          }
         }
       }
       for (Path directory : replaced) {

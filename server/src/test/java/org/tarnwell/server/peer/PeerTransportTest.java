@@ -56,7 +56,9 @@ import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.message.Capacity;
 import org.tarnwell.replication.message.ChannelTags;
+import org.tarnwell.replication.message.HeartbeatTiming;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.Suspicion;
 import org.tarnwell.replication.message.ViewCertificate;
@@ -248,6 +250,56 @@ class PeerTransportTest {
     assertThat(recipient.received)
         .isEqualTo(isRecipientOld ? List.of(messages.getFirst(), messages.getLast()) : messages);
     assertThat(sender.resets.get() + recipient.resets.get()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void peerWithoutExtensionsIsLegacy(boolean isLegacy) throws Exception {
+    TestPeer recipient = new TestPeer(0);
+    TestPeer sender =
+        new TestPeer(1, isLegacy ? new PeerTls(ApplicationProtocolConfig.DISABLED) : new PeerTls());
+    introducePeers(sender, recipient);
+
+    sender.sendMessage(0, createMessage(0));
+    waitUntil("the message arrives", () -> recipient.received.size() == 1);
+
+    assertThat(recipient.transport.isLegacyPeer(1)).isEqualTo(isLegacy);
+  }
+
+  private static PeerMessage createHeartbeat(boolean hasLostState, long echo) {
+    return new PeerMessage.Status(
+        0,
+        1,
+        1,
+        echo,
+        1,
+        UpdateId.createOrigin(0),
+        0,
+        false,
+        hasLostState,
+        false,
+        false,
+        new Capacity(false, 1, 0, 0, false),
+        0,
+        new HeartbeatTiming(0, 0, 0, 0),
+        null,
+        null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void lostStateReachesALegacyPeerOnlyInAnAnswer(boolean isLegacy) throws Exception {
+    TestPeer sender = new TestPeer(0);
+    TestPeer recipient =
+        new TestPeer(1, isLegacy ? new PeerTls(ApplicationProtocolConfig.DISABLED) : new PeerTls());
+    introducePeers(sender, recipient);
+    List<PeerMessage> messages =
+        List.of(createHeartbeat(true, 0), createHeartbeat(false, 0), createHeartbeat(true, 7));
+
+    messages.forEach(message -> sender.sendMessage(1, message));
+    waitUntil("the last message arrives", () -> recipient.received.contains(messages.getLast()));
+
+    assertThat(recipient.received).isEqualTo(isLegacy ? messages.subList(1, 3) : messages);
   }
 
   @Test

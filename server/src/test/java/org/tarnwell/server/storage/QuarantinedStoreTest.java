@@ -69,6 +69,18 @@ class QuarantinedStoreTest {
   }
 
   @Test
+  void listsAStoreThatWasMovedIntoAnEarlierOne() throws IOException {
+    Path earlier = Files.move(createCheckpoint(), root.resolve("store-corrupt-1"));
+    Files.move(directory, earlier.resolve("store"));
+    try (CoreLoop loop = new CoreLoop();
+        QuarantinedStores stores = new QuarantinedStores(directory, loop)) {
+      assertThat(stores.listStores())
+          .map(store -> store.getValue(STATE_KEY))
+          .containsExactly(createValue(RECORD_COUNT), createValue(RECORD_COUNT));
+    }
+  }
+
+  @Test
   void readsTheRecordsAfterZeroedSectors() throws IOException {
     zeroSectorOfRecord(20);
     zeroSectorOfRecord(60);
