@@ -182,6 +182,27 @@ class DamagedHeaderTest {
     assertThat(disk.getDamagedKeys()).isEmpty();
   }
 
+  @Test
+  void historyWithAnUnservedUpdateIsIncomplete() {
+    Scenario scenario = new Scenario(3, 1);
+    scenario.awaitOutcome(scenario.payLocally(), 5);
+    long lostHeight = scenario.getCommittedHead().height();
+    sendPaymentsPastASnapshot(scenario);
+    for (SimulatedNode node : scenario.world.getNodes()) {
+      scenario.simulation.getModel().markImpaired(node.getId());
+      node.getDisk().deleteKey(Table.BODY.createKey(0, lostHeight));
+    }
+    SimulatedNode member = scenario.world.getNode(1);
+    member.killNode();
+    member.replaceDisk(new SimulatedDisk(), false);
+    scenario.simulation.runBlocks(0.1);
+    member.startNode();
+    scenario.simulation.runBlocks(8);
+
+    assertThat(scenario.getReplica(1).backfillHeight()).isEqualTo(lostHeight);
+    assertThat(scenario.getReplica(0).backfillHeight()).isEqualTo(lostHeight);
+  }
+
   /** A node reads that header with every block. */
   @Test
   void damagedStartOfTheCurrentEpochIsRepaired() {

@@ -19,6 +19,7 @@ import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
+import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.host.NodeStatus;
@@ -179,6 +180,22 @@ class QuarantinedStoreRecoveryTest {
     assertThat(getCertifiedHeight(scenario, 1)).isLessThan(committed.height());
     restoreNodes(scenario, isRestoredAgain ? backups : List.of());
     assertResumes(scenario);
+  }
+
+  @Test
+  void replayedCertificatesDoNotHideTheStall() {
+    Scenario scenario = new Scenario(3, 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    UpdateId committed = completePayments(scenario, 200);
+    restoreNodes(scenario, backups);
+    scenario.dropMessages(
+        (_, _, message) ->
+            message instanceof PeerMessage.FetchUpdates fetch && fetch.fromHeight() > 50);
+    scenario.simulation.runUntil(
+        "a partly copied log", 10, () -> getCertifiedHeight(scenario, 1) > 50);
+
+    assertThat(getCertifiedHeight(scenario, 1)).isLessThan(committed.height());
+    assertThat(scenario.getReplica(1).health()).isEqualTo(Health.STALLED);
   }
 
   @Test

@@ -24,6 +24,7 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.storage.Rows;
@@ -258,6 +259,20 @@ public final class ChainView implements ChainReader {
     }
     return rows.scanRows(
         SignedBlock.class, createBlockKey(fromHeight), createBlockKey(fromHeight + 8), 8);
+  }
+
+  /** Omits the blocks that would exceed maxBytes in total, but never the first. */
+  public List<SignedBlock> listBlocks(long fromHeight, int maxBytes) {
+    List<SignedBlock> blocks = new ArrayList<>();
+    long byteCount = 0;
+    for (SignedBlock block : listBlocks(fromHeight)) {
+      byteCount += Encoding.encodeValue(SignedBlock.class, block).length;
+      if (byteCount > maxBytes && !blocks.isEmpty()) {
+        break;
+      }
+      blocks.add(block);
+    }
+    return blocks;
   }
 
   @Override

@@ -23,6 +23,9 @@ public final class PeerRequests {
   /** Charged for every request, which bounds those with small responses or none. */
   private static final long REQUEST_BYTES = 32 << 10;
 
+  /** A peer whose chain does not yet show this node as a participant accepts frames of 1 MiB. */
+  private static final int MAX_BLOCK_PAGE_BYTES = 1000 << 10;
+
   private static final int SNAPSHOT_POLLS_PER_TICK = 20;
 
   private final NodeContext context;
@@ -99,7 +102,7 @@ public final class PeerRequests {
     sendResponse(
         peer,
         () -> {
-          List<SignedBlock> blocks = context.chain().listBlocks(fromHeight);
+          List<SignedBlock> blocks = context.chain().listBlocks(fromHeight, MAX_BLOCK_PAGE_BYTES);
           return blocks.isEmpty() ? null : new PeerMessage.Blocks(-1, blocks);
         });
   }

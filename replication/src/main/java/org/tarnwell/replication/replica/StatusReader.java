@@ -54,8 +54,8 @@ final class StatusReader {
         ledger == null ? new Totals(0, 0, 0, 0, 0, 0, 0) : ledger.getTotals(),
         ledger == null ? 0 : ledger.getMaxChannelBacklog(),
         session.takeover.countAccusers(),
-        getMissingHeight(log, session),
-        getHealth(log, session, votingCount),
+        Math.max(getMissingHeight(log, session), log.getDamagedUpdates().getUnservedHeight()),
+        getHealth(context.self(), log, session, votingCount),
         leader,
         session.rules.getView().view(),
         votingCount,
@@ -137,12 +137,26 @@ final class StatusReader {
         && (getCurrentEpoch(log).state() == EpochRecord.State.FROZEN || log.isCertificateOverdue());
   }
 
-  private static Health getHealth(LedgerHead log, EpochSession session, int votingCount) {
+  /** Returns whether no new certificate can form, so that any that arrives is a replay. */
+  private static boolean hasMajorityLostState(int self, EpochSession session) {
+    int lostCount = 0;
+    for (int member : session.rules.getRecord().listMembers()) {
+      PeerMessage.Status status = session.peers.findLiveStatus(member);
+      if (member == self
+          ? session.rules.getState().hasLostState()
+          : status != null && status.hasLostState()) {
+        lostCount++;
+      }
+    }
+    return lostCount >= session.rules.getRecord().getThresholds().majority();
+  }
+
+  private static Health getHealth(int self, LedgerHead log, EpochSession session, int votingCount) {
     // Covers the time until an epoch's first commit, or the first after a restart, is overdue.
     boolean lacksVotes =
         session.hasBegun()
             && !session.rules.hasHandedOver()
-            && !log.isCommitting(session.epoch)
+            && (!log.isCommitting(session.epoch) || hasMajorityLostState(self, session))
             && votingCount < session.rules.getRecord().getThresholds().voteThreshold();
     if (session.rules.isFrozen()
         || session.detector.isCommitOverdue()

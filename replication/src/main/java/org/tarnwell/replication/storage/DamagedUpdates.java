@@ -123,6 +123,9 @@ public final class DamagedUpdates {
   public void replaceUpdate(ExecutedUpdate executed, MerkleTree resultsTree) {
     long height = executed.update().header().height();
     log.putUpdate(executed, resultsTree, null);
+    if (height == unservedHeight) {
+      unservedHeight = 0;
+    }
     if (height < log.getState().certifiedHeight() && isDamaged(height)) {
       store.deleteKey(Table.CERTIFICATE.createKey(ledger, height));
     }
