@@ -16,4 +16,4 @@ The same mistake hid an own payment or a credit whose id has a request's form, a
 **Tests.** `StatusFallbackTest.completedPaymentsAreReportedWithoutACommit` and "completed payments are reported" in `repeats.test.ts` failed before the fix. Neither covers the credit that predates format 3.
 
 **Cost.** Such a lookup takes a second. If a majority's statements are out of date, it reports one meaning of an ambiguous id and not the conflict.
-`waitForPayment` still begins with a linearizable read. [The Java SDK and the command line of 0.3.0 needed a fix in the nodes](bug-old-client-hides-paid-request.md).
+`waitForPayment` still begins with a linearizable read. [The Java SDK and the command line of 0.3.0 still wait](bug-old-client-hides-paid-request.md).

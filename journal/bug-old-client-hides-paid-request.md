@@ -1,24 +1,18 @@
-# While a ledger could not commit, Java clients of 0.3.0 reported a paid request as `unknown`
+# While a ledger cannot commit, Java clients of 0.3.0 report a paid request as `unknown`
 
-**Status:** fixed.
+**Status:** open.
 
 **Found by** an independent tester of the clients, on real processes.
 
-**How it showed.** A request was paid, and one member of three was killed. `wallet status --id` of 0.3.0 exited with 4 at current nodes, and with 0 at nodes of 0.3.0. Nothing was lost.
+**How it shows.** A request is paid, and one member of three is killed. `wallet status --id` of 0.3.0 exits with 4 at current nodes, and with 0 at nodes of 0.3.0. Nothing is lost, and `unknown` is not final.
 
-**Cause.** That client first awaits the leader's `not_found` for the request's id, and as a payer for its lookup id too. A node [gave that answer only after a commit](bug-stale-nodes-deny-completed-payment.md).
+**Cause.** That client first awaits `not_found` for the wallet's own payment under the request's id. A node gives that answer only after a commit.
 
-**Fix.** `PaidRequestLookups` gives it without a commit if all of these hold:
+**Why it is open.** A node could only answer `not_found` from its index again, which [denied completed payments](bug-stale-nodes-deny-completed-payment.md). [Current clients are fixed](bug-dead-member-hides-paid-request.md).
 
-- The call is an unescalated `get_outcome` in a binary batch, with a read grant, and has waited for a second.
-- Its id is that of a payment request, or the lookup id.
-- The node holds the proof that this wallet has tried to pay that request to another wallet, or was paid for it under another id.
+A leader with a dead member and no chain sees the same as one that was cut off and replaced, and whose successor has committed a plain payment under that id. So no denial without a commit is always true.
 
-The answer can be stale only if the wallet has also signed a plain payment under the request's id or its attempt's. No client depends on it: a leader may lie, so clients of both releases
-then ask the members, and count only escalated denials towards a majority. The routes that a program reads without verifying are unchanged. The tester's script passes.
+**Failed attempt.** In `9adf37f7`, a node that held the request's payment denied the request's other ids after a second, to unescalated calls in binary batches. The tester's script passed.
+It was reverted: that denial can be false, and its 122 lines served only old clients.
 
-**Rejected.** A denial that is never stale. A leader with a dead member and no chain sees the same as one that was cut off and replaced, and whose successor has committed such a plain payment.
-
-**Test.** `PaidRequestLookupIT` timed out without the fix. It also checks that an unpaid request, and a JSON call, get no such answer.
-
-**Cost.** That status takes one second more for the recipient, and two for the payer. A program of 0.3.0 that selects `WireFormat.JSON`, which its docs do not mention, still waits.
+**Test.** `UncommittedLookupTest.earlierClientFindsAPaymentWhileTheLedgerCannotCommit` sends that client's lookups to the leader, and is expected to fail.

@@ -122,6 +122,26 @@ class UncommittedLookupTest {
                     && problem.code() == ProblemCode.NOT_FOUND);
   }
 
+  /** The Java SDK of 0.3.0 looks up a request's attempt only after the denial of its id. */
+  @Test
+  void earlierClientFindsAPaymentWhileTheLedgerCannotCommit() {
+    SimulatedRequest attempt = scenario.payLocally();
+    assertThat(scenario.awaitOutcome(attempt, 1)).isEqualTo(SimulatedRequest.State.COMPLETED);
+    scenario.blockChainAccess(List.of(0, 1, 2, 3));
+    List.of(4, 5).forEach(member -> scenario.faults.killNode(member, Scenario.UNTIL_HEALED));
+    Address payer = scenario.getWallet(0);
+    Call attemptLookup = new Call.GetOutcome(payer.key(), attempt.getRequest().id());
+    assertThat(callNodes(List.of(0), List.of(attemptLookup)))
+        .hasOnlyElementsOfType(Answer.Outcome.class);
+
+    Call requestLookup = new Call.GetOutcome(payer.key(), new UUID(1, 1));
+    Answer.Problem answer =
+        (Answer.Problem) callNodes(List.of(0), List.of(requestLookup)).getFirst();
+    expectFailure(
+        "old-client-hides-paid-request",
+        () -> assertThat(answer.code()).isEqualTo(ProblemCode.NOT_FOUND));
+  }
+
   @Test
   void earlierClientChecksEveryUnopenedRecipient() {
     assertThat(countUncheckedRecipients(scenario.getWallet(0))).isZero();

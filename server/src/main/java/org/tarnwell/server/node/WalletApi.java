@@ -106,7 +106,9 @@ final class WalletApi {
     // The request itself has been charged as one call.
     exchange.chargeCalls(batch.size() - 1);
     int[] unanswered = {batch.size()};
-    CallQueue.AnswerSink sink =
+    calls.submitCalls(
+        exchange,
+        batch,
         (index, answer) -> {
           Batch.Item item = new Batch.Item(index, answer);
           if (isSmall(answer)) {
@@ -117,12 +119,7 @@ final class WalletApi {
           if (--unanswered[0] == 0) {
             exchange.finishStream();
           }
-        };
-    if (format == WireFormat.BINARY) {
-      new PaidRequestLookups(calls, exchange, sink).submitCalls(loop, batch);
-    } else {
-      calls.submitCalls(exchange, batch, sink);
-    }
+        });
   }
 
   /** A large answer is encoded at once, because its size must count against a slow reader. */
