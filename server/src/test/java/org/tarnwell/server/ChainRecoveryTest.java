@@ -605,9 +605,38 @@ class ChainRecoveryTest {
     assertThat(ServerFixture.readPath(fixture.chainPort, "/ready")).contains("operators=[3]");
   }
 
-  private UUID readNonce() throws Exception {
+  @Test
+  void nodeThatTheRestoredLogDoesNotNameSuppliesTheLostBlocks() throws Exception {
+    List<SignedBlock> published = List.copyOf(blocks);
+    replaceDirectory(true);
+    restartNodeWithoutBlocks();
+    startLastNode(0);
+    fixture.launchChain();
+    requireWait("joined later");
+
+    Signer newcomer = createSigner(99);
+    for (RecoveryChallenge challenge = readChallenge();
+        challenge.chainHeight() < published.size();
+        challenge = readChallenge()) {
+      RecoveryAnswer.Tip tip =
+          new RecoveryAnswer.Tip(challenge.nonce(), newcomer.getPublicKey(), published.size(), 0);
+      byte[] block =
+          Encoding.encodeValue(SignedBlock.class, published.get((int) challenge.chainHeight()));
+      assertThat(
+              postAnswer(new RecoveryAnswer(tip, newcomer.signRecord(tip), Bytes.wrapArray(block))))
+          .isEqualTo(404);
+      assertThat(readChallenge().chainHeight()).isGreaterThan(challenge.chainHeight());
+    }
+    requireHistoryPrefix(published);
+  }
+
+  private RecoveryChallenge readChallenge() throws Exception {
     byte[] body = fixture.sendGet(fixture.chainPort, RecoveryChallenge.PATH).body();
-    return Json.readValue(RecoveryChallenge.class, body).nonce();
+    return Json.readValue(RecoveryChallenge.class, body);
+  }
+
+  private UUID readNonce() throws Exception {
+    return readChallenge().nonce();
   }
 
   /** Answers for operator 3 with the signature of signerId, and returns the status. */
@@ -615,9 +644,11 @@ class ChainRecoveryTest {
     RecoveryAnswer.Tip tip =
         new RecoveryAnswer.Tip(
             nonce, createSigner(3).getPublicKey(), height, System.currentTimeMillis());
-    byte[] body =
-        Json.writeValue(
-            new RecoveryAnswer(tip, createSigner(signerId).signRecord(tip), Bytes.EMPTY));
+    return postAnswer(new RecoveryAnswer(tip, createSigner(signerId).signRecord(tip), Bytes.EMPTY));
+  }
+
+  private int postAnswer(RecoveryAnswer answer) throws Exception {
+    byte[] body = Json.writeValue(answer);
     return fixture
         .sendRequest(
             fixture.chainPort,

@@ -47,7 +47,7 @@ final class BlockRecovery {
    */
   private static final long TURN_NS = TimeUnit.SECONDS.toNanos(2);
 
-  /** A running node whose address has changed refuses connections, but answers within this time. */
+  /** A running node that has moved, or that the log does not name yet, answers within this time. */
   private static final int SIGNED_ANSWER_TIMEOUT_MS = 5000;
 
   private static final int MAX_CLOCK_SKEW_MINUTES = 5;
@@ -113,6 +113,7 @@ final class BlockRecovery {
   private final Set<Integer> skippedOperators = new TreeSet<>();
 
   private boolean isWaitingForClocks;
+  private boolean skipsClocks;
 
   private final ArrayDeque<OperatorRecord> downloads = new ArrayDeque<>();
   private long provenHeight;
@@ -177,8 +178,18 @@ final class BlockRecovery {
         getMaxTimestampMs());
   }
 
-  /** Throws {@link ApiException} unless a participant has signed answer since this start. */
+  /**
+   * Takes the block from any sender, since this chain has signed it. Then throws {@link
+   * ApiException} unless a participant has signed answer since this start.
+   */
   void recordAnswer(RecoveryAnswer answer) {
+    byte[] block = answer.nextBlock().getArray();
+    if (block.length > 0) {
+      applyBlocks(
+          List.of(
+              ApiException.parseInput(
+                  "next_block", () -> Encoding.decodeValue(SignedBlock.class, block))));
+    }
     RecoveryAnswer.Tip tip = answer.tip();
     OperatorRecord operator =
         listWitnesses().stream()
@@ -202,13 +213,6 @@ final class BlockRecovery {
         new SignedHeight(
             Math.max(tip.chainHeight(), previous == null ? 0 : previous.height()),
             tip.timeMs() - System.currentTimeMillis()));
-    byte[] block = answer.nextBlock().getArray();
-    if (block.length > 0) {
-      applyBlocks(
-          List.of(
-              ApiException.parseInput(
-                  "next_block", () -> Encoding.decodeValue(SignedBlock.class, block))));
-    }
   }
 
   private @Nullable Liveness findSignedHealth(int operator) {
@@ -408,7 +412,7 @@ final class BlockRecovery {
       skippedOperators.addAll(reportedOperators);
     }
     boolean skipsNodes = canSkipNodes(unsettled);
-    boolean skipsClocks = isTouched && isWaitingForClocks;
+    skipsClocks |= isTouched && isWaitingForClocks;
     isWaitingForClocks = false;
     lastSkipTimeMs = skipTimeMs;
     if (hasGap && (Files.exists(skipFile) || heights.keySet().containsAll(unsettled))) {
@@ -455,6 +459,8 @@ final class BlockRecovery {
                   MAX_CLOCK_SKEW_MINUTES,
                   TimeUnit.MILLISECONDS.toHours(log.getClockStepMillis()),
                   ChainRuntime.SKIP_FILE));
+    } else if (!log.isCurrent() && remainingAnswerTimeMs > 0) {
+      waitForNodes("the chain waits 5 s for blocks from operators that may have joined later");
     } else {
       onRecovered.run();
     }

@@ -10,8 +10,7 @@ import org.tarnwell.protocol.encoding.Bytes;
  * A node's answer to a {@link RecoveryChallenge}, for a chain that cannot connect to that node.
  *
  * @param signature by tip.nodeKey, over tip
- * @param nextBlock the encoded child of the chain's newest block, or empty. The chain decodes it
- *     only after it has checked signature.
+ * @param nextBlock the encoded child of the chain's newest block, or empty
  */
 public record RecoveryAnswer(Tip tip, Signature signature, Bytes nextBlock) {
   public static final String PATH = "/v1/recovery/answers";
