@@ -211,6 +211,24 @@ class WalletApiTest {
   }
 
   @Test
+  void acceptWithZeroQualityExcludesTheBinaryFormat() throws Exception {
+    for (String suffix : List.of(";q=0", " ; Q=0.000 , application/json", ";q=0., */*")) {
+      assertThat(fetchContentType(BINARY + suffix)).as(suffix).isEqualTo("application/json");
+    }
+    for (String suffix : List.of("", ";q=0.001", ";q=1.0", ", application/json;q=0")) {
+      assertThat(fetchContentType(BINARY + suffix)).as(suffix).isEqualTo(BINARY);
+    }
+  }
+
+  private String fetchContentType(String accept) throws Exception {
+    return fixture
+        .sendGet(port, "/v1/ledgers/7/head", "accept", accept)
+        .headers()
+        .firstValue("content-type")
+        .orElseThrow();
+  }
+
+  @Test
   void batchStreamsEachAnswerWhenItIsReady() throws Exception {
     List<Consumer<Answer>> replies = new CopyOnWriteArrayList<>();
     fixture.node.callHandler = (_, reply) -> replies.add(reply);

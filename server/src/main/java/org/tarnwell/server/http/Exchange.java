@@ -26,6 +26,7 @@ public final class Exchange {
       new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
   private static final QueryStringDecoder RELEASED_URI = new QueryStringDecoder("/");
 
+  private static final Pattern ZERO_QUALITY = Pattern.compile("(?i);\\s*q=0(\\.0*)?\\s*(;|$)");
   private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*/?");
 
   private final HttpConnection connection;
@@ -52,11 +53,20 @@ public final class Exchange {
     this.body = body;
     this.reservedBytes = reservedBytes;
     String accept = request.headers().get("accept", "");
-    this.responseFormat =
-        accept.contains(WireFormat.BINARY.getMediaType()) ? WireFormat.BINARY : WireFormat.JSON;
+    this.responseFormat = acceptsBinary(accept) ? WireFormat.BINARY : WireFormat.JSON;
     this.supportsChunks = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
     this.keepAlive = supportsChunks && HttpUtil.isKeepAlive(request);
     this.headOnly = request.method().equals(HttpMethod.HEAD);
+  }
+
+  /** A quality of 0 means "not acceptable" (RFC 9110, section 12.4.2). */
+  private static boolean acceptsBinary(String accept) {
+    for (String range : accept.split(",", -1)) {
+      if (range.contains(WireFormat.BINARY.getMediaType()) && !ZERO_QUALITY.matcher(range).find()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A server must accept a target in absolute form (RFC 9112, section 3.2.2). */
