@@ -18,6 +18,7 @@ import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.cli.common.RequestReport;
 import org.tarnwell.cli.common.Subcommands;
 import org.tarnwell.cli.common.TextTable;
+import org.tarnwell.client.ClientException;
 import org.tarnwell.client.ConflictException;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
@@ -237,8 +238,24 @@ final class KeyCommands {
 
     @Override
     int runCommand(NetworkClient client, Wallet wallet) {
-      ChainFact.Route route = client.getChain().getRoute(wallet.getAddress().ledger()).join();
-      long height = client.chooseCredentialHeight(route.ledger().id(), route.chainHeight()).join();
+      int ledger = wallet.getAddress().ledger();
+      ChainFact.Route route;
+      try {
+        route = client.getChain().getRoute(ledger).join();
+      } catch (CompletionException failure) {
+        if (!(failure.getCause() instanceof ClientException cause
+            && cause.getCode().isRetryable())) {
+          throw failure;
+        }
+        // A token from the height of the stored route may have expired.
+        long height = wallet.getBalance().join().header().chainHeight();
+        return printTokens(wallet, client.getRoute(ledger).join(), height);
+      }
+      return printTokens(
+          wallet, route, client.chooseCredentialHeight(ledger, route.chainHeight()).join());
+    }
+
+    private int printTokens(Wallet wallet, ChainFact.Route route, long height) {
       List<Token> tokens = new ArrayList<>();
       TextTable table = new TextTable("URL", "TOKEN");
       for (int participant : ChainQueries.getCurrentEpoch(route).listParticipants()) {
