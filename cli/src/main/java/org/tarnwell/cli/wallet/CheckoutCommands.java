@@ -1,13 +1,14 @@
 package org.tarnwell.cli.wallet;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AmountOption;
 import org.tarnwell.cli.common.Arguments;
@@ -181,23 +182,30 @@ final class CheckoutCommands {
 
     @Override
     int runCommand(NetworkClient client, Wallet unlimited) throws IOException {
-      // The memo names the credit's id. That of a request's payment differs in its last byte.
-      Pattern ownMemo =
-          Pattern.compile(
-              "refund %.34s..%s( #|$)"
-                  .formatted(paymentId, refundId == null ? "" : " " + Pattern.quote(refundId)),
-              Pattern.CASE_INSENSITIVE);
-      receipt.checkPath(debit -> ownMemo.matcher(debit.memo()).lookingAt());
       Wallet wallet = feeLimit.applyLimit(unlimited);
       // Even if this run sends nothing, an earlier one may still apply.
       return reportTimeoutAsUnknown(
           new UUID(0, 0),
           () -> {
+            try {
+              receipt.checkPath(debit -> isSameRefund(wallet, debit));
+            } catch (IOException failure) {
+              throw new UncheckedIOException(failure);
+            }
             RequestResult result = sendValidRefund(wallet);
             receipt.saveReceiptOrWarn(result, this::printDiagnostic);
             return printRepeatableResult(result);
           },
           this::printRepeatableResult);
+    }
+
+    /** The memo names the credit's id, which differs from paymentId if that is a request's. */
+    private boolean isSameRefund(Wallet wallet, Result.Posting debit) {
+      Result.Posting credit = wallet.findCredit(paymentId, payer).join();
+      String name = "refund " + credit.id() + (refundId == null ? "" : " " + refundId);
+      return debit.wallet().equals(credit.wallet())
+          && Objects.equals(debit.counterparty(), credit.counterparty())
+          && debit.memo().split(" #", -1)[0].equalsIgnoreCase(name);
     }
 
     private RequestResult sendValidRefund(Wallet wallet) {
