@@ -1,6 +1,13 @@
 import { parseAccountAddress, parsePublicKey } from "./address.js";
 import { ChainClock } from "./chain-clock.js";
-import { requireProof } from "./errors.js";
+import {
+  FormatError,
+  hasProblemCode,
+  ProblemError,
+  requireProof,
+  TimeoutError,
+  VerificationError,
+} from "./errors.js";
 import { hashRecord, hashResult, hashVariant } from "./hashing.js";
 import type { HttpTransport } from "./http.js";
 import { getAgeMs, Instant } from "./instant.js";
@@ -19,7 +26,7 @@ import type {
   ResultProof,
 } from "./schema.generated.js";
 import { isValidSignature } from "./signatures.js";
-import { waitForDelay } from "./timeouts.js";
+import { addAbortCallback, type CallOptions, runWithOptions, waitForDelay } from "./timeouts.js";
 import { getProvenHeader } from "./verification.js";
 
 interface RouteCache {
@@ -40,6 +47,13 @@ const MAX_ROUTE_AGE_BLOCKS = 30;
 const FREEZE_WATCH_BLOCKS = 6;
 /** In flight per ledger, while closed epochs are prefetched. */
 const MAX_EPOCH_QUERIES = 16;
+
+/** A custom fetch may fail with any type of error. */
+function isTransientFailure(error: unknown): boolean {
+  return error instanceof ProblemError
+    ? hasProblemCode(error, "unavailable", "overloaded", "timeout", "rationed")
+    : !(error instanceof FormatError || error instanceof VerificationError);
+}
 
 /** Reads and caches facts that the chain signed (docs/client.md, "Chain facts"). */
 export class ChainClient {
@@ -182,10 +196,36 @@ export class ChainClient {
     );
   }
 
+  /** Repeats `query` after each transient failure. The last one is the cause of the TimeoutError. */
+  retryQuery<T>(query: (signal: AbortSignal) => Promise<T>, options: CallOptions): Promise<T> {
+    return runWithOptions(options, async (signal) => {
+      let lastFailure: unknown;
+      while (!signal.aborted) {
+        try {
+          // A query that other calls share ignores `signal`.
+          return await new Promise<T>((resolve, reject) => {
+            const removeCallback = addAbortCallback(signal, () => reject(signal.reason));
+            query(signal).then(resolve, reject).finally(removeCallback);
+          });
+        } catch (error) {
+          if (signal.aborted) break;
+          if (!isTransientFailure(error)) throw error;
+          lastFailure = error;
+        }
+        await waitForDelay(this.pollIntervalMs, signal);
+      }
+      if (signal.reason instanceof TimeoutError) signal.reason.cause ??= lastFailure;
+      throw signal.reason;
+    });
+  }
+
   /** Takes an account address, or a public key in hexadecimal. */
-  async fetchAccount(addressOrKey: string, signal?: AbortSignal): Promise<ChainFact_Account> {
+  async fetchAccount(addressOrKey: string, options: CallOptions = {}): Promise<ChainFact_Account> {
     const key = (/^twa/i.test(addressOrKey) ? parseAccountAddress : parsePublicKey)(addressOrKey);
-    const account = await this.#fetchFact(`/v1/accounts/${key}`, "account", signal);
+    const account = await this.retryQuery(
+      (signal) => this.#fetchFact(`/v1/accounts/${key}`, "account", signal),
+      options,
+    );
     requireProof(account.key === key, `account is for key=${account.key}, expected ${key}`);
     return account;
   }
@@ -194,7 +234,7 @@ export class ChainClient {
   async waitForAccount(key: string, signal: AbortSignal): Promise<ChainFact_Account> {
     while (true) {
       try {
-        return await this.fetchAccount(key, signal);
+        return await this.fetchAccount(key, { signal });
       } catch {
         await waitForDelay(this.pollIntervalMs, signal);
         signal.throwIfAborted();

@@ -18,7 +18,7 @@ export class ReaderCredentials {
     private readonly networkId: string,
     private readonly ledger: number,
   ) {
-    this.#seed = seed;
+    this.#seed = Uint8Array.from(seed);
     this.#key = derivePublicKey(seed);
   }
 

@@ -5,6 +5,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { formatAddress, parseAddress } from "./address.js";
+import { copyKey } from "./argument-copies.js";
 import { FormatError, PassphraseError } from "./errors.js";
 import { parseJsonText } from "./json-text.js";
 import { derivePublicKey } from "./signatures.js";
@@ -244,6 +245,7 @@ export function formatKeyFile(key: WalletKey): string {
 }
 
 export async function encryptKeyFile(key: WalletKey, passphrase: string): Promise<string> {
+  key = copyKey(key);
   const part = getPublicPart(key);
   const parameters = { iterations: ITERATION_COUNT, salt: randomBytes(16), nonce: randomBytes(12) };
   const ciphertext = (await createCipher(passphrase, parameters, part)).encrypt(key.seed);

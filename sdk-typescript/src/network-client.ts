@@ -1,4 +1,5 @@
 import { parseAddress } from "./address.js";
+import { copyOptions, copyProperties } from "./argument-copies.js";
 import { BoundedCache } from "./bounded-cache.js";
 import { CallDispatcher } from "./call-dispatcher.js";
 import { ChainClient } from "./chain-client.js";
@@ -57,6 +58,7 @@ export interface LedgerListing {
 
 /** The caches of one network, shared by any number of wallets. It needs no closing. */
 export class NetworkClient {
+  readonly network: NetworkDescriptor;
   readonly chain: ChainClient;
   readonly verifier: ProofVerifier;
   readonly dispatcher: CallDispatcher;
@@ -66,10 +68,14 @@ export class NetworkClient {
   /** By header hash. */
   readonly #confirmations = new BoundedCache<Promise<void>>(4096);
 
-  constructor(
-    readonly network: NetworkDescriptor,
-    options: ClientOptions = {},
-  ) {
+  constructor(network: NetworkDescriptor, options: ClientOptions = {}) {
+    this.network = copyProperties(network, [
+      "version",
+      "networkId",
+      "chainKey",
+      "chainUrl",
+      "blockIntervalMs",
+    ]);
     const { version, blockIntervalMs, networkId } = network;
     if (version !== DESCRIPTOR_VERSION || blockIntervalMs <= 0) {
       throw new FormatError(
@@ -79,7 +85,7 @@ export class NetworkClient {
     this.getWatchSignal = options.getWatchSignal;
     const fetchFunction = (options.fetch ?? fetch).bind(globalThis);
     this.#transport = new HttpTransport(fetchFunction, Math.max(3000, blockIntervalMs * 1.5));
-    this.chain = new ChainClient(network, this.#transport);
+    this.chain = new ChainClient(this.network, this.#transport);
     this.lagDetector = new LagDetector(this);
     this.dispatcher = new CallDispatcher(this.chain, this.#transport, (ledger) =>
       this.lagDetector.onCredentialRefused(ledger),
@@ -97,22 +103,34 @@ export class NetworkClient {
   }
 
   /** Verifies a receipt from someone else. Throws VerificationError unless it proves debit and credit. */
-  async verifyReceipt(untrustedReceipt: Receipt): Promise<VerifiedPayment> {
+  async verifyReceipt(
+    untrustedReceipt: Receipt,
+    options: CallOptions = {},
+  ): Promise<VerifiedPayment> {
     // The copy is canonical, and the caller cannot change it between the checks.
     const receipt = normalizeRecord("Receipt", untrustedReceipt);
-    // A cached epoch may have ended since, which voids certificates past its end.
-    await Promise.all(
-      [receipt.debit, receipt.credit].map(async ({ header }) => {
-        const { ledger } = getProvenHeader(header);
-        await this.chain.fetchRoute(ledger, 0);
-        await this.chain.findEpoch(ledger, header.certificate.header.epoch);
-      }),
-    ).catch((error) => {
+    return runWithOptions(options, async (signal) => {
+      const stepOptions = { signal, timeoutMs: Number.POSITIVE_INFINITY };
+      await this.#refreshEpochs(receipt, stepOptions);
+      return this.chain.retryQuery(() => this.verifier.verifyReceipt(receipt), stepOptions);
+    });
+  }
+
+  /** A cached epoch may have ended since, which voids certificates past its end. */
+  async #refreshEpochs(receipt: Receipt, options: CallOptions): Promise<void> {
+    const fetchEpochs = () =>
+      Promise.all(
+        [receipt.debit, receipt.credit].map(async ({ header }) => {
+          const { ledger } = getProvenHeader(header);
+          await this.chain.fetchRoute(ledger, 0);
+          await this.chain.findEpoch(ledger, header.certificate.header.epoch);
+        }),
+      );
+    await this.chain.retryQuery(fetchEpochs, options).catch((error) => {
       // The caller takes these two types for a defect of the receipt.
       if (!(error instanceof FormatError || error instanceof VerificationError)) throw error;
       throw new ProblemError("unavailable", `the chain gave no valid answer: ${error.message}`);
     });
-    return this.verifier.verifyReceipt(receipt);
   }
 
   /** Returns a certified header of the ledger. Nothing proves that it is the newest. */
@@ -194,6 +212,7 @@ export class NetworkClient {
 
   /** Returns what a majority of the members answers. It needs no key of that wallet. */
   async isWalletOpen(address: string, options: CallOptions = {}): Promise<boolean> {
+    options = copyOptions(options);
     const { ledger, key: wallet } = parseAddress(address);
     const [confirming, denying] = [new MemberTally(), new MemberTally()];
     const pollMembers = (signal: AbortSignal) =>
@@ -212,8 +231,10 @@ export class NetworkClient {
   }
 
   async listLedgers(options: CallOptions = {}): Promise<LedgerListing[]> {
-    const text = await runWithOptions(options, (signal) =>
-      this.#transport.fetchText(`${this.network.chainUrl}/v1/overview`, undefined, signal),
+    const text = await this.chain.retryQuery(
+      (signal) =>
+        this.#transport.fetchText(`${this.network.chainUrl}/v1/overview`, undefined, signal),
+      options,
     );
     const { ledgers } = Object(parseJsonText(text));
     if (!Array.isArray(ledgers)) throw new FormatError("overview has no array of ledgers");

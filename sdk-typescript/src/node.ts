@@ -1,6 +1,7 @@
 // The entry point @tarnwell/sdk/node: what needs a file system.
 import { open, rm } from "node:fs/promises";
 import { dirname } from "node:path";
+import { copyOptions } from "./argument-copies.js";
 import { FormatError } from "./errors.js";
 import {
   createKeysForNewWallet,
@@ -67,6 +68,7 @@ export async function createWallet(
   passphrase: string | null,
   options: CallOptions = {},
 ): Promise<Wallet> {
+  options = copyOptions(options);
   if (!(await client.hasLedger(ledger, options)))
     throw new FormatError(`the network has no ledger=${ledger}`);
   const { key, recoveryKey } = createKeysForNewWallet(ledger);

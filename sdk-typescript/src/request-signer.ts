@@ -31,7 +31,7 @@ export class RequestSigner {
     seed: Uint8Array,
     private readonly networkId: string,
   ) {
-    this.#seed = seed;
+    this.#seed = Uint8Array.from(seed);
     this.#publicKey = derivePublicKey(seed);
   }
 

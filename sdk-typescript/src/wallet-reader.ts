@@ -1,4 +1,5 @@
 import { formatAddress, parseAddress } from "./address.js";
+import { copyOptions } from "./argument-copies.js";
 import { predatesFormatThree } from "./batch-history.js";
 import { ReaderCredentials } from "./credentials.js";
 import { computeMarkerId, showsDerivation } from "./derived-ids.js";
@@ -126,13 +127,24 @@ export class WalletReader {
   }
 
   /** Yields the entries of a period, oldest first. An entry without a time counts as of its block. */
-  async *readStatement(options: StatementOptions = {}): AsyncGenerator<WalletEntry> {
+  readStatement(options: StatementOptions = {}): AsyncGenerator<WalletEntry> {
+    // A generator's body starts only at the first next().
+    const [from, to] = [options.from, options.to].map((date) =>
+      date instanceof Date ? new Date(date) : date,
+    );
+    return this.#readPeriod({ ...copyOptions(options), from, to });
+  }
+
+  async *#readPeriod(options: StatementOptions): AsyncGenerator<WalletEntry> {
     const fromMillis = convertToMillis("from", options.from);
     const toMillis = convertToMillis("to", options.to);
     if (fromMillis !== undefined && toMillis !== undefined && fromMillis > toMillis)
       throw new FormatError("from is later than to");
     const { sequence } = await this.getHistory({ ...options, limit: 0 });
-    const times = new EntryTimes(this.client.chain);
+    const { chain } = this.client;
+    const times = new EntryTimes({
+      fetchBlocks: (height) => chain.retryQuery(() => chain.fetchBlocks(height), options),
+    });
     const isBefore = async (entry: WalletEntry, timeMillis: bigint) =>
       (await times.getTimeMillis(entry)) < timeMillis;
     let cursor = await runWithOptions(options, async (signal) =>
@@ -242,6 +254,7 @@ export class WalletReader {
 
   /** Returns the result, with its receipt, of the payment that made a debit or credit entry. */
   async getPaymentResult(entry: WalletEntry, options: CallOptions = {}): Promise<RequestResult> {
+    entry = { ...entry };
     const { id, type } = entry;
     if (type === "debit") return this.#getOwnStatus(id, options);
     if (type !== "credit")
@@ -287,7 +300,7 @@ export class WalletReader {
 
   /** Returns all that Wallet.refundPayment has sent for a credit of this wallet, or throws. */
   async listRefunds(credit: Posting, options: CallOptions = {}): Promise<RefundList> {
-    const slots = new RefundSlots(this.outcomes, this.address, credit, "confirmed");
+    const slots = new RefundSlots(this.outcomes, this.address, { ...credit }, "confirmed");
     await runWithOptions(options, (signal) => slots.readAllSlots(signal));
     return { refunds: slots.refunds, refundedAmount: slots.refundedAmount };
   }

@@ -1,5 +1,6 @@
 import { NIL } from "uuid";
 import { formatAddress, parseAccountAddress, parseAddress, parsePublicKey } from "./address.js";
+import { copyKey, copyOptions, copyPayment, copyProperties } from "./argument-copies.js";
 import {
   type BatchOptions,
   BatchPayer,
@@ -90,6 +91,10 @@ export interface Refund {
   maxFee?: bigint;
 }
 
+function copyWithdrawal(withdrawal: Withdrawal): Withdrawal {
+  return copyProperties(withdrawal, ["id", "amount", "account", "rawAccountKey"]);
+}
+
 function selectId(id: string | undefined): Pick<Submission, "id" | "isNewId"> {
   return id === undefined
     ? { id: createRequestId(), isNewId: true }
@@ -132,6 +137,7 @@ export class Wallet extends WalletReader {
   /** Opens the wallet on its ledger, and sets its recovery key. A repeat does what is still missing. */
   async openWallet({ recoveryKey, ...options }: OpenOptions = {}): Promise<void> {
     this.#requireRole("signing");
+    recoveryKey &&= copyKey(recoveryKey);
     const publicKey = recoveryKey && this.#parseWalletKey(recoveryKey, "recovery");
     const result = await this.#sendOpen(options);
     if (!("reason" in result && result.reason === "already_open"))
@@ -153,11 +159,14 @@ export class Wallet extends WalletReader {
 
   /** Signs and sends a payment. An error means that this call sent nothing. */
   sendPayment(payment: Payment, options: SendOptions = {}): Promise<RequestResult> {
+    payment = copyPayment(payment);
     return this.#submitAction(payment.id, (fee) => createTransfer(payment, fee), options);
   }
 
   /** Like sendPayment, to a chain account. The status completed means that the chain has paid it. */
   async withdrawFunds(withdrawal: Withdrawal, options: SendOptions = {}): Promise<RequestResult> {
+    withdrawal = copyWithdrawal(withdrawal);
+    options = copyOptions(options);
     const { id, account, rawAccountKey } = withdrawal;
     try {
       return await this.#submitAction(
@@ -192,6 +201,7 @@ export class Wallet extends WalletReader {
 
   /** Signs a payment with a new id, for sendRequest. */
   preparePayment(payment: Omit<Payment, "id">, options: CallOptions = {}): Promise<SignedRequest> {
+    payment = copyPayment(payment);
     return this.#prepareAction(payment, (fee) => createTransfer(payment, fee), options);
   }
 
@@ -200,12 +210,15 @@ export class Wallet extends WalletReader {
     withdrawal: Omit<Withdrawal, "id">,
     options: CallOptions = {},
   ): Promise<SignedRequest> {
+    withdrawal = copyWithdrawal(withdrawal);
+    options = copyOptions(options);
     await runWithOptions(options, (signal) => this.#checkRawAccount(withdrawal, signal));
     return this.#prepareAction(withdrawal, () => this.#createWithdrawal(withdrawal), options);
   }
 
   /** Sends a signed request of this wallet. Any number of calls applies it at most once. */
   async sendRequest(request: SignedRequest, options: CallOptions = {}): Promise<RequestResult> {
+    options = copyOptions(options);
     const signed = normalizeRecord("SignedRequest", request);
     const { wallet, id } = signed.request;
     if (wallet !== this.address || !(await isSigned(signed, this.client.network.networkId))) {
@@ -231,6 +244,11 @@ export class Wallet extends WalletReader {
   }
 
   async #createBatchPayer(batch: PaymentBatch, options: BatchOptions): Promise<BatchPayer> {
+    batch = {
+      ...copyProperties(batch, ["id", "allowsSimilarRows", "reviewedSequence", "reviewedHeight"]),
+      rows: batch.rows.map(copyPayment),
+    };
+    options = { ...copyOptions(options), onResult: options.onResult?.bind(options) };
     const { client, outcomes } = this;
     const fee = await this.getFee(options);
     const context = { client, wallet: this, outcomes, sender: this.#sender, fee };
@@ -251,7 +269,9 @@ export class Wallet extends WalletReader {
 
   /** Pays a credit, or a part of it, back to its sender. The memo names the payment and refundId. */
   async refundPayment(refund: Refund, options: SendOptions = {}): Promise<RequestResult> {
-    const { payment, payer, amount, refundId, maxFee, ...remainder } = refund;
+    const { payment: reference, payer, amount, refundId, maxFee, ...remainder } = refund;
+    const payment = typeof reference === "string" ? reference : { ...reference };
+    options = copyOptions(options);
     refuseUnknownProperties(remainder);
     const payerAddress = payer === undefined ? undefined : formatAddress(parseAddress(payer));
     const findCredit = async (signal: AbortSignal) => {
@@ -307,6 +327,7 @@ export class Wallet extends WalletReader {
     options: CallOptions = {},
   ): Promise<RequestResult> {
     if (typeof key !== "string") return this.#changeKey("remove_view_key", key, "view", options);
+    options = copyOptions(options);
     // The ledger would complete the removal of a mistyped key, and leave the intended one.
     const publicKey = parsePublicKey(key);
     if (!(await this.getHistory({ ...options, limit: 0 })).keys.viewKeys.includes(publicKey))
@@ -318,7 +339,12 @@ export class Wallet extends WalletReader {
    * The signing key names the first recovery key. Only that key can replace itself. A repeat is
    * completed, with the nil id. A replaced key cannot read the wallet, so its repeat needs the seed of `key`.
    */
-  setRecoveryKey(key: WalletKey | KeyInfo, options: CallOptions = {}): Promise<RequestResult> {
+  async setRecoveryKey(
+    key: WalletKey | KeyInfo,
+    options: CallOptions = {},
+  ): Promise<RequestResult> {
+    key = copyKey(key);
+    options = copyOptions(options);
     const confirmRepeat = async (): Promise<RequestResult | undefined> => {
       const reader = "seed" in key ? new WalletReader(this.client, key) : this;
       try {
@@ -354,6 +380,7 @@ export class Wallet extends WalletReader {
     { expectedRecoveryKey, isNewKey, ...options }: RotationOptions = {},
   ): Promise<RequestResult> {
     this.#requireRole("signing", "recovery");
+    key = copyKey(key);
     const publicKey = this.#parseWalletKey(key, "signing");
     const isRecovery = this.role === "recovery";
     const ownRecoveryKey = isRecovery

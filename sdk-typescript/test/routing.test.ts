@@ -157,10 +157,10 @@ test("consecutive verifyReceipt calls query the chain without the poll interval 
     },
   );
   const receipt = decodeJson("Receipt", vectors.receipts[0].receipt);
-  await assert.rejects(client.verifyReceipt(receipt));
+  await assert.rejects(client.verifyReceipt(receipt, { timeoutMs: 100 }));
   await waitForDelay(1);
   const firstQueryCount = queryCount;
-  const verification = assert.rejects(client.verifyReceipt(receipt));
+  const verification = assert.rejects(client.verifyReceipt(receipt, { timeoutMs: 100 }));
   await waitForDelay(1);
   assert.ok(firstQueryCount > 0);
   assert.equal(queryCount, 2 * firstQueryCount);

@@ -1,7 +1,14 @@
 // What calls return on a real cluster after a timeout, or while a server gives no valid answer.
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { createKey, createKeyForWallet, getKeyInfo, NetworkClient, Wallet } from "../src/index.js";
+import {
+  type CallOptions,
+  createKey,
+  createKeyForWallet,
+  getKeyInfo,
+  NetworkClient,
+  Wallet,
+} from "../src/index.js";
 import { Cluster } from "./cluster.js";
 
 const cluster = new Cluster();
@@ -108,4 +115,32 @@ test("verifyReceipt reports an invalid answer of the chain as unavailable", asyn
     new NetworkClient({ ...client.network, chainKey }),
   ])
     await assert.rejects(verifier.verifyReceipt(receipt), { code: "unavailable" });
+});
+
+test("calls that query the chain retry a failed query until their timeout", async () => {
+  const { receipt, payer } = await createPaidWallets();
+  const calls: ((caller: NetworkClient, options: CallOptions) => Promise<unknown>)[] = [
+    (caller, options) => caller.verifyReceipt(receipt, options),
+    (caller, options) => caller.listLedgers(options),
+    (caller, options) => caller.chain.fetchAccount(payer.wallet.publicKey, options),
+  ];
+  const cause = new TypeError("fetch failed");
+  const createFailingClient = (failureCount: number) => {
+    let queryCount = 0;
+    return cluster.createClient({
+      fetch: (url, init) =>
+        queryCount++ < failureCount ? Promise.reject(cause) : fetch(url, init),
+    });
+  };
+  for (const call of calls) {
+    await call(createFailingClient(1), {});
+    await assert.rejects(call(createFailingClient(Number.POSITIVE_INFINITY), { timeoutMs: 200 }), {
+      name: "TimeoutError",
+      cause,
+    });
+    const controller = new AbortController();
+    const abortedCall = call(client, { signal: controller.signal });
+    controller.abort();
+    await assert.rejects(abortedCall, { name: "AbortError" });
+  }
 });

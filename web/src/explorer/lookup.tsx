@@ -12,6 +12,8 @@ import { formatDate, formatExact } from "../formatting.js";
 import { InputError, isNotFound } from "../messages.js";
 import { parseRecipient } from "../wallet/inputs.js";
 
+const RECEIPT_TIMEOUT_MS = 15_000;
+
 interface Props {
   client: NetworkClient;
   ledgerCount: number;
@@ -24,7 +26,9 @@ async function verifyReceiptText(
   isFile: boolean,
 ): Promise<VerifiedPayment> {
   try {
-    return await client.verifyReceipt(parseJson("Receipt", text));
+    return await client.verifyReceipt(parseJson("Receipt", text), {
+      timeoutMs: RECEIPT_TIMEOUT_MS,
+    });
   } catch (error) {
     if (error instanceof FormatError)
       throw new InputError(`This ${isFile ? "file " : ""}is not a complete receipt.`);

@@ -481,7 +481,12 @@ public final class NetworkClient implements AutoCloseable {
    * VerificationException} if it is invalid, and with {@link ClientException} if the chain is down,
    * or the members that must confirm an old receipt are.
    */
-  public CompletableFuture<Receipt> verifyReceipt(Receipt receipt) {
+  public CompletableFuture<Receipt> verifyReceipt(Receipt untrustedReceipt) {
+    Receipt receipt =
+        new Receipt(
+            untrustedReceipt.version(),
+            copyProof(untrustedReceipt.debit()),
+            copyProof(untrustedReceipt.credit()));
     long deadlineNs = computeDeadlineNs();
     return scheduler.runBlocking(
         () -> {
@@ -512,6 +517,18 @@ public final class NetworkClient implements AutoCloseable {
               deadlineNs);
           return receipt;
         });
+  }
+
+  /** A proof that the caller has constructed may have mutable lists. */
+  private static ResultProof copyProof(ResultProof proof) {
+    QuorumProof.Certificate certificate = proof.header().certificate();
+    return new ResultProof(
+        proof.result(),
+        proof.path(),
+        new HeaderProof(
+            List.copyOf(proof.header().ancestors()),
+            new QuorumProof.Certificate(
+                certificate.header(), List.copyOf(certificate.signatures()))));
   }
 
   /** Returns a verified certificate of the ledger, which need not be its newest. */

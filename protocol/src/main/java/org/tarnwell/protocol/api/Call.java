@@ -76,6 +76,7 @@ public sealed interface Call {
   @Tag(8)
   record GetAbsence(PublicKey wallet, List<UUID> ids) implements Call {
     public GetAbsence {
+      ids = List.copyOf(ids);
       if (ids.size() > Limits.MAX_BATCH_CALLS) {
         throw new IllegalArgumentException(
             "ids has " + ids.size() + " items; the limit is " + Limits.MAX_BATCH_CALLS);
