@@ -8,7 +8,9 @@
 
 **Cause.** The payer was taken from the last cell of the last row. Without an address there, the file counted as one of release 0.2, which names no payer.
 
-**Fix.** The payer is the first row's cell in the column that the header names.
+**Fix.** The payer is the first row's last address, if that follows the recipient's.
+
+**Failed attempt.** Finding the column by its name. A tester renamed it, and every row was paid again; a column `taxpayer_id` passed for it.
 
 **Test.** `BatchResultsTest.editedFileStillBelongsToItsPayer`; those three edits failed before the fix.
 

@@ -12,6 +12,8 @@
 **Fix.** `sendRequest` and `sendIfAbsent` cancel an expired payment's id if the client holds the wallet's signing key. A client with only a view key cannot sign,
 and `getStatus(Request)` sends nothing, so their `EXPIRED` is that of the signed request.
 
+**Failed attempt.** Using the key of the address's last `Wallet`. A tester loaded a view key after the signing key, and the id paid again.
+
 **Test.** `RepeatedIdTest.expiredIdOfAPreparedRequestPaysNoRepeat`, which failed before the fix. Two tests of the proof of an expiry, whose ledger refuses every submission, now use a client without the signing key.
 
 **Cost.** One commit per expiry. While the ledger admits no `Cancel`, such a call ends as `UNKNOWN`, as `sendPayment` does; `getStatus(Request)` still proves the expiry.

@@ -8,7 +8,7 @@
 
 **Cause.** The JDK's client cannot be given an address, so `HostRouter` [put it into the URI](bug-first-dns-address-only.md), from which that client takes `Host`.
 
-**Fix.** An exchange with a chosen address uses `HttpURLConnection` on a virtual thread, and its URL keeps the name. That covers a later address, and a name with an underscore.
+**Fix.** An exchange with a chosen address uses `HttpURLConnection` on a virtual thread, and its URL keeps the name. [A name with an underscore](bug-underscore-name-loses-host-header.md) remains.
 With TLS, `AddressConnector` is the socket factory, and connects to the address. Without TLS, the address is named as a proxy, so the request has an absolute target.
 If the JVM has `-Dsun.net.http.allowRestrictedHeaders=true`, as the launcher's does, a plain request keeps its usual target and sets the header.
 
@@ -16,6 +16,7 @@ If the JVM has `-Dsun.net.http.allowRestrictedHeaders=true`, as the launcher's d
 
 - Setting the header in the JDK's client fixed only the command line. It needs a property that holds for the whole JVM.
 - The first version passed the resolver's address as the proxy. The JDK resolved its name again, and connected to the dead one. Only the tester's script showed that.
+- The second sent no TLS server name for a host without a dot, and an absolute target with an underscore, which nginx refuses. Another tester found both.
 
 **Tests.** `JdkTransportTest`: the servers of its address tests require the name as `Host`, with and without TLS, in a default JVM. The plain case was an expected failure before the fix.
 The tester's script passes, and is the only check of the launcher's option.

@@ -62,7 +62,7 @@ public final class NetworkClient implements AutoCloseable {
   private final HistoryReader history;
   private final RequestTracker requests;
   private final Map<Address, WalletReader> readers = new ConcurrentHashMap<>();
-  private final Map<Address, Signer> signers = new ConcurrentHashMap<>();
+  private final Map<Address, Map<PublicKey, Signer>> signers = new ConcurrentHashMap<>();
   private volatile @Nullable Signer defaultViewKey;
 
   public NetworkClient(NetworkDescriptor network, ClientOptions options) {
@@ -194,7 +194,9 @@ public final class NetworkClient implements AutoCloseable {
     requireNetwork(signer);
     WalletReader reader = new WalletReader(caller, address, new ReadKey(signer, address.ledger()));
     readers.put(address, reader);
-    signers.put(address, signer);
+    signers
+        .computeIfAbsent(address, _ -> new ConcurrentHashMap<>())
+        .put(signer.getPublicKey(), signer);
     return new Wallet(this, reader, signer, pending);
   }
 
@@ -376,14 +378,31 @@ public final class NetworkClient implements AutoCloseable {
 
   private CompletableFuture<RequestResult> cancelIfExpired(
       SignedRequest request, RequestResult result, long deadlineNs) {
+    if (result.status() != RequestResult.Status.EXPIRED || result.outcome() != null) {
+      return CompletableFuture.completedFuture(result);
+    }
     Address address = request.request().wallet();
-    Signer signer = signers.get(address);
-    return signer == null
-            || result.status() != RequestResult.Status.EXPIRED
-            || result.outcome() != null
-        ? CompletableFuture.completedFuture(result)
-        : new RequestSender(this, getReader(address), signer, null)
-            .cancelPreparedPayment(request, result, deadlineNs);
+    Map<PublicKey, Signer> heldKeys = Map.copyOf(signers.getOrDefault(address, Map.of()));
+    if (heldKeys.isEmpty() || !RequestSender.isPayment(request.request().action())) {
+      return CompletableFuture.completedFuture(result);
+    }
+    WalletReader reader = getReader(address);
+    CompletableFuture<PublicKey> signingKey =
+        heldKeys.size() == 1 && heldKeys.containsKey(request.getSigner())
+            ? CompletableFuture.completedFuture(request.getSigner())
+            : getHistoryReader()
+                .readPage(reader, true, Call.Read.LATEST, 0, deadlineNs)
+                .thenApply(view -> view.state().getKeys().signingKey());
+    return signingKey
+        .thenCompose(
+            key -> {
+              Signer signer = heldKeys.get(key);
+              return signer == null
+                  ? CompletableFuture.completedFuture(result)
+                  : new RequestSender(this, reader, signer, null)
+                      .cancelIfExpired(request.request(), result, deadlineNs);
+            })
+        .exceptionally(failure -> RequestTracker.createUnknown(result.id(), null, failure));
   }
 
   /** Returns the status of wallet's own request with id; UNKNOWN if it has no outcome. */

@@ -219,7 +219,7 @@ final class RequestSender {
     return RequestIds.getAttemptNumber(id) >= 0 || RequestIds.hasRecoveryPrefix(id);
   }
 
-  private static boolean isPayment(Action action) {
+  static boolean isPayment(Action action) {
     return action instanceof Action.Transfer || action instanceof Action.Withdraw;
   }
 
@@ -376,26 +376,8 @@ final class RequestSender {
         .thenCompose(result -> cancelIfExpired(signed.request(), result, deadlineNs));
   }
 
-  /** As {@link #cancelIfExpired}, unless signed is no payment or this key cannot sign one. */
-  CompletableFuture<RequestResult> cancelPreparedPayment(
-      SignedRequest signed, RequestResult expired, long deadlineNs) {
-    Request request = signed.request();
-    if (!isPayment(request.action())) {
-      return CompletableFuture.completedFuture(expired);
-    }
-    return client
-        .getScheduler()
-        .runBlocking(
-            () ->
-                publicKey.equals(signed.getSigner())
-                        || publicKey.equals(readKeys(deadlineNs).signingKey())
-                    ? Scheduler.awaitResult(cancelIfExpired(request, expired, deadlineNs))
-                    : expired)
-        .exceptionally(failure -> RequestTracker.createUnknown(request.id(), null, failure));
-  }
-
   /** Uses up the id of an expired request, so that EXPIRED is also the answer to every repeat. */
-  private CompletableFuture<RequestResult> cancelIfExpired(
+  CompletableFuture<RequestResult> cancelIfExpired(
       Request request, RequestResult result, long deadlineNs) {
     if (result.status() != Status.EXPIRED || result.outcome() != null) {
       return CompletableFuture.completedFuture(result);

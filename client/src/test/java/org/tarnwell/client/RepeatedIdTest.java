@@ -131,6 +131,8 @@ class RepeatedIdTest extends NetworkFixture {
   @ValueSource(booleans = {false, true})
   void expiredIdOfAPreparedRequestPaysNoRepeat(boolean checksAbsence) {
     SignedRequest request = signPayment(100);
+    // A further key of the wallet does not displace its signing key.
+    client.getWallet(wallet.getAddress(), FakeLedger.createSigner(12));
     source.chainHeight = 101;
     CompletableFuture<RequestResult> result =
         checksAbsence ? client.sendIfAbsent(request) : client.sendRequest(request);

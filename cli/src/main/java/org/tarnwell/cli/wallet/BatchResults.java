@@ -14,7 +14,6 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.client.Payment;
@@ -30,6 +29,10 @@ import org.tarnwell.server.storage.DurableFiles;
 final class BatchResults {
   private static final String HEADER =
       "batch_id,line,address,amount,memo,status,reason,id,fee,receipt,paid_earlier,payer";
+
+  /** A row's last address, if it follows the recipient's. Release 0.2 wrote no such column. */
+  private static final Pattern PAYER_CELL =
+      Pattern.compile("tw1.*[,;\t|][ \"]*(tw1\\w+)[ \"]*([,;\t|]|$)", Pattern.DOTALL);
 
   private static final List<Object> UNKNOWN_CELLS = List.of("unknown", "", "", "", "", "");
 
@@ -59,56 +62,22 @@ final class BatchResults {
     // Tolerates a spreadsheet's delimiters, quotes and encoding.
     String text = Files.readString(file, StandardCharsets.ISO_8859_1);
     Matcher matcher =
-        Pattern.compile(
-                "\\W*batch_id\"?(?<delimiter>\\W)(?<names>[^\\n]*)\\n(?<row>\"?(?<id>[0-9a-f-]{36})[^\\n]*)")
-            .matcher(text);
+        Pattern.compile("(?s)\\W*batch_id\\W[^\\n]*\\n\"?([0-9a-f-]{36})([^\\n]*)").matcher(text);
     if (!matcher.lookingAt()) {
       throw new CommandException(
           file
               + " is not the result file of a batch, and is never overwritten. Choose another with --results.");
     }
-    if (!matcher.group("id").equals(batchUuid.toString())) {
+    if (!matcher.group(1).equals(batchUuid.toString())) {
       throw new CommandException(
           "%s holds the results of another batch. To continue that batch, give --id %s. For a new batch, choose another file with --results."
-              .formatted(file, matcher.group("id")));
+              .formatted(file, matcher.group(1)));
     }
-    String earlierPayer =
-        findPayer(matcher.group("delimiter"), matcher.group("names"), matcher.group("row"));
-    if (earlierPayer != null && !earlierPayer.equals(payer.toString())) {
+    Matcher earlierPayer = PAYER_CELL.matcher(matcher.group(2));
+    if (earlierPayer.find() && !earlierPayer.group(1).equals(payer.toString())) {
       throw new CommandException(
           "nothing was sent: %s holds the results of the wallet %s. A batch belongs to its wallet, so another one would pay every row again. Give that wallet's --key."
-              .formatted(file, earlierPayer));
-    }
-  }
-
-  /**
-   * Returns null for a file of release 0.2, which has no such column.
-   *
-   * @param names the header after its first delimiter
-   */
-  private @Nullable String findPayer(String delimiter, String names, String row)
-      throws IOException {
-    int offset = names.toLowerCase(Locale.ROOT).indexOf("payer");
-    if (offset < 0) {
-      return null;
-    }
-    int index = names.substring(0, offset).split(Pattern.quote(delimiter), -1).length;
-    try (CSVParser parser =
-        CSVParser.parse(
-            row,
-            CSVFormat.RFC4180
-                .builder()
-                .setDelimiter(delimiter)
-                .setIgnoreSurroundingSpaces(true)
-                .get())) {
-      return parser.getRecords().getFirst().get(index);
-    } catch (UncheckedIOException
-        | IllegalArgumentException
-        | IndexOutOfBoundsException malformed) {
-      throw new CommandException(
-          "nothing was sent: %s:2 has no readable payer. Choose another file with --results."
-              .formatted(file),
-          malformed);
+              .formatted(file, earlierPayer.group(1)));
     }
   }
 

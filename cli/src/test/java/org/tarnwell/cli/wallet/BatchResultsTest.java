@@ -31,6 +31,9 @@ class BatchResultsTest {
         text -> text.replaceAll("[^,\n]+", "\"$0\""),
         text -> text.replace("\n", ",checked\n"),
         text -> text.replace("payer", "Payer wallet"),
+        text -> text.replace("payer", "paid from"),
+        text -> text.replace("payer", "paid from").replace("\n", ",checked\n"),
+        text -> text.replace(",line,", ",line,taxpayer_id,").replace(",2,", ",2,DE123,"),
         text -> text + ",,Total,700\n");
   }
 

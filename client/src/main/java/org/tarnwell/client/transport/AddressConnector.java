@@ -10,7 +10,9 @@ import java.net.SocketAddress;
 import java.net.URI;
 import java.net.URL;
 import java.net.http.HttpClient;
+import java.util.List;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -42,8 +44,9 @@ final class AddressConnector extends SSLSocketFactory {
   }
 
   private HttpURLConnection openPlainConnection(URL url) throws IOException {
-    if (!Boolean.getBoolean("sun.net.http.allowRestrictedHeaders")) {
-      // This sends the target in absolute form, which a server must accept in HTTP/1.1.
+    if (!Boolean.getBoolean("sun.net.http.allowRestrictedHeaders")
+        && !url.getHost().contains("_")) {
+      // This sends the target in absolute form. nginx refuses one with an underscore.
       return (HttpURLConnection) url.openConnection(new Proxy(Proxy.Type.HTTP, address));
     }
     String literal = address.getHostString();
@@ -72,6 +75,10 @@ final class AddressConnector extends SSLSocketFactory {
     SSLSocket socket = (SSLSocket) getDelegate().createSocket(plain, host, port, autoClose);
     SSLParameters parameters = client.sslParameters();
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    // The JDK derives no server name from a host without a dot, and allows none with an underscore.
+    if (!host.contains(".") && !host.contains("_")) {
+      parameters.setServerNames(List.of(new SNIHostName(host)));
+    }
     socket.setSSLParameters(parameters);
     return socket;
   }

@@ -32,7 +32,8 @@ class LiquidityManagerTest {
   private void submitOrder(int account, AccountOrder.Instruction instruction) {
     long height = fixture.view.getHeight();
     OrderRequest order =
-        new OrderRequest(fixture.getKey(account), new UUID(account, height), height + 1, instruction);
+        new OrderRequest(
+            fixture.getKey(account), new UUID(account, height), height + 1, instruction);
     fixture.submitValid(
         new Transaction.SubmitOrder(order, fixture.signers.get(account).signRecord(order)));
   }
