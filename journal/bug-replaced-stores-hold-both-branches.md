@@ -11,7 +11,7 @@ The chain received the discarded branch first, and extended it.
 
 **Fix.** After a repair the kept branch has the latest timestamp. A node, and the chain among its own stores, prefer that branch.
 Once its log has stopped growing, the chain asks every node again, and waits while any replaced store ends with a later block than the log.
-It omits this check if a node's live store holds its newest block, because that is how the runbook selects a branch.
+At first it omitted this check if a node's live store held its newest block, which [was wrong](bug-restored-backup-selects-discarded-branch.md).
 
 **Rejected.** Comparing every node's page before applying it multiplies the download by the number of nodes. Ranking the nodes by a claimed timestamp does not order the blocks that moved nodes push.
 

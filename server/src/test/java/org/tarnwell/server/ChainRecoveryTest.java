@@ -170,7 +170,7 @@ class ChainRecoveryTest {
     fixture.stopServer(nodeThread);
     Files.delete(directory.resolve("node.key"));
     KeyFiles.writeKeyFile(directory.resolve("node.key"), ServerFixture.createOperatorSeed(3), null);
-    fixture.startNode();
+    nodeThread = fixture.startNode();
     fixture.node.blocks.addAll(blocks);
     blocks = fixture.node.blocks;
   }
@@ -404,7 +404,7 @@ class ChainRecoveryTest {
   }
 
   @Test
-  void unreadableStoresCauseNoWaitBesideANodeThatHasFollowedTheChain() throws Exception {
+  void unreadableStoreOfANodeThatHasFollowedTheChainCausesNoWait() throws Exception {
     createUnreadableStore(directory.resolve("data/store-corrupt-1"));
     int height = blocks.size();
     restartNodeWithoutBlocks();
@@ -413,10 +413,84 @@ class ChainRecoveryTest {
     requireOneGrowingHistory();
     fixture.stopServer(chain);
     replaceDirectory(true);
-    createUnreadableStore(data.resolve("before-restore-1/store"));
     startLastNode(0);
     fixture.launchChain();
     requireOneGrowingHistory();
+  }
+
+  /** The chain cannot tell a node that was restored at this height from one that saw its tip. */
+  @Test
+  void waitsForItsOwnUnreadableStoreAlthoughALiveStoreHoldsItsNewestBlock() throws Exception {
+    replaceDirectory(true);
+    createUnreadableStore(data.resolve("before-restore-1/store"));
+    startLastNode(0);
+    LoopThread chain = fixture.launchChain();
+    requireWait("of the chain is unreadable");
+
+    fixture.stopServer(chain);
+    Files.move(data.resolve("before-restore-1"), directory.resolve("damaged"));
+    fixture.launchChain();
+    requireOneGrowingHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void liveStoreOnTheDiscardedBranchDoesNotSelectIt(boolean isKeptByChain) throws Exception {
+    List<SignedBlock> discarded = List.copyOf(blocks);
+    List<SignedBlock> kept = signSecondBranch();
+    quarantineNodeBlocks(isKeptByChain ? List.of() : kept);
+    blocks.addAll(discarded);
+    if (isKeptByChain) {
+      restoreChainInPlace();
+    } else {
+      restoreChainOnEmptyDisk();
+    }
+    fixture.launchChain();
+    requireWait(isKeptByChain ? "was signed later" : "[0, 1, 2] report later blocks");
+  }
+
+  /** The runbook for a fork keeps the earlier branch here. */
+  @Test
+  void skipFileDiscardsALaterBranchInTheReplacedStoreOfANode() throws Exception {
+    List<SignedBlock> kept = List.copyOf(blocks);
+    quarantineNodeBlocks(signSecondBranch());
+    blocks.addAll(kept);
+    restoreChainOnEmptyDisk();
+    fixture.launchChain();
+    requireWait("[0, 1, 2] report later blocks");
+
+    Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
+    requireHistoryPrefix(kept);
+  }
+
+  @Test
+  void movedNodeWithdrawsTheHeightOfARemovedStore() throws Exception {
+    Path damaged = directory.resolve("data/store-corrupt-1");
+    createUnreadableStore(damaged);
+    replaceDirectory(true);
+    changeNodePort();
+    moveLastOperator();
+    startMockNode(fixture.apiPort, 0);
+    fixture.launchChain();
+    waitForClaimAboveLiveStore();
+
+    Files.move(damaged, directory.resolve("damaged"));
+    moveLastOperator();
+    requireOneGrowingHistory();
+  }
+
+  /** A restored node of release 0.3.0 reports operator=-1 until the chain answers. */
+  @Test
+  void restoredLegacyNodeSuppliesItsBlocksAndIsReportedAsLegacy() throws Exception {
+    List<SignedBlock> published = List.copyOf(blocks);
+    replaceDirectory(false);
+    restartNodeWithoutBlocks();
+    lastNode = ServerFixture.startLegacyNode(fixture.lastApiPort, -1, published);
+    fixture.launchChain();
+    requireWait("[3] run release 0.3.0");
+
+    Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
+    requireHistoryPrefix(published);
   }
 
   @Test
@@ -603,6 +677,36 @@ class ChainRecoveryTest {
     // 4 more rounds.
     Thread.sleep(Duration.ofSeconds(1));
     assertThat(ServerFixture.readPath(fixture.chainPort, "/ready")).contains("operators=[3]");
+  }
+
+  @Test
+  void earlierAnswerDoesNotWithdrawTheHeightOfAReplacedStore() throws Exception {
+    createUnreadableStore(directory.resolve("data/store-corrupt-1"));
+    replaceDirectory(true);
+    changeNodePort();
+    moveLastOperator();
+    startMockNode(fixture.apiPort, 0);
+    fixture.launchChain();
+    waitForClaimAboveLiveStore();
+    fixture.stopServer(nodeThread);
+
+    Signer signer = createSigner(3);
+    for (long timeMs = 1; timeMs <= 2; timeMs++) {
+      RecoveryAnswer.Tip tip =
+          new RecoveryAnswer.Tip(readNonce(), signer.getPublicKey(), 0, timeMs);
+      assertThat(postAnswer(new RecoveryAnswer(tip, signer.signRecord(tip), Bytes.EMPTY)))
+          .isEqualTo(202);
+    }
+    // 4 more rounds.
+    Thread.sleep(Duration.ofSeconds(1));
+    assertThat(ServerFixture.readPath(fixture.chainPort, "/ready"))
+        .contains("[3] report later blocks");
+  }
+
+  private void waitForClaimAboveLiveStore() {
+    requireWait(
+        "height=%d until all nodes of operators=[3] have shown their newest blocks; [3] report later"
+            .formatted(blocks.size()));
   }
 
   @Test

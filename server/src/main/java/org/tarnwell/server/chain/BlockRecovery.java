@@ -54,7 +54,7 @@ final class BlockRecovery {
   private static final int RETRY_DELAY_MS = 250;
   private static final int TICK_MS = 250;
 
-  private record SignedHeight(long height, long clockOffsetMs) {}
+  private record SignedHeight(long height, long latestTimeMs, long clockOffsetMs) {}
 
   private final CoreLoop loop;
   private final HttpConnector connector;
@@ -79,16 +79,13 @@ final class BlockRecovery {
   /** The log's height when the chain last began to ask every node about those stores. */
   private long quarantineQueryHeight = -1;
 
-  /** The highest block of the log that a node's live store holds. */
-  private long liveStoreHeight;
-
   /** The operators that must show those stores, and whose nodes cannot. */
   private final Set<Integer> legacyOperators = new TreeSet<>();
 
   /** The operators that have signed an answer since this start. */
   private final Set<Integer> signedOperators = new TreeSet<>();
 
-  /** The highest height that each operator has signed. It counts if its address does not answer. */
+  /** The height that each operator has signed. It counts if its address does not answer. */
   private final Map<Integer, SignedHeight> signedHeights = new HashMap<>();
 
   /** The height that each operator last reported. */
@@ -175,7 +172,7 @@ final class BlockRecovery {
         nonce,
         log.getHeight(),
         includesQuarantinedStores ? log.getTipHash() : null,
-        getMaxTimestampMs());
+        log.getTipTimestampMs());
   }
 
   /**
@@ -207,11 +204,14 @@ final class BlockRecovery {
           "operator=" + operator.id() + " has not signed the tip with nonce=" + nonce);
     }
     signedOperators.add(operator.id());
-    SignedHeight previous = signedHeights.get(operator.id());
+    SignedHeight previous = signedHeights.getOrDefault(operator.id(), new SignedHeight(0, 0, 0));
+    // Removing a quarantined store lowers a node's height. A delayed or replayed answer must not.
+    boolean canLowerHeight = includesQuarantinedStores && tip.timeMs() > previous.latestTimeMs();
     signedHeights.put(
         operator.id(),
         new SignedHeight(
-            Math.max(tip.chainHeight(), previous == null ? 0 : previous.height()),
+            canLowerHeight ? tip.chainHeight() : Math.max(tip.chainHeight(), previous.height()),
+            Math.max(tip.timeMs(), previous.latestTimeMs()),
             tip.timeMs() - System.currentTimeMillis()));
   }
 
@@ -230,7 +230,7 @@ final class BlockRecovery {
     List<OperatorRecord> queried = isClockConfirmed() ? listUnsettled() : listWitnesses();
     String querySuffix =
         includesQuarantinedStores
-            ? "&" + createBlockQuery() + "&max_timestamp_ms=" + getMaxTimestampMs()
+            ? "&" + createBlockQuery() + "&max_timestamp_ms=" + log.getTipTimestampMs()
             : "";
     pendingCount = queried.size() + 1;
     for (OperatorRecord operator : queried) {
@@ -281,14 +281,6 @@ final class BlockRecovery {
     finishQuery();
   }
 
-  /**
-   * Returns the time after which no store that was moved aside may hold a block. A live store that
-   * holds the log's newest block selects the branch, however late another one ends.
-   */
-  private long getMaxTimestampMs() {
-    return log.getHeight() > liveStoreHeight ? log.getTipTimestampMs() : Long.MAX_VALUE;
-  }
-
   private String createBlockQuery() {
     return "from="
         + (log.getHeight() + 1)
@@ -297,12 +289,6 @@ final class BlockRecovery {
 
   /** Discards the answers, which covered only the live stores, or referred to a shorter log. */
   private void includeQuarantinedStores() {
-    if (!includesQuarantinedStores) {
-      liveStoreHeight =
-          heights.values().stream()
-              .filter(height -> height <= log.getHeight())
-              .reduce(0L, Math::max);
-    }
     quarantineQueryHeight = log.getHeight();
     includesQuarantinedStores = true;
     nonce = UUID.randomUUID();
@@ -436,14 +422,14 @@ final class BlockRecovery {
       waitForOperators("under half of the participants have answered", "enough", unsettled);
     } else if (!log.isCurrent() && quarantineQueryHeight != log.getHeight()) {
       includeQuarantinedStores();
-    } else if (includesQuarantinedStores
-        && log.getHeight() > liveStoreHeight
-        && log.mayHaveLaterQuarantinedBlock()) {
+    } else if (includesQuarantinedStores && log.mayHaveLaterQuarantinedBlock()) {
       reportedOperators = List.of();
       waitForNodes(
           ("a before-restore-* of the chain is unreadable, or holds a block that was signed later"
-                  + " than the block of height=%d; repair it, or move the stores of the branch to"
-                  + " discard out of every data directory, and restore the chain again")
+                  + " than the block of height=%d; repair it or, if the nodes hold every block to"
+                  + " keep, move it out of the data directory, and restart the chain; if that height"
+                  + " is on a discarded branch, move that branch's stores out of every data directory,"
+                  + " and restore the chain again")
               .formatted(log.getHeight()));
     } else if (!skipsClocks && !isClockConfirmed()) {
       isWaitingForClocks = true;
@@ -488,7 +474,10 @@ final class BlockRecovery {
         "the chain signs nothing above height=%d until %s nodes of operators=%s have shown their newest blocks"
             .formatted(log.getHeight(), quantity, operators);
     if (!legacyOperators.isEmpty()) {
-      reason += "; " + legacyOperators + " run release 0.3.0, which does not show replaced stores";
+      reason +=
+          "; "
+              + legacyOperators
+              + " run release 0.3.0, which hides replaced stores, so upgrade them";
     }
     List<Integer> ahead =
         operators.stream().filter(id -> heights.getOrDefault(id, 0L) > log.getHeight()).toList();
