@@ -18,4 +18,4 @@ A batch with any other prefix commits the marker, a rejection under `deriveId(ro
 `ReservedIdTest`, `StatusFallbackTest` and `repeats.test.ts` check that rows and refunds keep their status.
 
 **Cost.** One more rejection per 65,536 rows of a batch whose id is a UUID other than version 7. Such a row of an earlier release has no marker, and so has the same debit as a plain payment.
-Its status by id is a conflict, as in 0.3.0; a repeat of its batch reports it. The status by id of a cancelled refund with such an id is a conflict too.
+[Its status by id is a conflict](bug-old-row-status-is-conflict.md), as in 0.3.0; a repeat of its batch reports it. The status by id of a cancelled refund with such an id is a conflict too.

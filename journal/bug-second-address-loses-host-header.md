@@ -19,6 +19,6 @@ If the JVM has `-Dsun.net.http.allowRestrictedHeaders=true`, as the launcher's d
 - The second sent no TLS server name for a host without a dot, and an absolute target with an underscore, which nginx refuses. Another tester found both.
 
 **Tests.** `JdkTransportTest`: the servers of its address tests require the name as `Host`, with and without TLS, in a default JVM. The plain case was an expected failure before the fix.
-The tester's script passes, and is the only check of the launcher's option.
+`everyAddressGetsTheHostNameIfTheJvmAllowsTheHeader` checks the launcher's option.
 
 **Cost.** Without TLS and that option, a proxy must accept an absolute target, as HTTP/1.1 requires. The chain and the nodes do. Such exchanges take only the TLS settings of a caller's own `HttpClient`.

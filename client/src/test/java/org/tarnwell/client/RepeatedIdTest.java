@@ -63,6 +63,17 @@ class RepeatedIdTest extends NetworkFixture {
   }
 
   @Test
+  void censoredCancelLeavesTheIdUnknownAndTheRequestExpired() {
+    source.chainHeight = 101;
+    replaceAnswers(Call.Submit.class, (_, _) -> createProblem(ProblemCode.OVERLOADED));
+    network.behaviors.put(0, _ -> createProblem(ProblemCode.OVERLOADED));
+    SignedRequest request = signPayment(100);
+    assertThat(client.getStatus(request.request()).join().status()).isEqualTo(Status.EXPIRED);
+    assertThat(client.sendRequest(request, Duration.ofSeconds(2)).join().status())
+        .isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
   void provesExpiryWhileACensorKeepsTheEscalationSlotsFull() {
     useKeyOnlyForReads();
     source.chainHeight = 101;

@@ -2,6 +2,7 @@ package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.math.BigInteger;
 import java.time.Duration;
@@ -152,6 +153,26 @@ class ReservedIdTest extends NetworkFixture {
   void rowOfAnUnnamedBatchWhoseIdHasTheFormOfARequestsIdHasAStatus() {
     UUID id = payRowWithRequestForm(wallet);
     assertThat(wallet.getStatus(id).join().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  /** Release 0.3.0 signs the same transfer, without a marker. */
+  @Test
+  void rowOfAnEarlierReleaseWhoseIdHasTheFormOfARequestsIdHasAStatus() {
+    UnaryOperator<UUID> deriveId = id -> RequestIds.deriveRowId(id, RECIPIENT, BigInteger.ZERO);
+    UUID id = deriveId.apply(findParentId(deriveId));
+    sendRawPayment(wallet, id, 5, "row");
+    Status status =
+        wallet
+            .getStatus(id)
+            .thenApply(RequestResult::status)
+            .exceptionally(
+                failure -> {
+                  assertThat(ClientException.hasCode(failure, ProblemCode.CONFLICT)).isTrue();
+                  return Status.UNKNOWN;
+                })
+            .join();
+    expectFailure(
+        "old-row-status-is-conflict", () -> assertThat(status).isEqualTo(Status.COMPLETED));
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -54,6 +55,32 @@ class JdkTransportTest {
   void reachesTheSecondAddressOfAHostName() throws IOException {
     HttpServer server = HttpServer.create(new InetSocketAddress(LISTENING, 0), 8);
     assertThat(fetchStatus(server, "http", "node.test", null, REFUSING, LISTENING)).isEqualTo(204);
+  }
+
+  @Test
+  void everyAddressGetsTheHostNameIfTheJvmAllowsTheHeader() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Dsun.net.http.allowRestrictedHeaders=true",
+                "-cp",
+                System.getProperty("java.class.path"),
+                StatusPrinter.class.getName())
+            .redirectErrorStream(true)
+            .start();
+    assertThat(process.inputReader().lines()).contains("node.test=204", "node_1=204");
+    assertThat(process.waitFor()).isZero();
+  }
+
+  /** Runs in its own JVM, because the JDK reads allowRestrictedHeaders once. */
+  static final class StatusPrinter {
+    public static void main(String[] args) throws IOException {
+      for (String host : List.of("node.test", "node_1")) {
+        HttpServer server = HttpServer.create(new InetSocketAddress(LISTENING, 0), 8);
+        System.out.println(
+            host + "=" + fetchStatus(server, "http", host, null, REFUSING, LISTENING));
+      }
+    }
   }
 
   @Test

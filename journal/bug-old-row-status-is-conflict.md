@@ -1,0 +1,13 @@
+# The status of a rare row that an earlier release paid is a conflict
+
+**Status:** open. No fix is possible.
+
+**Found by** an independent tester of the clients' fixes, on real processes.
+
+**How it shows.** Release 0.3.0 paid a batch whose id is a random UUID. One in 65,536 of its rows has an id of a payment request's form, and `wallet status` of that id exits with 1, as in 0.3.0.
+A repeat of the batch reports the row as paid.
+
+**Why no fix is possible.** The lookup gets only the id, and the ledger holds only a plain debit under it. The same is true of [a plain payment under an unpaid request's id](bug-plain-payment-under-request-id.md),
+for which `completed` is wrong. Answering `completed` for both was tried, and caused that bug. An error is the safer answer.
+
+**Test.** `ReservedIdTest.rowOfAnEarlierReleaseWhoseIdHasTheFormOfARequestsIdHasAStatus`, expected to fail.
