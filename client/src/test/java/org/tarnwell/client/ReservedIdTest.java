@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
