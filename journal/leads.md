@@ -30,6 +30,12 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | A timeout of `verifyReceipt` is reported as an invalid receipt | A paused chain, and a proxy's HTML pages with status 403, 404, 500 and 502. TypeScript threw `TimeoutError` or `unavailable`, and `receipt verify` said "timed out". |
 | The web page and the command line read a CSV file differently | 3 samples and 194 variants of them through both parsers. Both accepted the same 89 files with identical rows, and refused the other 108. |
 | `reviewBatch` times out beside another run | Only with a caller's timeout of a tenth of a block. |
+| 40 KB of zeros in an archive make a node replace its store | The read is `LedgerLog.replayIndex`, which rebuilds the index after a restart. The store was replaced after 1,800 payments and kept after 16,800. Balances were whole in every run. |
+| One late page makes `FetchPacer` defer a fast peer | Beside a paused peer, 1,100 updates took 0.8 to 1.4 s, and 0.8 s without one. That a page was late was not confirmed. |
+| Replaced stores of 0.1.0 or 0.2 | After a restore of every node, the ledgers and the chain wait for them, as the upgrade steps say. Nothing was lost. |
+| A replaced store is moved while its node runs; a restored newcomer has the last copy and no route to the chain | The ledger waited for the restart or the route, and kept every payment. |
+| A node dies between the two passes of the chain's recovery | The skip file needs another touch, which `/ready` says. No fork in 4 runs. |
+| The wait for an unreadable store, beside a dead member, a stopped chain or one node of 0.3.0 | It held in 9 runs. [Several such nodes](bug-released-members-ignore-unreadable-store.md) broke it. |
 
 ## Only read
 
@@ -42,10 +48,10 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 
 ## Not tried
 
-- Seen once, on a machine with a load of 185 on 32 cores: with one update lost everywhere and the members wiped, a ledger was stalled after several freezes, and a balance read timed out after 60 s.
-- Seen in 6 of 9 runs, before and after [the guards of background reads](bug-background-read-drops-store.md): a node replaced its store after 40 KB in the middle of a 500 KB archive were zeroed. The read was not identified; the replay of recent updates or of the index would explain it.
-- One very late page raises `FetchPacer`'s latency for all peers, which may defer a fast peer for up to 64 ticks.
-- Replaced stores of 0.1.0 or 0.2, one that is moved while the node runs, and a restored newcomer with the last copy and no route to the chain.
-- A delivery or a page of blocks over 1 MiB from a peer that the node does not know as a participant.
-- A node that dies between the two passes of the chain's recovery may need another touch of the skip file.
-- The wait for an unreadable replaced store, beside nodes of 0.3.0, a dead member or a stopped chain.
+- A resigned or convicted node as the only holder of a restored chain's blocks, and 16 MiB recovery answers from several nodes at once.
+- Several simultaneous vacancies among members that operate 8 ledgers.
+- A real `EIO` in a replaced store's log.
+- Statements over two gaps in the history, and the repeat of a batch with only `unknown` rows during a gap.
+- An expired prepared payment under the id of a payment request or of its attempt.
+- A caller's own `HttpClient` with an authenticator or cookies, at a name's later address.
+- Seen once: the review of a shortened batch showed the batch's own debit as a similar payment of an `unknown` row.
