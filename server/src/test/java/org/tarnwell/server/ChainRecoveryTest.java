@@ -449,6 +449,24 @@ class ChainRecoveryTest {
     requireWait(isKeptByChain ? "was signed later" : "[0, 1, 2] report later blocks");
   }
 
+  @Test
+  void longerLiveStoreDoesNotHideALaterBranchInAReplacedStore() throws Exception {
+    List<SignedBlock> discarded = List.copyOf(blocks);
+    quarantineNodeBlocks(signSecondBranch().subList(0, discarded.size() - 5));
+    blocks.addAll(discarded);
+    restoreChainOnEmptyDisk();
+    fixture.launchChain();
+    waitUntil(
+        "the chain signs or waits",
+        () ->
+            ServerFixture.readPath(fixture.chainPort, "/ready")
+                .matches("(?s).*( 200 OK|report later blocks).*"));
+    String response = ServerFixture.readPath(fixture.chainPort, "/ready");
+    expectFailure(
+        "longer-live-store-hides-later-branch",
+        () -> assertThat(response).doesNotContain(" 200 OK"));
+  }
+
   /** The runbook for a fork keeps the earlier branch here. */
   @Test
   void skipFileDiscardsALaterBranchInTheReplacedStoreOfANode() throws Exception {
