@@ -25,6 +25,8 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.chain.ChainView;
+import org.tarnwell.replication.chain.DiscardedBranches;
+import org.tarnwell.replication.chain.ForkEvidence;
 import org.tarnwell.replication.chain.TransactionSubmitter;
 import org.tarnwell.replication.context.CatchUpPacer;
 import org.tarnwell.replication.context.LeaderDirectory;
@@ -75,6 +77,7 @@ public final class Node implements NodeEvents {
   private final Rows rows;
   private final NodeHost host;
   private final ChainView chain;
+  private final DiscardedBranches discardedBranches;
   private final TransactionSubmitter submitter;
   private final LeaderDirectory leaders;
   private final NetworkClock clock;
@@ -106,6 +109,7 @@ public final class Node implements NodeEvents {
     this.rows = new Rows(store);
     this.host = host;
     this.chain = new ChainView(store, settings);
+    this.discardedBranches = new DiscardedBranches(store, chain);
     this.submitter = new TransactionSubmitter(settings, host, chain);
     submitter.setCapacityCheck(
         _ ->
@@ -196,6 +200,7 @@ public final class Node implements NodeEvents {
     List<EpochRecord> changed = new ArrayList<>();
     for (SignedBlock signed : blocks) {
       if (chain.applyBlock(signed)) {
+        submitter.getForkEvidence().onBlockApplied();
         signed.block().operators().forEach(host::updatePeer);
 
         changed.addAll(signed.block().epochs());
@@ -245,13 +250,15 @@ public final class Node implements NodeEvents {
   }
 
   private @Nullable NodeContext findContext() {
-    if (context == null && lostStateHeight != UNKNOWN_HEIGHT) {
+    if (context == null
+        && lostStateHeight != UNKNOWN_HEIGHT
+        && discardedBranches.canCompareStores()) {
       for (OperatorRecord operator : chain.listOperators()) {
         if (operator.key().equals(settings.signer().getPublicKey())) {
           context =
               new NodeContext(
                   settings,
-                  store,
+                  discardedBranches.createFilteredStore(host, submitter.getForkEvidence()),
                   host,
                   chain,
                   submitter,
@@ -353,6 +360,13 @@ public final class Node implements NodeEvents {
 
   @Override
   public void onPeerMessage(int peer, PeerMessage message) {
+    if (message instanceof PeerMessage.Blocks blocks
+        && blocks.ledger() == ForkEvidence.COMPARE_ONLY) {
+      if (blocks.blocks().size() == 1) {
+        submitter.getForkEvidence().compareBlock(peer, blocks.blocks().getFirst());
+      }
+      return;
+    }
     Replica replica = replicas.get(message.ledger());
     if (context == null || requests == null || requests.handleRequest(peer, message, replica)) {
       return;
@@ -423,7 +437,7 @@ public final class Node implements NodeEvents {
 
   @Override
   public NodeQueries getQueries() {
-    return new NodeInspector(chain, replicas::get);
+    return new NodeInspector(chain, submitter.getForkEvidence(), replicas::get);
   }
 
   @Override
@@ -440,6 +454,6 @@ public final class Node implements NodeEvents {
         chain.getHeight(),
         current,
         former,
-        lostStateHeight == UNKNOWN_HEIGHT);
+        lostStateHeight == UNKNOWN_HEIGHT || !discardedBranches.canCompareStores());
   }
 }

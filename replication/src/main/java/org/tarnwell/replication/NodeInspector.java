@@ -11,12 +11,14 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.replication.chain.ChainView;
+import org.tarnwell.replication.chain.ForkEvidence;
 import org.tarnwell.replication.host.NodeQueries;
 import org.tarnwell.replication.host.NodeQueries.ReadAccess;
 import org.tarnwell.replication.replica.Replica;
 
 /** Answers a host's queries from a node's chain view and the heads of its ledgers. */
-record NodeInspector(ChainView chain, IntFunction<@Nullable Replica> replicas)
+record NodeInspector(
+    ChainView chain, ForkEvidence forkEvidence, IntFunction<@Nullable Replica> replicas)
     implements NodeQueries {
   @Override
   public ReadAccess getReadAccess(int ledger, PublicKey wallet, PublicKey key) {
@@ -41,6 +43,11 @@ record NodeInspector(ChainView chain, IntFunction<@Nullable Replica> replicas)
   @Override
   public List<SignedBlock> listBlocks(long fromHeight) {
     return chain.listBlocks(fromHeight);
+  }
+
+  @Override
+  public long getPeerForkHeight() {
+    return forkEvidence.getPeerForkHeight();
   }
 
   @Override

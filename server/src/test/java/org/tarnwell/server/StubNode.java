@@ -145,6 +145,11 @@ final class StubNode implements NodeEvents, NodeQueries {
   }
 
   @Override
+  public long getPeerForkHeight() {
+    return 0;
+  }
+
+  @Override
   public long getForkHeight() {
     return forkHeight;
   }

@@ -106,7 +106,7 @@ public final class QuarantinedBlocks {
     return height;
   }
 
-  private static <T> @Nullable T findRow(Store store, Class<T> type, byte[] key) {
+  static <T> @Nullable T findRow(Store store, Class<T> type, byte[] key) {
     try {
       return new Rows(store).findRow(type, key);
     } catch (MalformedException _) {

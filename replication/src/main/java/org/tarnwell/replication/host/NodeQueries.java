@@ -34,6 +34,9 @@ public interface NodeQueries {
   /** Returns the height at which the chain signed a block of another branch, or 0. */
   long getForkHeight();
 
+  /** Returns the height of another branch's block that a peer has recently shown, or 0. */
+  long getPeerForkHeight();
+
   /** Returns the credential of the transfer that the update of header refused, if it is stored. */
   Credential.@Nullable Payment findRefusedPayment(Header header, Result.Refusal refusal);
 }

@@ -25,6 +25,7 @@ final class ChainFollower {
   private final RocksStore store;
   private final RecoveryResponder responder;
   private boolean connected;
+  private boolean hasLoggedPeerFork;
   private @Nullable String fork;
   private @Nullable Runnable onFirstTip;
   private int retryMs = MIN_RETRY_MS;
@@ -53,6 +54,17 @@ final class ChainFollower {
   /** Returns how the chain contradicts the blocks that the node holds, or null. */
   @Nullable String findFork() {
     return fork;
+  }
+
+  /**
+   * Returns how a peer's block contradicts the node's, or null. Any peer can repeat a block of a
+   * repaired fork, so this must not stop the node's transactions.
+   */
+  @Nullable String findPeerFork() {
+    long height = node.getQueries().getPeerForkHeight();
+    return height == 0
+        ? null
+        : "a peer holds another block at height=" + height + " that the chain's key has signed";
   }
 
   void startPolling(Runnable onFirstTip) {
@@ -132,6 +144,11 @@ final class ChainFollower {
       Log.logWarning("chain_fork", next);
     }
     fork = next;
+    String peerFork = findPeerFork();
+    if (peerFork != null && !hasLoggedPeerFork) {
+      Log.logWarning("chain_fork", peerFork);
+    }
+    hasLoggedPeerFork = peerFork != null;
   }
 
   private void pollLater() {

@@ -71,6 +71,8 @@ final class NodeCondition {
           Problem.CHAIN_FORK,
           follower.findFork()
               + "; the node ignores the chain until its operator restarts it from its newest data");
+    } else if (follower.findPeerFork() != null) {
+      problems.put(Problem.CHAIN_FORK, follower.findPeerFork());
     }
     if (!follower.isConnected()) {
       problems.put(

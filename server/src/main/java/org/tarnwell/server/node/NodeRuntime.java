@@ -73,6 +73,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   private final AccountReader accountReader;
   private final NodeEvents node;
   private final RecoveryBlocks recoveryBlocks;
+  private final TipAnnouncer tipAnnouncer;
   private final ChainFollower follower;
   private final CallQueue calls;
   private final SocketThreads apiThreads;
@@ -117,6 +118,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     this.accountReader = new AccountReader(connector, settings);
     this.node = factory.createNode(settings, store, this);
     this.recoveryBlocks = new RecoveryBlocks(node, store);
+    this.tipAnnouncer = new TipAnnouncer(node, transport, settings.network().blockIntervalMs());
     this.follower =
         new ChainFollower(
             loop,
@@ -334,6 +336,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
 
   @Override
   public void sendMessage(int peer, PeerMessage message) {
+    tipAnnouncer.announceTip(peer, message, getTimeMicros());
     transport.sendMessage(peer, message);
   }
 
@@ -417,6 +420,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
 
   @Override
   public void onPeerReset(int peer) {
+    tipAnnouncer.onPeerReset(peer);
     node.onPeerReset(peer);
   }
 

@@ -1,6 +1,7 @@
 package org.tarnwell.server.peer;
 
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.replication.chain.ForkEvidence;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
@@ -16,6 +17,7 @@ record MessageFrame(byte[] bytes, boolean isExtension) {
             PeerConnection.MESSAGE, Encoding.encodeValue(PeerMessage.class, message)),
         message instanceof PeerMessage.RelayRedemption
             || message instanceof PeerMessage.SilenceCount
+            || message.ledger() == ForkEvidence.COMPARE_ONLY
             || endsLegacyWait(message));
   }
 

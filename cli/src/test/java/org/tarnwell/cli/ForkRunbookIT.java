@@ -1,0 +1,236 @@
+package org.tarnwell.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.cluster.FileTrees;
+import org.tarnwell.cli.cluster.ManagedProcess;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.OperatorRecord;
+
+/** Forks the chain by a wrong use of the skip file, and follows TarnwellChainFork. */
+class ForkRunbookIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  /** Every participant of ledger 0 is on the discarded branch. */
+  @Test
+  void committedDepositOfTheDiscardedBranchIsNotCredited() throws Exception {
+    try (TestCluster cluster = startCluster(9)) {
+      List<ManagedProcess> discarded = listNodes(cluster, 0, 4);
+      List<ManagedProcess> kept = listNodes(cluster, 4, 9);
+      Path key = prepareWalletAndBackup(cluster);
+      Path payeeKey = directory.resolve("payee.key");
+      String payee = cluster.createWallet(payeeKey, 0);
+      double prefixHeight = readHeight(discarded.get(1));
+      stopNodes(kept);
+      cluster.runWallet("deposit", key, "--amount", 40).requireSuccess();
+      assertThat(cluster.getBalance(key)).isEqualTo("940");
+      cluster.runWallet("pay", key, "--to", payee, "--amount", 30).requireSuccess();
+      forkChain(cluster, discarded, kept);
+
+      followRunbook(cluster, discarded);
+      for (ManagedProcess member : discarded.subList(1, 4)) {
+        waitUntil(
+            "a wait of " + member.getName(), () -> hasLedgerEvent(member, "recovery_waiting"));
+        assertThat(hasLedgerEvent(member, "discarded_branch")).isTrue();
+        waitUntil(
+            "height=" + prefixHeight + " on " + member.getName(),
+            () -> readHeight(member) >= prefixHeight);
+      }
+      stopNodes(discarded);
+      for (ManagedProcess node : discarded) {
+        Files.move(getReplacedStore(node), node.getFiles().directory().resolve("discarded"));
+        node.startProcess();
+      }
+
+      assertRecovered(cluster, key);
+      String payeeBalance = cluster.getBalance(payeeKey);
+      expectFailure(
+          "discarded-branch-loses-payments", () -> assertThat(payeeBalance).isEqualTo("30"));
+    }
+  }
+
+  /** Only the operator of ledger 0 is on the discarded branch. */
+  @Test
+  void keptBranchReportsTheForkUntilItIsRepaired() throws Exception {
+    try (TestCluster cluster = startCluster(4)) {
+      List<ManagedProcess> discarded = listNodes(cluster, 0, 1);
+      List<ManagedProcess> kept = listNodes(cluster, 1, 4);
+      Path key = prepareWalletAndBackup(cluster);
+      stopNodes(kept);
+      double stopHeight = readMetric(discarded.getFirst(), "tarnwell_chain_height ");
+      waitUntil(
+          "3 more blocks",
+          () -> readMetric(discarded.getFirst(), "tarnwell_chain_height ") >= stopHeight + 3);
+      forkChain(cluster, discarded, kept);
+      for (ManagedProcess member : kept) {
+        waitForForkAlert(member);
+      }
+
+      followRunbook(cluster, discarded);
+
+      assertRecovered(cluster, key);
+      for (ManagedProcess member : kept) {
+        waitUntil(
+            "the alert's end", () -> fetchText(member, "/metrics").contains("\"chain_fork\"} 0"));
+      }
+    }
+  }
+
+  private TestCluster startCluster(int operatorCount) throws Exception {
+    return TestCluster.startCluster(
+        directory,
+        ClusterSpec.createSpec(operatorCount, 3).withBlockIntervalMs(1000).withSilenceBlocks(300));
+  }
+
+  private static List<ManagedProcess> listNodes(TestCluster cluster, int fromId, int toId) {
+    return IntStream.range(fromId, toId).mapToObj(cluster.processes::getNode).toList();
+  }
+
+  /** Returns the key of a wallet with 900, whose chain account holds 100. */
+  private Path prepareWalletAndBackup(TestCluster cluster) throws Exception {
+    Path key = directory.resolve("wallet.key");
+    cluster.createFundedWallet(key, 0, 1000);
+    cluster.runWallet("withdraw", key, "--amount", 100).requireSuccess();
+    runChain(cluster, "backup", "--output", directory.resolve("chain.zip"));
+    return key;
+  }
+
+  private static void runChain(TestCluster cluster, String command, Object... options)
+      throws Exception {
+    Path config = cluster.processes.getChain().getFiles().getConfigFile();
+    cluster.runJoined(List.of("chain", command, "--config", config), options).requireSuccess();
+  }
+
+  private static void stopNodes(List<ManagedProcess> nodes) throws Exception {
+    for (ManagedProcess node : nodes) {
+      node.stopProcess();
+    }
+  }
+
+  private void forkChain(
+      TestCluster cluster, List<ManagedProcess> discarded, List<ManagedProcess> kept)
+      throws Exception {
+    ManagedProcess chain = cluster.processes.getChain();
+    chain.stopProcess();
+    stopNodes(discarded);
+    FileTrees.deleteTree(chain.getFiles().getDataDirectory().resolve("store"));
+    runChain(cluster, "restore", directory.resolve("chain.zip"));
+    for (ManagedProcess node : kept) {
+      node.startProcess();
+    }
+    chain.startProcess();
+    String awaited = "operators=" + IntStream.range(0, discarded.size()).boxed().toList();
+    waitUntil(awaited, () -> fetchText(chain, "/ready").contains(awaited));
+    Files.createFile(chain.getFiles().getDataDirectory().resolve("skip-unreachable-nodes"));
+    waitUntil("the chain's readiness", () -> fetchText(chain, "/ready").startsWith("200"));
+    for (ManagedProcess node : discarded) {
+      node.startProcess();
+    }
+    for (ManagedProcess node : discarded) {
+      waitUntil(
+          "a fork on " + node.getName(),
+          () -> fetchText(node, "/ready").contains("is not the child"));
+    }
+  }
+
+  /** Steps 1, 3 and 4. */
+  private void followRunbook(TestCluster cluster, List<ManagedProcess> discarded) throws Exception {
+    cluster.processes.getChain().stopProcess();
+    stopNodes(discarded);
+    for (ManagedProcess node : discarded) {
+      Files.move(node.getFiles().getDataDirectory().resolve("store"), getReplacedStore(node));
+      node.startProcess();
+    }
+    runChain(cluster, "restore", directory.resolve("chain.zip"));
+    ManagedProcess chain = cluster.processes.getChain();
+    chain.startProcess();
+    waitUntil("the chain's readiness", () -> fetchText(chain, "/ready").startsWith("200"));
+  }
+
+  private static Path getReplacedStore(ManagedProcess node) {
+    return node.getFiles().getDataDirectory().resolve("store-corrupt-1");
+  }
+
+  private static void assertRecovered(TestCluster cluster, Path key) throws Exception {
+    CommandRun balance =
+        TestCluster.waitUntil(
+            () -> cluster.runWallet("balance", key, "--timeout", "5s"), run -> run.exitCode() == 0);
+    assertThat(balance.getString("balance")).isEqualTo("900");
+    assertThat(cluster.runWallet("account", key).getString("balance")).isEqualTo("100");
+    try (NetworkClient client = cluster.openClient()) {
+      assertThat(TestCluster.listBlocks(client))
+          .flatExtracting(Block::operators)
+          .noneMatch(OperatorRecord::convicted);
+    }
+  }
+
+  private static double readHeight(ManagedProcess node) throws InterruptedException {
+    return readMetric(node, "tarnwell_replica_certified_height{ledger=\"0\"} ");
+  }
+
+  private static double readMetric(ManagedProcess node, String prefix) throws InterruptedException {
+    return fetchText(node, "/metrics")
+        .lines()
+        .filter(line -> line.startsWith(prefix))
+        .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void waitForForkAlert(ManagedProcess node) throws Exception {
+    waitUntil(
+        "chain_fork on " + node.getName(),
+        () -> fetchText(node, "/metrics").contains("\"chain_fork\"} 1"));
+  }
+
+  private static boolean hasLedgerEvent(ManagedProcess node, String event) {
+    return contentOf(node.getFiles().getLogFile().toFile())
+        .lines()
+        .anyMatch(line -> isLedgerEvent(line, event));
+  }
+
+  private static boolean isLedgerEvent(String line, String event) {
+    return line.contains(event) && line.contains("\"ledger\":0");
+  }
+
+  /** Returns the status code and the body, or an empty string if the connection fails. */
+  private static String fetchText(ManagedProcess process, String path) throws InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(process.getUrl() + path))
+            .timeout(TestCluster.TIMEOUT)
+            .build();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+      return response.statusCode() + " " + response.body();
+    } catch (IOException _) {
+      return "";
+    }
+  }
+
+  private static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    Instant deadline = Instant.now().plus(TestCluster.TIMEOUT);
+    while (!condition.call()) {
+      assertThat(Instant.now()).as("timeout while waiting for %s", description).isBefore(deadline);
+      Thread.sleep(250);
+    }
+  }
+}
