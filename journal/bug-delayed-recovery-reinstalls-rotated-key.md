@@ -23,7 +23,7 @@ These options for clients were examined, and not built:
 | Recover to a temporary key, which checks the history and rotates to A | An interrupted or delayed recovery leaves a signing key that nobody has stored. |
 | Derive a rotation's id from A, and let a recovery use up that id first | A permanent gap refuses derived ids, so [no key could be replaced](bug-gap-blocks-first-rotation.md) after one. |
 
-**Cost.** One index entry per rotation. Rotations that 0.3.0 indexed have none. TypeScript reports the refused recovery as `unknown`, with the refusal as its cause; Java fails with `UNAUTHORIZED`.
+**Cost.** One index entry per rotation. Rotations that 0.3.0 indexed have none. The caller of a refused recovery [waits for its expiry](bug-refused-recovery-applies.md).
 
 **Tests.** "a delayed recovery does not reinstall a key that the signing key has installed and replaced" in `sdk-typescript/test/key-sequences.test.ts` failed before the fix, on real processes. `CallScenariosTest` covers a restart, an escalated recovery and the thief.
 `CallScenariosTest.forwardedRecoveryDoesNotReinstallAReplacedKey` is marked as expected to fail.

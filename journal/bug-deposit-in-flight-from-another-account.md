@@ -17,6 +17,6 @@ The client's wait of 63 blocks, its search before a deposit and its check before
 **Failed attempts.** Waiting for later keys' accounts [let a thief empty the stolen key's account](bug-deposit-from-stolen-account-waits-63-blocks.md).
 
 **Cost.** Two payers cannot use one id for one wallet, and whoever can predict an id can use it up by a deposit into that wallet. The refused payer keeps its money, and needs a new id.
-A deposit with a chosen id is refused at a chain of 0.3.0. A repeat from an account that lacks the amount is refused until the first order has applied.
+A deposit with a chosen id is refused at a chain of 0.3.0. A repeat from an account that lacks the amount is refused until the first order [is queued](bug-queued-deposit-repeat-exits-1.md).
 
 **Tests.** `WalletRepeatIT.depositInFlightAppliesOnceAlthoughItsRepeatNamesAReplacedKey` failed before the fix. `DepositIdTest` covers two queued orders, a restart and an older block with both deposits.

@@ -210,19 +210,17 @@ export class RequestSender {
           if (hasProblemCode(error, "expired") || chain.clock.getHeight(this.#ledger) > expiry)
             startExpiryCheck();
         };
-        const handleUnauthorized = (error: unknown) => {
+        const handleUnauthorized = () => {
           const signer = signed.signer ?? parseAddress(this.#address).key;
           if (signer !== this.#publicKey && this.#canCancel && action.kind !== "open")
             resolve(undefined);
-          // A recovery to a replaced key is refused although its signer has access.
-          else if (!this.#canCancel && action.kind === "set_signing_key") reject(error);
           // The check fails if this key has no access.
           else startExpiryCheck();
         };
         dispatcher
           .sendUntilVerified({ ...specification, finalCodes: ["unauthorized"], onFailure }, signal)
           .then(resolve, (error) =>
-            hasProblemCode(error, "unauthorized") ? handleUnauthorized(error) : reject(error),
+            hasProblemCode(error, "unauthorized") ? handleUnauthorized() : reject(error),
           );
       });
     });

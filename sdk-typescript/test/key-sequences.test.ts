@@ -109,7 +109,8 @@ async function checkSequence(steps: (typeof SEQUENCES)[number], ledger: number):
         const outcome = await call;
         if (isRecovery && installedKeys.has(key) && key !== currentKey) {
           assert.ok(
-            outcome === "unknown" || outcome === "conflict" || recoveryCount > earlierRecoveryCount,
+            ["expired", "unknown", "conflict"].includes(outcome) ||
+              recoveryCount > earlierRecoveryCount,
             message,
           );
         } else if (isRecovery ? recoveryCount === earlierRecoveryCount : signerKey === currentKey) {
@@ -156,8 +157,10 @@ test("a delayed recovery does not reinstall a key that the signing key has insta
       return fetch(url, init);
     },
   });
-  const result = await new Wallet(slowClient, expectedRecoveryKey).rotateKey(replacedKey);
-  assert.match(`${result.status === "unknown" && result.cause}`, /recover to a new key/);
+  const result = await new Wallet(slowClient, expectedRecoveryKey).rotateKey(replacedKey, {
+    timeoutMs: 180_000,
+  });
+  assert.equal(result.status, "expired");
   assert.deepEqual(await rotations, ["completed", "completed"]);
   const { keys } = await new Wallet(client, expectedRecoveryKey).getHistory({ limit: 0 });
   assert.equal(keys.signingKey, getKeyInfo(currentKey).publicKey);

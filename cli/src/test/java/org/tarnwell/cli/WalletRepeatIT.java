@@ -39,6 +39,8 @@ import org.tarnwell.client.transport.JdkTransport;
 import org.tarnwell.client.transport.Transport;
 import org.tarnwell.protocol.api.Batch;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.wallet.AccountAddress;
@@ -837,6 +839,38 @@ class WalletRepeatIT {
       assertThat(cluster.getBalance(second)).isEqualTo("" + (OPENING_BALANCE - 100));
       assertThat(cluster.runWallet("account", payer).getString("balance")).isEqualTo("100");
     }
+  }
+
+  @Test
+  void depositRepeatFindsItsOrderAfterAStrangersOrderOfAnEarlierRelease() throws Exception {
+    cluster.runWallet("withdraw", payer, "--amount", 100).requireSuccess();
+    UUID id = UUID.randomUUID();
+    cluster.runWallet("deposit", payer, "--amount", 100, "--id", id).requireSuccess();
+    Path second = recoverWallet("second.key");
+    for (int amount : List.of(5, 100)) {
+      var first =
+          new ChainFact.OrderStatus(
+              1,
+              KeyFiles.readPublicPart(payee).publicKey(),
+              id,
+              1,
+              new AccountOrder.Deposit(Address.parseAddress(payerAddress), amount));
+      try (NetworkClient client = new FirstDepositTransport(cluster, first).openClient()) {
+        Wallet wallet = client.loadWallet(second);
+        assertThat(wallet.depositFunds(id, wallet.getSigner(), 100).join().balance())
+            .isEqualTo(OPENING_BALANCE);
+        assertThatThrownBy(wallet.depositFunds(id, wallet.getSigner(), 5)::join)
+            .hasMessageContaining("has already deposited amount=100");
+      }
+    }
+  }
+
+  @Test
+  void refusalOfAnUnfundedDepositNamesItsId() throws Exception {
+    UUID id = UUID.randomUUID();
+    cluster
+        .runWallet("deposit", payer, "--amount", 100, "--id", id)
+        .requireFailure("an earlier call with id=" + id);
   }
 
   @Test

@@ -16,7 +16,7 @@ import org.tarnwell.protocol.wallet.EntryType;
 
 /** Implements {@link Wallet#depositFunds(UUID, Signer, long)}. Blocks a virtual thread. */
 record DepositSender(NetworkClient client, WalletReader wallet) {
-  private record AppliedOrder(PublicKey account, long height) {}
+  private record AppliedOrder(PublicKey account, long height, long amount) {}
 
   /**
    * Returns the DEPOSIT entry of id.
@@ -32,16 +32,13 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
       WalletView state = readNewestEntries(0, deadlineNs);
       AccountOrder.Deposit deposit = new AccountOrder.Deposit(wallet.address(), amount);
       PublicKey key = account.getPublicKey();
-      AppliedOrder order = applyDeposit(id, isNewId, account, deposit, deadlineNs);
+      AppliedOrder first = applyDeposit(id, isNewId, account, deposit, deadlineNs);
       isOrderApplied = true;
-      if (!order.account.equals(key)) {
-        // Each page has its own timeout, or no repeat could finish in a long history.
-        long scanStartNs = System.nanoTime();
-        if (!areSigningKeys(List.of(key, order.account), state)) {
-          throw createConflict(id, order.account, amount);
-        }
-        deadlineNs += System.nanoTime() - scanStartNs;
-      }
+      // Each page has its own timeout, or no repeat could finish in a long history.
+      long scanStartNs = System.nanoTime();
+      AppliedOrder order =
+          first.account.equals(key) ? first : requireOwnOrder(id, key, amount, first, state);
+      deadlineNs += System.nanoTime() - scanStartNs;
       Predicate<Result.WalletEntry> isDeposit =
           entry ->
               entry.type() == EntryType.DEPOSIT
@@ -89,8 +86,17 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
     }
     try {
       return new AppliedOrder(
-          account.getPublicKey(), chain.applyOrder(id, account, deposit, deadlineNs));
+          account.getPublicKey(),
+          chain.applyOrder(id, account, deposit, deadlineNs),
+          deposit.amount());
     } catch (ClientException exception) {
+      if (!isNewId && exception.getCode() == ProblemCode.INVALID_TRANSACTION) {
+        // The chain cannot see an earlier call's order that is still in flight.
+        throw new ClientException(
+            exception.getCode(),
+            "%s; an earlier call with id=%s may still be credited, so keep that id"
+                .formatted(exception.getMessage(), id));
+      }
       if (exception.getCode() != ProblemCode.CONFLICT) {
         throw exception;
       }
@@ -100,10 +106,7 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
           || first.account().equals(account.getPublicKey())) {
         throw exception;
       }
-      if (!applied.equals(deposit)) {
-        throw createConflict(id, first.account(), applied.amount());
-      }
-      return new AppliedOrder(first.account(), first.appliedAt());
+      return new AppliedOrder(first.account(), first.appliedAt(), applied.amount());
     }
   }
 
@@ -122,11 +125,36 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
     }
   }
 
-  /** Returns whether each of keys is or was the wallet's signing key. */
-  private boolean areSigningKeys(List<PublicKey> keys, WalletView view)
+  /**
+   * Returns the order of another signing key that the deposit from account repeats, or throws
+   * CONFLICT. It may follow first, because release 0.3.0 applied an id once per account.
+   */
+  private AppliedOrder requireOwnOrder(
+      UUID id, PublicKey account, long amount, AppliedOrder first, WalletView view)
       throws InterruptedException {
-    return List.of(wallet.address().key(), view.state().getKeys().signingKey()).containsAll(keys)
-        || SigningKeyHistory.readHistory(client, wallet).getKeys().containsAll(keys);
+    if (first.amount == amount
+        && List.of(wallet.address().key(), view.state().getKeys().signingKey())
+            .containsAll(List.of(account, first.account))) {
+      return first;
+    }
+    ChainClient chain = client.getChain();
+    List<PublicKey> keys = SigningKeyHistory.readHistory(client, wallet).getKeys();
+    AppliedOrder conflicting = first;
+    if (keys.contains(account)) {
+      for (PublicKey key : keys) {
+        ChainFact.OrderStatus status =
+            chain.retryQuery(() -> chain.getOrderStatus(key, id), client.computeDeadlineNs());
+        if (status.instruction() instanceof AccountOrder.Deposit applied
+            && applied.wallet().equals(wallet.address())) {
+          AppliedOrder order = new AppliedOrder(key, status.appliedAt(), applied.amount());
+          if (order.amount == amount) {
+            return order;
+          }
+          conflicting = order;
+        }
+      }
+    }
+    throw createConflict(id, conflicting.account, conflicting.amount);
   }
 
   private static ClientException createConflict(UUID id, PublicKey account, long amount) {

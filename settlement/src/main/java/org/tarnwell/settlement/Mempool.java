@@ -14,6 +14,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
@@ -78,7 +80,15 @@ final class Mempool {
         queued == null
             ? transaction
             : Deduplication.mergeTransactions(queued.transaction(), transaction);
-    Effect effect = prepareEffect(merged);
+    Effect effect;
+    try {
+      effect = prepareEffect(merged);
+    } catch (RefusedException refusal) {
+      if (merged instanceof Transaction.SubmitOrder submission) {
+        requireNoQueuedDeposit(submission.order());
+      }
+      throw refusal;
+    }
     if (effect == null) {
       return;
     }
@@ -98,6 +108,25 @@ final class Mempool {
               + MAX_ENTRIES_PER_PRIORITY
               + " earlier transactions of priority="
               + effect.priority());
+    }
+  }
+
+  /** A deposit's refusal is not final while another account's order can deposit its id. */
+  private void requireNoQueuedDeposit(OrderRequest order) {
+    if (!(order.instruction() instanceof AccountOrder.Deposit deposit)) {
+      return;
+    }
+    for (Queued entry : entries.values()) {
+      if (entry.transaction() instanceof Transaction.SubmitOrder(OrderRequest queued, _)
+          && queued.id().equals(order.id())
+          && !queued.account().equals(order.account())
+          && queued.instruction() instanceof AccountOrder.Deposit queuedDeposit
+          && queuedDeposit.wallet().equals(deposit.wallet())) {
+        throw new RefusedException(
+            ProblemCode.UNAVAILABLE,
+            "another account's deposit of id=%s into wallet=%s is queued"
+                .formatted(order.id(), deposit.wallet()));
+      }
     }
   }
 

@@ -40,6 +40,18 @@ class DepositIdTest {
   }
 
   @Test
+  void refusesAnUnfundedRepeatFinallyOnlyWhileNoDepositIsQueued() {
+    Transaction repeat = createDeposit(51, wallet, 40);
+    assertThat(network.submitInvalid(repeat)).isEqualTo(ProblemCode.INVALID_TRANSACTION);
+    network.submitValid(createDeposit(1, wallet, 40));
+    assertThat(network.submitInvalid(repeat)).isEqualTo(ProblemCode.UNAVAILABLE);
+    assertThat(network.submitInvalid(createDeposit(51, new Address(1, wallet.key()), 40)))
+        .isEqualTo(ProblemCode.INVALID_TRANSACTION);
+    network.createBlock();
+    assertThat(network.submitInvalid(repeat)).isEqualTo(ProblemCode.CONFLICT);
+  }
+
+  @Test
   void refusesOnlyTheSameWalletsIdAfterARestart() {
     network.commitTransactions(createDeposit(1, wallet, 40));
     network.chain = network.restoreChain();

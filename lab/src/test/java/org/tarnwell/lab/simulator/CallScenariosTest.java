@@ -323,13 +323,23 @@ class CallScenariosTest {
     scenario.faults.healAll();
     scenario.simulation.runBlocks(2);
 
-    assertProblem(callNode(0, submit), ProblemCode.UNAUTHORIZED);
+    assertProblem(callNode(0, submit), ProblemCode.UNAVAILABLE);
     List<List<Answer>> answers =
         scenario.listMembers().stream().map(member -> escalateCall(member, submit)).toList();
     scenario.simulation.runBlocks(5);
 
-    answers.forEach(answer -> assertProblem(answer.getFirst(), ProblemCode.UNAUTHORIZED));
+    answers.forEach(answer -> assertProblem(answer.getFirst(), ProblemCode.UNAVAILABLE));
     assertThat(scenario.getEpoch().epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void recoveryToAReplacedKeyIsRefusedFinallyOnlyAfterItsExpiry() {
+    Call submit = new Call.Submit(signRecoveryToStranger());
+    installAndReplaceStranger();
+    assertThat(((Answer.Problem) callNode(0, submit)).code().isRetryable()).isTrue();
+
+    scenario.simulation.runBlocks(Limits.MAX_EXPIRY_BLOCKS + 5);
+    assertProblem(callNode(0, submit), ProblemCode.EXPIRED);
   }
 
   @Test

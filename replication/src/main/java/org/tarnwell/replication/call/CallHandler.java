@@ -413,9 +413,11 @@ public final class CallHandler {
       return createUnavailable("this node is fetching the history of ledger=" + log.getLedgerId());
     }
     // The leader still includes one that a member forwards, or older members would accuse it.
-    if (location == null && log.isObsoleteRecovery(signed)) {
-      return Answer.Problem.createProblem(
-          ProblemCode.UNAUTHORIZED,
+    // So the refusal is not final before the expiry.
+    if (location == null
+        && log.isObsoleteRecovery(signed)
+        && checkRequest(signed) != Admission.EXPIRED) {
+      return createUnavailable(
           "the recovery's key has been replaced as the signing key of wallet=%s; recover to a new key"
               .formatted(signed.request().wallet()));
     }
