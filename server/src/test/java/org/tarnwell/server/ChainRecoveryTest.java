@@ -456,15 +456,7 @@ class ChainRecoveryTest {
     blocks.addAll(discarded);
     restoreChainOnEmptyDisk();
     fixture.launchChain();
-    waitUntil(
-        "the chain signs or waits",
-        () ->
-            ServerFixture.readPath(fixture.chainPort, "/ready")
-                .matches("(?s).*( 200 OK|report later blocks).*"));
-    String response = ServerFixture.readPath(fixture.chainPort, "/ready");
-    expectFailure(
-        "longer-live-store-hides-later-branch",
-        () -> assertThat(response).doesNotContain(" 200 OK"));
+    requireWait("[0, 1, 2] report later blocks");
   }
 
   /** The runbook for a fork keeps the earlier branch here. */

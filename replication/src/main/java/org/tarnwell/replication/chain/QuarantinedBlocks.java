@@ -30,6 +30,8 @@ public final class QuarantinedBlocks {
     for (Store store : liveStore.listQuarantinedStores()) {
       maxHeight = Math.max(maxHeight, findTipHeight(store, liveHeight));
       latestTimestampMs = Math.max(latestTimestampMs, readTipTimestampMs(store, liveHeight));
+      // A later branch may end below the live store's height.
+      latestTimestampMs = Math.max(latestTimestampMs, readTipTimestampMs(store, 0));
       isAnyTipUnknown |= store.mayHaveLostWrite(ChainView.createTipKey());
     }
   }
@@ -50,15 +52,15 @@ public final class QuarantinedBlocks {
    * @param liveHeight the live store's newest block; once that has caught up, no store is opened
    */
   public BlockPage readPage(long fromHeight, Hash parent, long maxTimestampMs, long liveHeight) {
-    long tipHeight = isAnyTipUnknown ? Math.max(liveHeight, fromHeight) : liveHeight;
+    long tipHeight =
+        isAnyTipUnknown || latestTimestampMs > maxTimestampMs
+            ? Math.max(liveHeight, fromHeight)
+            : liveHeight;
     List<SignedBlock> selectedBlocks = List.of();
     long selectedTimestampMs = -1;
-    if (maxHeight > liveHeight && (maxHeight >= fromHeight || latestTimestampMs > maxTimestampMs)) {
+    if (maxHeight > liveHeight && maxHeight >= fromHeight) {
       for (Store store : liveStore.listQuarantinedStores()) {
         long timestampMs = readTipTimestampMs(store, liveHeight);
-        if (timestampMs > maxTimestampMs) {
-          tipHeight = Math.max(tipHeight, fromHeight);
-        }
         List<SignedBlock> blocks = listBlocks(store, fromHeight);
         if (fromHeight > 1
             && !blocks.isEmpty()
