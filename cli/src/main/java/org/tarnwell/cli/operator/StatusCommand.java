@@ -136,7 +136,7 @@ final class StatusCommand extends NetworkSubcommand {
     for (NodeStatus.ReplicaStatus replica : node.replicas()) {
       if (replica.health() == Health.STALLED) {
         problems.add(
-            "ledger=%d is stalled with %d voting members; start its participants, and any operators that the log event recovery_waiting names"
+            "ledger=%d is stalled with %d voting members; start its participants, and any operators that the log event recovery_waiting or base_waiting names"
                 .formatted(replica.ledger(), replica.votingMemberCount()));
       }
       if (replica.phase() == NodeStatus.Phase.AMNESIA) {

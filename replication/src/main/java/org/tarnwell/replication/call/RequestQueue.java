@@ -16,6 +16,7 @@ import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.channel.DivergedChannels;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerHead;
@@ -36,6 +37,7 @@ public final class RequestQueue {
   private final LedgerHead log;
   private final Leadership leadership;
   private final PendingCalls pendingCalls;
+  private final DivergedChannels divergedChannels;
 
   /** Escalated requests go first, so that overload never looks like censorship. */
   private final ForwardedItems<SignedRequest> escalated = new ForwardedItems<>();
@@ -48,11 +50,16 @@ public final class RequestQueue {
   private boolean hasRefused;
 
   public RequestQueue(
-      NodeContext context, LedgerHead log, Leadership leadership, PendingCalls pendingCalls) {
+      NodeContext context,
+      LedgerHead log,
+      Leadership leadership,
+      PendingCalls pendingCalls,
+      DivergedChannels divergedChannels) {
     this.context = context;
     this.log = log;
     this.leadership = leadership;
     this.pendingCalls = pendingCalls;
+    this.divergedChannels = divergedChannels;
   }
 
   public int getRequestCount() {
@@ -156,6 +163,7 @@ public final class RequestQueue {
     return signed.request().action() instanceof Action.Transfer transfer
         && transfer.recipient().ledger() != log.getLedgerId()
         && (context.leaders().getStallWatcher().isStalled(transfer.recipient().ledger())
+            || divergedChannels.isDiverged(transfer.recipient().ledger())
             || (leadership.isLeading()
                 && context
                     .leaders()

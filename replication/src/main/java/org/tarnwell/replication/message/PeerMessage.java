@@ -149,7 +149,13 @@ public sealed interface PeerMessage {
 
   /** An unverified hint that source has committed messages up to sequence for ledger. */
   @Tag(12)
-  record ChannelNotice(int ledger, int source, long sequence) implements PeerMessage {}
+  record ChannelNotice(int ledger, int source, long sequence) implements PeerMessage {
+    /**
+     * As sequence, says that source has consumed a message from a void update of ledger. Earlier
+     * releases ignore it.
+     */
+    public static final long DIVERGED = 0;
+  }
 
   /** Asks a replica of ledger, the source, for its messages to destination past afterSequence. */
   @Tag(13)

@@ -2,6 +2,7 @@ package org.tarnwell.replication.replica;
 
 import java.util.function.Consumer;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Passes each type of peer message to the part of a replica that handles it. */
@@ -20,7 +21,18 @@ record MessageRouter(ReplicaParts parts) {
         return false;
       }
       case PeerMessage.ChannelNotice notice -> {
-        parts.inbound.expectMessages(notice.source(), notice.sequence(), peer);
+        if (notice.sequence() == PeerMessage.ChannelNotice.DIVERGED) {
+          parts.divergedChannels.onNotice(peer, notice.source());
+        } else {
+          parts.inbound.expectMessages(notice.source(), notice.sequence(), peer);
+        }
+        return false;
+      }
+      case PeerMessage.Certified(int ledger, Certificate certificate)
+          when certificate.header().ledger() != ledger -> {
+        if (isParticipant) {
+          parts.divergedChannels.onSourceCertificate(certificate);
+        }
         return false;
       }
       case PeerMessage.ProposalTags tags -> {

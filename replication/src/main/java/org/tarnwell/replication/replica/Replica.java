@@ -170,6 +170,7 @@ public final class Replica {
     parts.synchronizer.onTick();
     parts.download.onTick(live.leadPolicy.isLeadDue());
     parts.backfill.onTick();
+    parts.divergedChannels.onTick();
     parts.inbound.onTick();
     parts.outbound.onTick();
     parts.queue.onTick();
@@ -274,7 +275,12 @@ public final class Replica {
   public NodeStatus.ReplicaStatus getStatus() {
     return parts.quarantinedHistory.addMissingHeight(
         StatusReader.createStatus(
-            context, log, getLiveSession(), sessions.getLeader(), liquidity.getMissingLiquidity()));
+            context,
+            log,
+            getLiveSession(),
+            sessions.getLeader(),
+            liquidity.getMissingLiquidity(),
+            parts.divergedChannels.hasDivergedChannel()));
   }
 
   public Credential.@Nullable Payment findRefusedPayment(Header header, Result.Refusal refusal) {

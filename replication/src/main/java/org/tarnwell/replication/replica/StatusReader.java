@@ -27,7 +27,8 @@ final class StatusReader {
       LedgerHead log,
       EpochSession session,
       int leader,
-      long missingLiquidity) {
+      long missingLiquidity,
+      boolean hasDivergedChannel) {
     Ledger ledger = log.findLedger();
     EpochRecord record = session.rules.getRecord();
     if (hasLeft(context.self(), log, session)) {
@@ -42,6 +43,7 @@ final class StatusReader {
     // The members of a pending epoch may all be ready, but cannot vote until it begins.
     int votingCount =
         isPredecessorStalled(log, session) ? 0 : countVotingMembers(context.self(), session);
+    Health health = getHealth(context.self(), log, session, votingCount);
     return new NodeStatus.ReplicaStatus(
         log.getLedgerId(),
         record.epoch(),
@@ -55,7 +57,7 @@ final class StatusReader {
         ledger == null ? 0 : ledger.getMaxChannelBacklog(),
         session.takeover.countAccusers(),
         Math.max(getMissingHeight(log, session), log.getDamagedUpdates().getUnservedHeight()),
-        getHealth(context.self(), log, session, votingCount),
+        health == Health.SERVING && hasDivergedChannel ? Health.DEGRADED : health,
         leader,
         session.rules.getView().view(),
         votingCount,

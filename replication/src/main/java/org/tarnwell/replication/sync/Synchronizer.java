@@ -29,6 +29,7 @@ public final class Synchronizer {
   public record CertifiedHead(UpdateId update, long receivedAtMicros) {}
 
   private static final int NO_PEER = -1;
+  private static final int BASE_WAIT_LOG_TICKS = 5 * NodeContext.TICKS_PER_BLOCK;
 
   private final NodeContext context;
   private final LedgerHead log;
@@ -47,6 +48,11 @@ public final class Synchronizer {
   private int continuationPeer = NO_PEER;
   private int tickCount;
   private int holderIndex;
+
+  /** The head at the last tick, and the ticks for which it has stayed below the epoch's start. */
+  private long lastTickHeight;
+
+  private long baseWaitTickCount;
   private int lastTickPeer = NO_PEER;
 
   /** The peers that owe a response. Updates from any other peer are ignored. */
@@ -129,8 +135,34 @@ public final class Synchronizer {
     return height > log.getHeight();
   }
 
-  public void onTick() {
+  /** Names the updates below the epoch's start that no peer has sent. */
+  private void logMissingBase() {
+    UpdateId start =
+        Objects.requireNonNull(context.chain().findCurrentEpoch(log.getLedgerId())).start();
+    long height = log.getHeight();
+    if (start == null
+        || start.height() <= height
+        || height != lastTickHeight
+        || download.isTransferring()) {
+      baseWaitTickCount = 0;
+    } else if (++baseWaitTickCount % BASE_WAIT_LOG_TICKS == 0) {
+      EpochRecord epoch = log.getEpochs().findEpoch(Math.max(1, start.epoch()));
+      context
+          .host()
+          .logEvent(
+              "base_waiting",
+              log.getLedgerId(),
+              "head_height=%d base_height=%d operators=%s"
+                  .formatted(
+                      height,
+                      start.height(),
+                      epoch == null ? List.of() : epoch.listParticipants()));
+    }
+    lastTickHeight = height;
+  }
 
+  public void onTick() {
+    logMissingBase();
     long headHeight = log.getHeight();
     claimedHeights.values().removeIf(height -> height <= headHeight);
     NavigableSet<Integer> ahead = new TreeSet<>();

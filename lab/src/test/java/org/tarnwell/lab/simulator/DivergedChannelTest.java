@@ -1,0 +1,226 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
+import org.tarnwell.lab.simulator.runtime.SimulatedNode;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.Health;
+import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** Freezes of ledger 0 that give up messages which ledger 4 has consumed. */
+class DivergedChannelTest {
+  private final Scenario scenario = new Scenario(Topology.createTopology(8, 3), 1);
+
+  private List<DiskImage> captureDisks() {
+    return scenario.listMembers().stream().map(scenario.faults::captureDisk).toList();
+  }
+
+  private void restartNode(int id) {
+    SimulatedNode node = scenario.world.getNode(id);
+    scenario.simulation.getModel().markImpaired(id);
+    node.killNode();
+    scenario.world.getLoop().scheduleAfterBlocks(0.1, node::startNode);
+  }
+
+  private void completePayment(int source, int destination) {
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(source, destination, 5), 5))
+        .isEqualTo(State.COMPLETED);
+  }
+
+  private boolean isAcknowledged(int source, int destination) {
+    return scenario.world.getNode(source).copyLedger(source).getAcknowledgedSequence(destination)
+        > 0;
+  }
+
+  private void loseOperator(List<DiskImage> images) {
+    scenario.simulation.getModel().recordCapture(scenario.getEpoch());
+    scenario.simulation.getModel().markImpaired(0);
+    scenario.world.getNode(0).killNode();
+    scenario.world.getChain().getState().configureLostOperators(Set.of(0));
+    for (DiskImage image : images) {
+      SimulatedNode node = scenario.world.getNode(image.node());
+      node.setLostOperators(Set.of(0));
+      restartNode(image.node());
+      node.replaceDisk(image.disk().createCopy(), true);
+    }
+  }
+
+  /** Ledger 4 is paused during the report window, so it submits no certificate. */
+  private void voidUpdatesAfter(List<DiskImage> images) {
+    long committedHeight = scenario.getCommittedHead().height();
+    List<Integer> paused = scenario.world.getChain().listParticipants(4);
+    paused.forEach(scenario.simulation.getModel()::markImpaired);
+    paused.forEach(node -> scenario.world.getNode(node).addPause(1));
+    loseOperator(images);
+    assertThat(scenario.awaitOutcome().base().height()).isLessThan(committedHeight);
+    paused.forEach(node -> scenario.world.getNode(node).addPause(-1));
+    scenario.simulation.runBlocks(8);
+    assertCredited(0, 3);
+  }
+
+  private int awaitLeader(int ledger) {
+    scenario.simulation.runUntil(
+        "a leader of ledger " + ledger, 30, () -> !listLeaders(ledger).isEmpty());
+    return listLeaders(ledger).getFirst();
+  }
+
+  private List<Integer> listLeaders(int ledger) {
+    return scenario.world.getChain().listParticipants(ledger).stream()
+        .filter(
+            node -> {
+              NodeStatus.ReplicaStatus replica = scenario.simulation.findReplica(node, ledger);
+              return replica != null
+                  && replica.leader() == node
+                  && replica.health() != Health.STALLED;
+            })
+        .toList();
+  }
+
+  /**
+   * Reads from the leader, because the invariants do not follow a ledger that has lost a commit.
+   */
+  private long getBalance(int ledger) {
+    return scenario
+        .world
+        .getNode(awaitLeader(ledger))
+        .copyLedger(ledger)
+        .findWallet(scenario.getWallet(ledger).key())
+        .balance();
+  }
+
+  /** Submits to the leader, because simulated wallets avoid a ledger that has lost a commit. */
+  private void submitTransfer(int source, int destination, long amount) {
+    SignedRequest request =
+        scenario.wallets.signRequest(
+            scenario.getWallet(source),
+            new Action.Transfer(scenario.getWallet(destination), amount, 10, ""),
+            Limits.MAX_EXPIRY_BLOCKS / 2);
+    scenario
+        .world
+        .getNode(awaitLeader(source))
+        .postInput(
+            node -> node.onCall(new LedgerCall(source, false, new Call.Submit(request)), _ -> {}));
+  }
+
+  private void assertCredited(int source, int destination) {
+    long balance = getBalance(destination);
+    submitTransfer(source, destination, 7);
+    scenario.simulation.runBlocks(3);
+    assertThat(getBalance(destination)).isEqualTo(balance + 7);
+  }
+
+  private void assertNoDebit() {
+    List<Long> balances = List.of(getBalance(0), getBalance(4));
+    submitTransfer(0, 4, 100);
+    submitTransfer(4, 0, 20);
+    scenario.simulation.runBlocks(3);
+    assertThat(List.of(getBalance(0), getBalance(4))).isEqualTo(balances);
+    assertCredited(0, 3);
+    assertCredited(4, 3);
+  }
+
+  /** Wallet 99 is not open, so the voided message is a refund. */
+  @ParameterizedTest
+  @CsvSource({"0,4,0,COMPLETED", "4,0,99,REFUNDED"})
+  void neitherLedgerDebitsOnADivergedChannel(
+      int source, int destination, int walletIndex, State expected) {
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    List<DiskImage> images = captureDisks();
+    SimulatedRequest payment =
+        scenario.wallets.sendPayment(
+            scenario.getWallet(source), scenario.wallets.getAddress(destination, walletIndex), 5);
+    assertThat(scenario.awaitOutcome(payment, 2)).isEqualTo(expected);
+    voidUpdatesAfter(images);
+
+    assertNoDebit();
+    assertThat(events).contains("channel_diverged");
+    assertThat(scenario.getReplica(awaitLeader(0)).health()).isEqualTo(Health.DEGRADED);
+
+    for (int node = 1; node < 8; node++) {
+      restartNode(node);
+    }
+    scenario.simulation.runBlocks(12);
+    assertNoDebit();
+  }
+
+  @Test
+  void channelReopensIfTheSourceRepeatsTheVoidedAcknowledgement() {
+    List<String> events = scenario.recordEvents(ledger -> ledger == 4);
+    completePayment(4, 0);
+    scenario.simulation.runBlocks(1);
+    List<DiskImage> images = captureDisks();
+    for (int tick = 0; tick < 300 && !isAcknowledged(4, 0); tick++) {
+      if (scenario.world.getNode(0).copyLedger(0).getOutboundSequence(4) == 0) {
+        images = captureDisks();
+      }
+      scenario.simulation.runBlocks(0.1);
+    }
+    voidUpdatesAfter(images);
+    assertThat(events).contains("channel_diverged");
+
+    scenario.simulation.runBlocks(30);
+    assertCredited(0, 4);
+    assertCredited(4, 0);
+  }
+
+  @Test
+  void noticesOfAMinorityAndOfOtherNodesStopNoDebit() {
+    for (int sender : List.of(1, 2, 3, 4, 5)) {
+      for (int recipient : scenario.getEpoch().listParticipants()) {
+        if (sender != recipient) {
+          scenario.injectMessage(
+              sender,
+              recipient,
+              new PeerMessage.ChannelNotice(0, 4, PeerMessage.ChannelNotice.DIVERGED));
+        }
+      }
+    }
+    scenario.simulation.runBlocks(0.5);
+    completePayment(0, 4);
+  }
+
+  @Test
+  void debitBeforeTheFirstNoticeIsCreditedOrRefunded() {
+    List<DiskImage> images = captureDisks();
+    completePayment(0, 4);
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.ChannelNotice);
+    voidUpdatesAfter(images);
+    long payerBalance = getBalance(0);
+    long payeeBalance = getBalance(4);
+    submitTransfer(0, 4, 100);
+    scenario.simulation.runBlocks(1);
+    scenario.world.getNetwork().getDropFilters().clear();
+    scenario.simulation.runBlocks(10);
+    boolean isAtomic = getBalance(0) == payerBalance || getBalance(4) == payeeBalance + 100;
+
+    expectFailure("debit-before-divergence-notice", () -> assertThat(isAtomic).isTrue());
+  }
+
+  @Test
+  void membersNameTheBaseThatNoPeerSends() {
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    List<DiskImage> images = captureDisks();
+    completePayment(0, 4);
+    loseOperator(images);
+    scenario.awaitOutcome();
+    assertThat(events).doesNotContain("base_waiting");
+    scenario.simulation.runBlocks(8);
+
+    assertThat(events).contains("base_waiting");
+  }
+}
