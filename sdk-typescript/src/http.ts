@@ -72,13 +72,15 @@ export class HttpTransport {
       }),
     });
     if (response.ok) return response;
-    const text = await this.#readText(response);
-    // A reverse proxy answers for a server that is down.
-    if (!text.startsWith("{"))
+    try {
+      const { code, detail } = Object(parseJsonText(await this.#readText(response)));
+      const retryAfterMs = Number(response.headers.get("retry-after")) * 1000 || 0;
+      throw new ProblemError(decodeJson("ProblemCode", code), String(detail), { retryAfterMs });
+    } catch (error) {
+      if (!(error instanceof FormatError)) throw error;
+      // A reverse proxy answers for a server that is down, with a body in any format.
       throw new ProblemError("unavailable", `url=${url} answered status=${response.status}`);
-    const { code, detail } = Object(parseJsonText(text));
-    const retryAfterMs = Number(response.headers.get("retry-after")) * 1000 || 0;
-    throw new ProblemError(decodeJson("ProblemCode", code), String(detail), { retryAfterMs });
+    }
   }
 
   async #readText(response: Response): Promise<string> {

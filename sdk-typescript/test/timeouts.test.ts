@@ -111,7 +111,7 @@ test("verifyReceipt reports an invalid answer of the chain as unavailable", asyn
   const chainKey = getKeyInfo(createKey(0)).publicKey;
   for (const verifier of [
     cluster.createClient({ fetch: async () => new Response("<html>Maintenance</html>") }),
-    cluster.createClient({ fetch: async () => Response.json({ message: "" }, { status: 502 }) }),
+    cluster.createClient({ fetch: async () => Response.json({ message: "" }) }),
     new NetworkClient({ ...client.network, chainKey }),
   ])
     await assert.rejects(verifier.verifyReceipt(receipt), { code: "unavailable" });
@@ -142,5 +142,25 @@ test("calls that query the chain retry a failed query until their timeout", asyn
     const abortedCall = call(client, { signal: controller.signal });
     controller.abort();
     await assert.rejects(abortedCall, { name: "AbortError" });
+  }
+});
+
+test("an error response that is not a problem document is retried", async () => {
+  const { receipt } = await createPaidWallets();
+  const bodies = ['{"message":""}', '{"code":503}', '{"delay":0.5}', "{", Uint8Array.of(0xe9)];
+  for (const body of bodies) {
+    const createFailingClient = (failureCount: number) => {
+      let queryCount = 0;
+      return cluster.createClient({
+        fetch: async (url, init) =>
+          queryCount++ < failureCount ? new Response(body, { status: 502 }) : fetch(url, init),
+      });
+    };
+    await createFailingClient(1).listLedgers();
+    await createFailingClient(1).verifyReceipt(receipt);
+    await assert.rejects(
+      createFailingClient(Number.POSITIVE_INFINITY).verifyReceipt(receipt, { timeoutMs: 200 }),
+      { name: "TimeoutError" },
+    );
   }
 });
