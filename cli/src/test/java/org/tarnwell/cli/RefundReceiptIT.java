@@ -32,8 +32,29 @@ class RefundReceiptIT {
       cluster.runWallet("pay", second, "--to", to, "--amount", 77, "--id", ID).requireSuccess();
       Object[] refund = {"--id", ID, "--from", firstAddress, "--receipt", receipt};
       cluster.runWallet("refund", merchant, refund).requireSuccess();
+      Path plainReceipt = directory.resolve("plain.json");
+      cluster
+          .runWallet(
+              "pay",
+              merchant,
+              "--to=" + firstAddress,
+              "--amount=77",
+              "--memo=refund " + NEXT_ID,
+              "--receipt=" + plainReceipt)
+          .requireSuccess();
       String balance = cluster.getBalance(merchant);
 
+      cluster
+          .runWallet(
+              "refund",
+              merchant,
+              "--id",
+              NEXT_ID,
+              "--from",
+              firstAddress,
+              "--receipt",
+              plainReceipt)
+          .requireFailure("another payment");
       cluster
           .runWallet(
               "refund", merchant, "--id", NEXT_ID, "--from", firstAddress, "--receipt", receipt)

@@ -23,7 +23,7 @@ final class AttemptSender {
   /** The id of a refund that has no slot yet. That of a slot could become another refund's. */
   static final UUID NO_ID = new UUID(0, 0);
 
-  private static final int MAX_REFUND_SLOTS = 256;
+  static final int MAX_REFUND_SLOTS = 256;
 
   private final NetworkClient client;
   private final RequestTracker tracker;

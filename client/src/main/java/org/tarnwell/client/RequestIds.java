@@ -43,6 +43,18 @@ public final class RequestIds {
     return deriveId(paymentId, "refund:" + payer + (slot == 0 ? "" : ":" + slot));
   }
 
+  /** Returns whether a refund of payer's payment with paymentId can have id. */
+  public static boolean isRefundId(UUID id, UUID paymentId, Address payer) {
+    for (int slot = 0; slot < AttemptSender.MAX_REFUND_SLOTS; slot++) {
+      UUID slotId = deriveRefundId(paymentId, payer, slot);
+      if (id.equals(slotId)
+          || (hasRecoveryPrefix(slotId) && id.equals(deriveAlternateId(slotId)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the id of the payment of a payment request, after attempt earlier ones have failed. */
   static UUID deriveAttemptId(UUID requestId, int attempt) {
     return new UUID(

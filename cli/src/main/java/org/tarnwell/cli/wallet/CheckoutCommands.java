@@ -18,6 +18,7 @@ import org.tarnwell.cli.common.Terminal;
 import org.tarnwell.client.ClientException;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.PaymentRequest;
+import org.tarnwell.client.RequestIds;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.Limits;
@@ -205,6 +206,8 @@ final class CheckoutCommands {
       String name = "refund " + credit.id() + (refundId == null ? "" : " " + refundId);
       return debit.wallet().equals(credit.wallet())
           && Objects.equals(debit.counterparty(), credit.counterparty())
+          && RequestIds.isRefundId(
+              debit.id(), credit.id(), Objects.requireNonNull(credit.counterparty()))
           && debit.memo().split(" #", -1)[0].equalsIgnoreCase(name);
     }
 
