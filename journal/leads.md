@@ -36,6 +36,7 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | A replaced store is moved while its node runs; a restored newcomer has the last copy and no route to the chain | The ledger waited for the restart or the route, and kept every payment. |
 | A node dies between the two passes of the chain's recovery | The skip file needs another touch, which `/ready` says. No fork in 4 runs. |
 | The wait for an unreadable store, beside a dead member, a stopped chain or one node of 0.3.0 | It held in 9 runs. [Several such nodes](bug-released-members-ignore-unreadable-store.md) broke it. |
+| Credits miss the deadline of 3 blocks with blocks of 1 s | None of about 4,700 did with blocks of 10 s. In a traced case, the source had stopped committing 4 s before it showed `stalled`, and the checker counted that time. The credit came 0.7 s after the source resumed. |
 
 ## Only read
 
@@ -55,3 +56,5 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 - An expired prepared payment under the id of a payment request or of its attempt.
 - A caller's own `HttpClient` with an authenticator or cookies, at a name's later address.
 - Seen once: the review of a shortened batch showed the batch's own debit as a similar payment of an `unknown` row.
+- After a key rotation, concurrent `sendRequest` calls for an expired request threw `UNAUTHORIZED` in 5 of 7 orders of loading the keys. Release 0.3.0 was not compared.
+- With a paused chain, `wallet token --timeout 2s` took 6.7 s.

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -139,11 +139,12 @@ class RepeatedIdTest extends NetworkFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void expiredIdOfAPreparedRequestPaysNoRepeat(boolean checksAbsence) {
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void expiredIdOfAPreparedRequestPaysNoRepeat(boolean checksAbsence, boolean loadsSecondKey) {
     SignedRequest request = signPayment(100);
-    // A further key of the wallet does not displace its signing key.
-    client.getWallet(wallet.getAddress(), FakeLedger.createSigner(12));
+    if (loadsSecondKey) {
+      client.getWallet(wallet.getAddress(), FakeLedger.createSigner(12));
+    }
     source.chainHeight = 101;
     CompletableFuture<RequestResult> result =
         checksAbsence ? client.sendIfAbsent(request) : client.sendRequest(request);
