@@ -8,7 +8,7 @@
 
 **Cause.** The payer was taken from the last cell of the last row. Without an address there, the file counted as one of release 0.2, which names no payer.
 
-**Fix.** The payer is the first row's last address, if that follows the recipient's.
+**Fix.** At first, the payer was the first row's last address, if that followed the recipient's. [edited-first-row-pays-again](bug-edited-first-row-pays-again.md) replaced that rule.
 
 **Failed attempt.** Finding the column by its name. A tester renamed it, and every row was paid again; a column `taxpayer_id` passed for it.
 

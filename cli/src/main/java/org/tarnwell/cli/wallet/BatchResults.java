@@ -30,10 +30,6 @@ final class BatchResults {
   private static final String HEADER =
       "batch_id,line,address,amount,memo,status,reason,id,fee,receipt,paid_earlier,payer";
 
-  /** A row's last address, if it follows the recipient's. Release 0.2 wrote no such column. */
-  private static final Pattern PAYER_CELL =
-      Pattern.compile("tw1.*[,;\t|][ \"]*(tw1\\w+)[ \"]*([,;\t|]|$)", Pattern.DOTALL);
-
   private static final List<Object> UNKNOWN_CELLS = List.of("unknown", "", "", "", "", "");
 
   private final Path file;
@@ -62,7 +58,7 @@ final class BatchResults {
     // Tolerates a spreadsheet's delimiters, quotes and encoding.
     String text = Files.readString(file, StandardCharsets.ISO_8859_1);
     Matcher matcher =
-        Pattern.compile("(?s)\\W*batch_id\\W[^\\n]*\\n\"?([0-9a-f-]{36})([^\\n]*)").matcher(text);
+        Pattern.compile("(?s)\\W*batch_id\\W[^\\n]*\\n\"?([0-9a-f-]{36})").matcher(text);
     if (!matcher.lookingAt()) {
       throw new CommandException(
           file
@@ -73,12 +69,7 @@ final class BatchResults {
           "%s holds the results of another batch. To continue that batch, give --id %s. For a new batch, choose another file with --results."
               .formatted(file, matcher.group(1)));
     }
-    Matcher earlierPayer = PAYER_CELL.matcher(matcher.group(2));
-    if (earlierPayer.find() && !earlierPayer.group(1).equals(payer.toString())) {
-      throw new CommandException(
-          "nothing was sent: %s holds the results of the wallet %s. A batch belongs to its wallet, so another one would pay every row again. Give that wallet's --key."
-              .formatted(file, earlierPayer.group(1)));
-    }
+    ResultFilePayer.requirePayer(file, text, batchUuid, batch, payer);
   }
 
   /** Replaces an earlier run's results, which an interruption would leave outdated. */
