@@ -12,4 +12,7 @@ If one of its members is on the kept branch, it can stay stalled instead (1 run 
 
 **What was tried.** Keeping those updates [creates money](bug-fork-runbook-creates-money.md). Nodes now keep all updates before that one, and drop the rest only at the administrators' request. Applying the later requests again would give other receipts, and can fail for lack of funds.
 
+**Further stalls.** An independent tester of the fix stalled the ledger in two more ways, each in 2 of 2 runs: it had paid another ledger on the discarded branch, or one member was repaired after the others.
+Presumably a certificate of a discarded update survives in a live store, and [fixes a base that no log reaches](bug-lost-debit-stalls-ledger.md). Neither was traced, and no fix was attempted.
+
 **Test.** `ForkRunbookIT.committedDepositOfTheDiscardedBranchIsNotCredited`, whose last assertion is expected to fail.
