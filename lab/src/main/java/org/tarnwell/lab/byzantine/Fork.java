@@ -15,6 +15,7 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.Attestation;
@@ -60,12 +61,16 @@ final class Fork {
   private final List<Branch> branches = new ArrayList<>();
   private boolean recipientsAssigned;
 
+  /** The hash of the node's newest proposal past the branch, or at first of the fork's parent. */
+  private Hash lastOriginalHash;
+
   Fork(AttackContext context, Behavior behavior, EpochRecord epoch, Ledger state) {
     this.context = context;
     this.behavior = behavior;
     this.epoch = epoch;
     this.state = state;
     branchHeight = state.getHeadId().height();
+    lastOriginalHash = state.getHeadId().hash();
   }
 
   EpochRecord getEpoch() {
@@ -76,11 +81,14 @@ final class Fork {
     return header.epoch() == epoch.epoch() && header.height() > branchHeight;
   }
 
-  /** Returns whether the ledger left the fork's parent behind before this node proposed header. */
+  /**
+   * Returns whether this node's proposal header neither repeats nor extends lastOriginalHash,
+   * because the ledger has continued under another leader.
+   */
   boolean isOutdated(Header header) {
-    return branches.isEmpty()
-        && isPastBranch(header)
-        && !header.parent().equals(state.getHeadId().hash());
+    return isPastBranch(header)
+        && !header.parent().equals(lastOriginalHash)
+        && !header.computeId().hash().equals(lastOriginalHash);
   }
 
   boolean showsOriginalTo(int member) {
@@ -95,6 +103,7 @@ final class Fork {
 
   /** Returns the fork's update at the position of original, or null past the fork's end. */
   @Nullable Update getCounterpart(Update original) {
+    lastOriginalHash = original.header().computeId().hash();
     long index = original.header().height() - branchHeight - 1;
     if (index == branches.size()
         && index < (behavior == Behavior.INFLATE_BALANCE ? 1 : MAX_UPDATES)) {

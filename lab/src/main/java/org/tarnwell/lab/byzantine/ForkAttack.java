@@ -10,6 +10,7 @@ import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
@@ -35,11 +36,25 @@ final class ForkAttack implements Attack {
         if (epoch.operator() == context.getOperatorId()) {
           Fork fork = findFork(epoch.ledger(), true);
           if (fork != null) {
+            requestLead(epoch);
             context.node.onCall(
                 new LedgerCall(epoch.ledger(), false, new Call.Submit(fork.signWithdrawal())),
                 _ -> {});
           }
         }
+      }
+    }
+  }
+
+  /** After a pause, the honest node delays this request by up to two thirds of silenceBlocks. */
+  private void requestLead(EpochRecord epoch) {
+    int participantCount = epoch.listParticipants().size();
+    for (NodeStatus.ReplicaStatus replica : context.node.getStatus().replicas()) {
+      if (replica.ledger() == epoch.ledger() && replica.view() % participantCount > 0) {
+        // The operator leads the views that are multiples of participantCount.
+        int view = Math.ceilDiv(replica.view(), participantCount) * participantCount;
+        context.sendToMembers(
+            epoch, new PeerMessage.RequestView(epoch.ledger(), epoch.epoch(), view));
       }
     }
   }

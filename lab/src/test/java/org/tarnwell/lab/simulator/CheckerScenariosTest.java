@@ -104,6 +104,21 @@ class CheckerScenariosTest {
     scenario.simulation.runUntil("a conviction", 8, () -> scenario.isConvicted(0));
   }
 
+  /** No member receives the first fork, and the ledger continues under another leader. */
+  @ParameterizedTest
+  @EnumSource(names = {"EQUIVOCATE", "FORGE_TRANSFER", "INFLATE_BALANCE"})
+  void operatorWhoseForkWasNotDeliveredForksAgainOnceItLeads(Behavior behavior) {
+    Scenario scenario = new Scenario(createTopology(7), 1);
+    scenario.dropMessages((sender, _, _) -> sender == 0);
+    scenario.corruptNodes(List.of(0), behavior);
+    scenario.simulation.runUntil("another leader", 1, () -> scenario.getReplica(1).leader() > 0);
+    scenario.awaitOutcome(scenario.payLocally(), 2);
+    scenario.world.getNetwork().getDropFilters().clear();
+    assertThat(scenario.isConvicted(0)).isFalse();
+
+    scenario.simulation.runUntil("a conviction", 8, () -> scenario.isConvicted(0));
+  }
+
   @Test
   void emptyEpochsOfAnHonestQuorumViolateStallsEnd() {
     Scenario scenario = new Scenario(createTopology(4), 1);
