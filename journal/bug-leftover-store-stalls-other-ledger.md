@@ -9,10 +9,10 @@ The recovering member waited for it without end, also after the store was delete
 
 **Cause.** The fix of [unreadable-store-voids-payments](bug-unreadable-store-voids-payments.md) withheld the node's newest certificate for every ledger, until the process ended.
 
-**Fix.** A store is moved aside before the process starts. So the node answers if the chain registered all its epochs of that ledger after that start. While it withholds the answer, it reads the stores again, and notices a deletion within 60 s.
+**Fix.** A store is moved aside before the process starts. So the node answers if the chain registered all its epochs of that ledger after that start.
 
-**Failed attempts.** None. Letting intact members rule out a hidden commit was not built: a pending epoch's commits need not involve them.
+**Failed attempts.** Reading the stores again, to notice a deletion, [voided a payment](bug-repaired-store-voids-payment.md). Letting intact members rule out a hidden commit was not built: a pending epoch's commits need not involve them.
 
-**Cost.** A newcomer that restarts after it was drawn still causes the wait, until the store is deleted. So does a leftover store on a participant that loses its state again.
+**Cost.** A newcomer that restarts after it was drawn still causes the wait, until the store is deleted and the node restarts. So does a leftover store on a participant that loses its state again.
 
 **Test.** `QuarantinedStoreRecoveryTest.unreadableStoreFromBeforeANewcomersEpochCausesNoWait`.

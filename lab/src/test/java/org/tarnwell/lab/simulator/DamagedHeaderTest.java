@@ -203,6 +203,35 @@ class DamagedHeaderTest {
     assertThat(scenario.getReplica(0).backfillHeight()).isEqualTo(lostHeight);
   }
 
+  /** Only node 0 gets the wiped member's requests. */
+  @Test
+  void unservedUpdateIsRepaired() {
+    Scenario scenario = new Scenario(3, 1);
+    scenario.awaitOutcome(scenario.payLocally(), 5);
+    long damagedHeight = scenario.getCommittedHead().height();
+    sendPaymentsPastASnapshot(scenario);
+    SimulatedDisk disk = scenario.world.getNode(0).getDisk();
+    byte[] key = Table.BODY.createKey(0, damagedHeight);
+    byte[] body = Objects.requireNonNull(disk.getValue(key));
+    disk.deleteKey(key);
+    disk.getDamagedKeys().add(Bytes.wrapArray(key));
+    scenario.dropMessages(
+        (sender, recipient, message) ->
+            sender == 1 && recipient != 0 && message instanceof PeerMessage.FetchHistory);
+    scenario.simulation.getModel().markImpaired(1);
+    SimulatedNode member = scenario.world.getNode(1);
+    member.killNode();
+    member.replaceDisk(new SimulatedDisk(), false);
+    scenario.simulation.runBlocks(0.1);
+    member.startNode();
+    scenario.simulation.runBlocks(8);
+
+    assertThat(disk.getDamagedKeys()).isEmpty();
+    assertThat(disk.getValue(key)).isEqualTo(body);
+    assertThat(scenario.getReplica(0).backfillHeight()).isZero();
+    assertThat(scenario.getReplica(1).backfillHeight()).isZero();
+  }
+
   /** A node reads that header with every block. */
   @Test
   void damagedStartOfTheCurrentEpochIsRepaired() {

@@ -182,12 +182,14 @@ class QuarantinedStoreRecoveryTest {
     assertResumes(scenario);
   }
 
-  @Test
-  void replayedCertificatesDoNotHideTheStall() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void replayedCertificatesDoNotHideTheStall(int runningCount) {
     Scenario scenario = new Scenario(3, 1);
     List<DiskImage> backups = captureBackups(scenario);
     UpdateId committed = completePayments(scenario, 200);
     restoreNodes(scenario, backups);
+    scenario.world.getNodes().stream().skip(runningCount).forEach(SimulatedNode::killNode);
     scenario.dropMessages(
         (_, _, message) ->
             message instanceof PeerMessage.FetchUpdates fetch && fetch.fromHeight() > 50);
@@ -195,6 +197,7 @@ class QuarantinedStoreRecoveryTest {
         "a partly copied log", 10, () -> getCertifiedHeight(scenario, 1) > 50);
 
     assertThat(getCertifiedHeight(scenario, 1)).isLessThan(committed.height());
+    assertThat(scenario.getReplica(0).health()).isEqualTo(Health.STALLED);
     assertThat(scenario.getReplica(1).health()).isEqualTo(Health.STALLED);
   }
 
@@ -282,8 +285,10 @@ class QuarantinedStoreRecoveryTest {
     NodeStatus status = Objects.requireNonNull(scenario.world.getNode(holder).findStatus());
     assertThat(Stream.concat(status.replicas().stream(), status.formerReplicas().stream()))
         .anyMatch(replica -> replica.ledger() == 0 && replica.backfillHeight() > 0);
-    killNodes(scenario);
+    // The runbook repairs the store before the restart. The invariants reject any lower base.
     repair.run();
+    scenario.simulation.runBlocks(15);
+    killNodes(scenario);
     startNodes(scenario);
   }
 
@@ -354,7 +359,7 @@ class QuarantinedStoreRecoveryTest {
 
   /**
    * The newcomer that replaces dead member 3 moved its store aside before it was drawn. After a
-   * restart it cannot know that, and the wait ends with the damage.
+   * restart it cannot know that, and the wait ends with a restart without the damage.
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -397,6 +402,9 @@ class QuarantinedStoreRecoveryTest {
       scenario.world.getNode(4).startNode();
       scenario.simulation.runBlocks(2);
       damagedKeys.clear();
+      scenario.world.getNode(4).killNode();
+      scenario.simulation.runBlocks(0.1);
+      scenario.world.getNode(4).startNode();
     }
 
     scenario.simulation.runUntil(

@@ -35,7 +35,8 @@ final class QuarantinedArchive {
   /** Cached, because opening the stores blocks the node. */
   private final List<QuarantinedHead> heads;
 
-  private boolean hasUnknownHead;
+  /** Must stay true after a store's repair, because heads still lacks that store. */
+  private final boolean hasUnknownHead;
 
   /** The heads of the stores whose snapshot lacks a chunk. */
   private final Set<UpdateId> damagedSnapshotHeads = new HashSet<>();
@@ -50,14 +51,9 @@ final class QuarantinedArchive {
 
   /** A requester whose chain shows this node outside its epoch fetches from Long.MAX_VALUE. */
   boolean omitsEmptyPage(PeerMessage.FetchUpdates fetch) {
-    if (!hasUnknownHead
-        || (fetch.fromHeight() != Long.MAX_VALUE && isParticipant())
-        || !hasParticipatedBeforeStart()) {
-      return false;
-    }
-    // The administrator may have deleted the store since.
-    hasUnknownHead = QuarantinedHead.isAnyHeadUnknown(context.store(), ledger);
-    return hasUnknownHead;
+    return hasUnknownHead
+        && (fetch.fromHeight() == Long.MAX_VALUE || !isParticipant())
+        && hasParticipatedBeforeStart();
   }
 
   /** The stores were moved aside before this process started, and so hold no later epoch. */

@@ -139,18 +139,23 @@ final class StatusReader {
         && (getCurrentEpoch(log).state() == EpochRecord.State.FROZEN || log.isCertificateOverdue());
   }
 
-  /** Returns whether no new certificate can form, so that any that arrives is a replay. */
-  private static boolean hasMajorityLostState(int self, EpochSession session) {
-    int lostCount = 0;
-    for (int member : session.rules.getRecord().listMembers()) {
-      PeerMessage.Status status = session.peers.findLiveStatus(member);
-      if (member == self
-          ? session.rules.getState().hasLostState()
-          : status != null && status.hasLostState()) {
-        lostCount++;
-      }
+  /**
+   * Returns whether the certificates that arrive may be replays: this node has lost its state, or
+   * so many members have that no new one can form.
+   */
+  private static boolean mayReplayCertificates(int self, EpochSession session) {
+    if (session.rules.getState().hasLostState()) {
+      return true;
     }
-    return lostCount >= session.rules.getRecord().getThresholds().majority();
+    long intactCount =
+        session.rules.getRecord().listMembers().stream()
+            .filter(
+                member -> {
+                  PeerMessage.Status status = session.peers.findLiveStatus(member);
+                  return member == self || status == null || !status.hasLostState();
+                })
+            .count();
+    return intactCount < session.rules.getRecord().getThresholds().voteThreshold();
   }
 
   private static Health getHealth(int self, LedgerHead log, EpochSession session, int votingCount) {
@@ -158,7 +163,7 @@ final class StatusReader {
     boolean lacksVotes =
         session.hasBegun()
             && !session.rules.hasHandedOver()
-            && (!log.isCommitting(session.epoch) || hasMajorityLostState(self, session))
+            && (!log.isCommitting(session.epoch) || mayReplayCertificates(self, session))
             && votingCount < session.rules.getRecord().getThresholds().voteThreshold();
     if (session.rules.isFrozen()
         || session.detector.isCommitOverdue()

@@ -38,11 +38,15 @@ public final class DamagedUpdates {
     return store.readUnlessDamaged(
         reader,
         key -> {
-          if (heights.size() < MAX_RECORDED_HEIGHTS) {
-            heights.add(ByteBuffer.wrap(key).getLong(Table.PREFIX_BYTES));
-          }
+          recordHeight(ByteBuffer.wrap(key).getLong(Table.PREFIX_BYTES));
           return fallback;
         });
+  }
+
+  private void recordHeight(long height) {
+    if (heights.size() < MAX_RECORDED_HEIGHTS) {
+      heights.add(height);
+    }
   }
 
   /** As {@link #readOrDefault} with the fallback null. */
@@ -64,6 +68,10 @@ public final class DamagedUpdates {
       unservedHeight = 0;
     } else if (height > log.getState().backfillHeight()
         && height <= log.getState().certifiedHeight()) {
+      // Only once, or the repairs of two nodes that lack height would restart each other.
+      if (height != unservedHeight) {
+        recordHeight(height);
+      }
       unservedHeight = height;
     }
   }

@@ -65,9 +65,12 @@ public final class QuarantinedStores implements AutoCloseable {
         DirectoryStream<Path> replaced = Files.newDirectoryStream(parent, RESTORE_PREFIX + "*")) {
       for (Path directory : damaged) {
         if (!Files.isRegularFile(directory)) {
-          directories.add(directory);
           // mv puts the store there if its target exists.
-          if (Files.isDirectory(directory.resolve(name))) {
+          boolean hasNestedStore = Files.isDirectory(directory.resolve(name));
+          if (!hasNestedStore || !Arrays.equals(directory.toFile().list(), new String[] {name})) {
+            directories.add(directory);
+          }
+          if (hasNestedStore) {
             directories.add(directory.resolve(name));
           }
         }

@@ -81,6 +81,17 @@ class QuarantinedStoreTest {
   }
 
   @Test
+  void omitsADirectoryThatHoldsOnlyANestedStore() throws IOException {
+    Files.move(directory, Files.createDirectory(root.resolve("store-corrupt-1")).resolve("store"));
+    try (CoreLoop loop = new CoreLoop();
+        QuarantinedStores stores = new QuarantinedStores(directory, loop)) {
+      assertThat(stores.listStores())
+          .map(store -> store.getValue(STATE_KEY))
+          .containsExactly(createValue(RECORD_COUNT));
+    }
+  }
+
+  @Test
   void readsTheRecordsAfterZeroedSectors() throws IOException {
     zeroSectorOfRecord(20);
     zeroSectorOfRecord(60);
