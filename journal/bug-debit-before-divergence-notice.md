@@ -6,7 +6,7 @@
 
 **How it shows.** A freeze voids a message that its destination has processed. The source resumes and commits a debit to that destination before a majority of the destination's members has notified it. That payment is neither credited nor refunded.
 
-**Cause.** Only the destination knows of the voided message, and the source does not wait for its word. By the code, the same holds in these cases, which were not run:
+**Cause.** Only the destination knows of the voided message, and the source does not wait for its word. The same holds in these cases. An independent tester showed the first on real processes, with one restarted member; the others were not run.
 
 - The source's node has just restarted, or has had no notice for 30 blocks. It keeps notices only in memory.
 - A participant of the source, or most members of the destination, run 0.3.0; or a dishonest member of the source escalates the debit.

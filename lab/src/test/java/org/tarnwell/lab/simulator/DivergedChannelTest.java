@@ -212,6 +212,40 @@ class DivergedChannelTest {
   }
 
   @Test
+  void destinationThatCameFromSnapshotsLosesNoDebit() {
+    List<DiskImage> images = captureDisks();
+    completePayment(0, 4);
+    // These payments cause snapshots of ledger 4 that follow the credit.
+    for (int count = 0; count < 1200; count++) {
+      scenario.sendPayment(4, 4, 1);
+      scenario.simulation.runBlocks(0.001);
+    }
+    scenario.simulation.runBlocks(1);
+    // Every node loses its disk, so the other ledgers can lose commits too.
+    for (int ledger = 0; ledger < scenario.world.getLedgerCount(); ledger++) {
+      scenario
+          .simulation
+          .getModel()
+          .recordCapture(scenario.world.getChain().getCurrentEpoch(ledger));
+    }
+    List<Integer> sourceNodes = scenario.getEpoch().listParticipants();
+    sourceNodes.forEach(scenario.simulation.getModel()::markImpaired);
+    sourceNodes.forEach(node -> scenario.world.getNode(node).killNode());
+    for (int node : scenario.world.getChain().listParticipants(4)) {
+      scenario.faults.wipeDisks(List.of(node), 0.1);
+      scenario.simulation.runBlocks(12);
+    }
+    voidUpdatesAfter(images);
+    long payerBalance = getBalance(0);
+    long payeeBalance = getBalance(4);
+    submitTransfer(0, 4, 100);
+    scenario.simulation.runBlocks(10);
+    boolean isAtomic = getBalance(0) == payerBalance || getBalance(4) == payeeBalance + 100;
+
+    expectFailure("snapshots-hide-diverged-channel", () -> assertThat(isAtomic).isTrue());
+  }
+
+  @Test
   void membersNameTheBaseThatNoPeerSends() {
     List<String> events = scenario.recordEvents(ledger -> ledger == 0);
     List<DiskImage> images = captureDisks();
