@@ -56,15 +56,16 @@ class DamagedHistoryIT {
       for (int index = 0; index < 3; index++) {
         invertBit(nodes.get(index).getFiles().getDataDirectory(), 0.3 + 0.2 * index);
       }
+      // The damage lasts only until the requests of the wiped node start its repair.
+      Path damaged = nodes.getFirst().getFiles().directory();
+      CommandRun.runMain(
+              "operator", "backup", "--dir", damaged, "--output", directory.resolve("0.zip"))
+          .requireFailure("fails its checksum");
       wiped.startProcess();
 
       TestCluster.waitUntil(() -> cluster.runCluster("status"), _ -> hasWholeHistory(wiped));
       cluster.requireCleanAudit();
       requireNoStoreMovedAside(nodes);
-      Path damaged = nodes.getFirst().getFiles().directory();
-      CommandRun.runMain(
-              "operator", "backup", "--dir", damaged, "--output", directory.resolve("0.zip"))
-          .requireFailure("fails its checksum");
     }
   }
 
