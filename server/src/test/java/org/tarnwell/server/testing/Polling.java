@@ -2,6 +2,7 @@ package org.tarnwell.server.testing;
 
 import java.io.IOException;
 import java.net.BindException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.Set;
@@ -20,7 +21,8 @@ public final class Polling {
 
   private static final int END_PORT = 7000;
 
-  private static final Set<Integer> RETURNED_PORTS = ConcurrentHashMap.newKeySet();
+  /** Each stays open until the JVM exits. */
+  private static final Set<DatagramSocket> RESERVATIONS = ConcurrentHashMap.newKeySet();
 
   private Polling() {}
 
@@ -34,14 +36,18 @@ public final class Polling {
     }
   }
 
-  /** Never returns a port twice, because the first caller may not have bound it yet. */
+  /**
+   * Returns a TCP port, and binds the UDP port of that number as a lock against all test JVMs,
+   * because the caller may bind its port later, or again after a restart.
+   */
   public static int findFreePort() throws IOException {
     while (true) {
       int port = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);
-      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        if (RETURNED_PORTS.add(port)) {
-          return port;
-        }
+      try {
+        // The lock comes first, so that the probe cannot occupy another caller's port.
+        RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+        return port;
       } catch (BindException inUse) {
         // The next iteration draws another port.
       }
