@@ -170,7 +170,8 @@ export class WalletReader {
         if (previous) checkEntryLink(previous, entry);
         if (toMillis !== undefined && !(await isBefore(entry, toMillis))) return;
         previous = entry;
-        yield entry;
+        // The cursor can precede the period if a read of the search was unavailable.
+        if (!fromMillis || !(await isBefore(entry, fromMillis))) yield entry;
       }
       cursor += BigInt(entries.length);
     }

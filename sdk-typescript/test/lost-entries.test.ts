@@ -2,13 +2,17 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { formatJson, parseJson, Wallet } from "../src/index.js";
+import type { Call } from "../src/schema.generated.js";
 import { Cluster } from "./cluster.js";
 
 const [FIRST_LOST, LAST_LOST, ENTRY_COUNT] = [6, 12, 17];
 
+type Read = Extract<Call, { kind: "read" }>;
+
 const cluster = new Cluster();
 /** The time of each entry, by its sequence. */
 const times = new Map<number, Date>();
+let createReader: (isUnavailable: (read: Read) => boolean) => Wallet;
 let reader: Wallet;
 
 before(async () => {
@@ -20,29 +24,34 @@ before(async () => {
     await wallet.sendPayment({ to: payee.address, amount: 1n });
   for await (const { sequence, timeMillis } of wallet.readStatement())
     times.set(Number(sequence), new Date(Number(timeMillis)));
-  const gapClient = cluster.createClient({
-    async fetch(url, init) {
-      const call = `${url}`.endsWith("/v1/batch")
-        ? parseJson("Batch", `${init?.body}`).calls[0]?.call
-        : undefined;
-      if (
-        call?.kind !== "read" ||
-        call.after >= LAST_LOST ||
-        Number(call.after) + call.limit < FIRST_LOST
-      )
-        return fetch(url, init);
-      const answer = { kind: "problem", code: "unavailable", detail: "history gap" } as const;
-      return new Response(formatJson("Batch.Item", { index: 0, answer }));
-    },
-  });
-  reader = new Wallet(gapClient, key);
+  createReader = (isUnavailable) => {
+    const gapClient = cluster.createClient({
+      async fetch(url, init) {
+        const call = `${url}`.endsWith("/v1/batch")
+          ? parseJson("Batch", `${init?.body}`).calls[0]?.call
+          : undefined;
+        if (call?.kind !== "read" || !isUnavailable(call)) return fetch(url, init);
+        const answer = { kind: "problem", code: "unavailable", detail: "history gap" } as const;
+        return new Response(formatJson("Batch.Item", { index: 0, answer }));
+      },
+    });
+    return new Wallet(gapClient, key);
+  };
+  reader = createReader(
+    (read) => read.after < LAST_LOST && Number(read.after) + read.limit >= FIRST_LOST,
+  );
 });
 
 after(() => cluster.deleteCluster());
 
-async function listSequences(first: number, last: number, timeoutMs: number): Promise<number[]> {
+async function listSequences(
+  first: number,
+  last: number,
+  timeoutMs: number,
+  wallet = reader,
+): Promise<number[]> {
   const sequences: number[] = [];
-  for await (const entry of reader.readStatement({
+  for await (const entry of wallet.readStatement({
     from: times.get(first),
     to: times.get(last + 1),
     timeoutMs,
@@ -65,4 +74,10 @@ test("a statement omits no lost entry", async () => {
     [12, 14],
   ] as const)
     await assert.rejects(listSequences(first, last, 3000), { name: "TimeoutError" });
+});
+
+test("a statement has no earlier entry if the search for its start is answered unavailable", async () => {
+  const wallet = createReader((read) => read.limit === 1);
+  assert.deepEqual(await listSequences(14, 17, 60_000, wallet), [14, 15, 16, 17]);
+  assert.deepEqual(await listSequences(9, 11, 60_000, wallet), [9, 10, 11]);
 });

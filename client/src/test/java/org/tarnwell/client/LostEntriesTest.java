@@ -49,6 +49,24 @@ class LostEntriesTest extends NetworkFixture {
   }
 
   @Test
+  void statementHasNoEarlierEntryIfTheSearchForItsStartIsUnavailable() {
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
+    createHistory(300, 0, 0);
+    for (int node : List.of(0, 2, 3, 4)) {
+      network.behaviors.put(
+          node,
+          call -> {
+            Answer answer = network.answerByRole(node, call);
+            return answer instanceof Answer.WalletPage page && page.entries().size() == 1
+                ? FakeNetwork.createProblem(ProblemCode.UNAVAILABLE)
+                : answer;
+          });
+    }
+    readStatement(100, 110).join();
+    assertThat(sequences).isEqualTo(LongStream.rangeClosed(100, 110).boxed().toList());
+  }
+
+  @Test
   void statementOfAPeriodAfterTheLostEntriesCompletes() {
     openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(2)));
     createHistory(4, 1, 3);
