@@ -8,12 +8,17 @@ import { computeMarkerId } from "./derived-ids.js";
 import { BatchInUseError, ConflictError } from "./errors.js";
 import { BATCH_NAMESPACE, deriveId } from "./ids.js";
 import type { OutcomeReader } from "./outcome-reader.js";
-import { MAX_EXPIRY_BLOCKS, type RequestSender } from "./request-sender.js";
+import type { RequestSender } from "./request-sender.js";
+import { listFingerprintRecordIds, MAX_STORED_COUNT, RowFingerprints } from "./row-fingerprints.js";
 import type { Answer_Outcome } from "./schema.generated.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
 import { getProvenHeader } from "./verification.js";
 
-const MEMO_PATTERN = /^(claim|release) ([0-9a-f]{12}) ([0-9]{1,9}) ([0-9a-f]{64})$/;
+const MEMO_PATTERN =
+  /^(claim|release) ([0-9a-f]{12}) ([0-9]{1,9}) ([0-9a-f]{64})(?: ([0-9]{1,9}) (\S*))?$/;
+/** In the row log, a digest has this many digits for the batch, and as many for the rows. */
+const BATCH_DIGITS = 32;
+const MAX_CONCURRENT_CALLS = 256;
 const NONCE_BYTES = 6;
 /** No balance covers this amount, and the rejection stores the request. */
 const RECORD_AMOUNT = 2n ** 63n - 1n;
@@ -31,8 +36,41 @@ export interface ClaimLog {
   uuid: string;
   rowCount: number;
   hashFirstRows(rowCount: number): string;
-  /** Whether a conflicting run has another batch id, and not other rows. */
-  comparesIds: boolean;
+  /** Only in the row log, where a conflicting run has another batch id, and not other rows. */
+  fingerprints?: RowFingerprints;
+}
+
+type ClaimRecord = NonNullable<ReturnType<typeof parseRecord>>;
+
+function findRecordRequest(outcome: Answer_Outcome | undefined) {
+  const result = outcome?.proof.result;
+  if (result?.kind !== "rejection" || result.request.action.kind !== "transfer") return undefined;
+  return { memo: result.request.action.memo, expiry: result.request.expiry };
+}
+
+function parseRecord(outcome: Answer_Outcome) {
+  const request = findRecordRequest(outcome);
+  const match = request && MEMO_PATTERN.exec(request.memo);
+  if (!match) return undefined;
+  const [, kind, nonce = "", count, digest = "", firstOpenIndex, inlineText = ""] = match;
+  return {
+    isClaim: kind === "claim",
+    nonce,
+    count: Number(count),
+    digest,
+    firstOpenIndex: firstOpenIndex === undefined ? undefined : Number(firstOpenIndex),
+    inlineText,
+    expiry: request.expiry,
+  };
+}
+
+async function mapInGroups<T, R>(items: T[], mapItem: (item: T) => Promise<R>): Promise<R[]> {
+  const results: R[] = [];
+  for (let start = 0; start < items.length; start += MAX_CONCURRENT_CALLS)
+    results.push(
+      ...(await Promise.all(items.slice(start, start + MAX_CONCURRENT_CALLS).map(mapItem))),
+    );
+  return results;
 }
 
 function hashText(text: string): string {
@@ -50,17 +88,19 @@ function hashRows(rows: RowFields[]): string {
 /** Returns the log of a batch, in which runs with other rows conflict. */
 export function createBatchLog(batchUuid: string, rows: RowFields[]): ClaimLog {
   const hashFirstRows = (rowCount: number) => hashRows(rows.slice(0, rowCount));
-  return { uuid: batchUuid, rowCount: rows.length, hashFirstRows, comparesIds: false };
+  return { uuid: batchUuid, rowCount: rows.length, hashFirstRows };
 }
 
 /**
- * Returns the log of all batches with the recipients and amounts of `rows`, in which runs with another
- * batchUuid conflict.
+ * Returns the log of all batches of the wallet, in which runs conflict that have another batchUuid, and
+ * the recipient and amount of one of `rows`.
  */
 export function createRowLog(batchUuid: string, rows: RowFields[]): ClaimLog {
-  const digest = hashRows(rows.map((row) => ({ ...row, memo: "" })));
-  const uuid = deriveId(BATCH_NAMESPACE, `rows:${digest}`);
-  return { uuid, rowCount: 0, hashFirstRows: () => hashText(batchUuid), comparesIds: true };
+  const fingerprints = new RowFingerprints(rows);
+  const digest =
+    hashText(batchUuid).slice(0, BATCH_DIGITS) + hashText(fingerprints.text).slice(0, BATCH_DIGITS);
+  const uuid = deriveId(BATCH_NAMESPACE, "rows");
+  return { uuid, rowCount: fingerprints.count, hashFirstRows: () => digest, fingerprints };
 }
 
 export class BatchClaims {
@@ -68,10 +108,15 @@ export class BatchClaims {
   firstTimeMillis?: bigint;
   readonly #nonce = bytesToHex(randomBytes(NONCE_BYTES));
   readonly #digestsByRowCount = new Map<number, string>();
-  /** By nonce, the unreleased claims whose rows are not the first rows of this run. */
+  /** By nonce, the unreleased claims that conflict with this run. */
   readonly #conflictingExpiries = new Map<string, bigint>();
-  /** By nonce, the other unreleased claims of other runs. */
+  /** By nonce, the other unreleased claims of other runs; in the row log only with this digest. */
   readonly #compatibleExpiries = new Map<string, bigint>();
+  /** By nonce, the unreleased claims of all runs. */
+  readonly #openClaims = new Map<string, { index: number; expiry: bigint }>();
+  /** A chain height that the wallet's ledger has committed. */
+  #ledgerChainHeight = 0n;
+  #hasStoredFingerprints = false;
   #nextIndex = 0;
   #ownExpiry?: bigint;
   /** Concurrent rows await one promise, so they go on together and still share a signature. */
@@ -86,27 +131,34 @@ export class BatchClaims {
   ) {}
 
   /**
-   * Skips the records that had expired before chainHeight, by an exponential search. A row log grows
-   * with each payment of its rows, and its records are in the order of their commits.
+   * Finds the row log's last record by an exponential search, and reads the log from the index that it
+   * names. All earlier claims are released or expired. chainHeight is that of a linearizable read.
    */
-  async skipExpiredRecords(chainHeight: bigint): Promise<void> {
-    const skipRecords = async (recordCount: number) => {
-      const outcome = await this.#findRecord(this.#nextIndex + recordCount - 1);
-      const isExpired =
-        outcome !== undefined &&
-        getProvenHeader(outcome.proof.header).chainHeight + MAX_EXPIRY_BLOCKS < chainHeight;
-      if (isExpired) this.#nextIndex += recordCount;
-      return isExpired;
-    };
-    let step = 1;
-    while (await skipRecords(step)) step *= 2;
-    for (step /= 2; step >= 1; step /= 2) await skipRecords(step);
+  async readRecentRecords(chainHeight: bigint): Promise<void> {
+    this.#ledgerChainHeight = chainHeight;
+    let endIndex = 0;
+    let isGrowing = true;
+    for (let step = 1; step >= 1; step = isGrowing ? step * 2 : step / 2) {
+      const outcome = await this.#findRecord(endIndex + step - 1);
+      isGrowing &&= outcome !== undefined;
+      if (!outcome) continue;
+      endIndex += step;
+      this.#nextIndex = parseRecord(outcome)?.firstOpenIndex ?? this.#nextIndex;
+    }
+    const indexes = Array.from(
+      { length: endIndex - this.#nextIndex },
+      (_, offset) => this.#nextIndex + offset,
+    );
+    for (const outcome of await mapInGroups(indexes, (index) => this.#findRecord(index))) {
+      if (!outcome) return;
+      await this.#recordOutcome(outcome);
+    }
   }
 
   /** Reads the log. Returns the chain height from which no signature of other rows can apply. */
   async readClaims(): Promise<bigint> {
     for (let outcome = await this.#findRecord(); outcome; outcome = await this.#findRecord())
-      this.#recordOutcome(outcome);
+      await this.#recordOutcome(outcome);
     return [...this.#conflictingExpiries.values()].reduce(
       (height, expiry) => (expiry < height ? height : expiry + 1n),
       0n,
@@ -124,9 +176,16 @@ export class BatchClaims {
   async #appendClaim(): Promise<bigint> {
     this.#committedExpiry = undefined;
     this.#ownExpiry = undefined;
+    const { fingerprints } = this.log;
+    if (fingerprints && !this.#hasStoredFingerprints) {
+      await mapInGroups(fingerprints.listRecords(this.#nonce), ({ id, memo }) =>
+        this.#commitRecord(id, memo, true),
+      );
+      this.#hasStoredFingerprints = true;
+    }
     while (this.#ownExpiry === undefined)
       if (await this.#appendRecord("claim"))
-        throw new BatchInUseError(undefined, this.log.comparesIds);
+        throw new BatchInUseError(undefined, fingerprints !== undefined);
     this.#committedExpiry = this.#ownExpiry;
     return this.#ownExpiry;
   }
@@ -167,10 +226,25 @@ export class BatchClaims {
 
   /** Makes one attempt. Returns true if a conflicting claim has taken the index. */
   async #appendRecord(kind: "claim" | "release", nonce = this.#nonce): Promise<boolean> {
-    const memo = `${kind} ${nonce} ${this.log.rowCount} ${this.#computeDigest(this.log.rowCount)}`;
+    const { rowCount, fingerprints } = this.log;
+    let memo = `${kind} ${nonce} ${rowCount} ${this.#computeDigest(rowCount)}`;
+    if (fingerprints)
+      memo +=
+        kind === "claim"
+          ? ` ${this.#findFirstOpenIndex()} ${fingerprints.formatInlineText()}`
+          : ` ${this.#findFirstOpenIndex(nonce)} `;
     await this.#commitRecord(this.#deriveRecordId(this.#nextIndex), memo);
     const outcome = await this.#findRecord();
     return outcome !== undefined && this.#recordOutcome(outcome);
+  }
+
+  /** Returns the index of the first claim that is in force after a record at the next index. */
+  #findFirstOpenIndex(releasedNonce?: string): number {
+    let firstIndex = this.#nextIndex;
+    for (const [nonce, { index, expiry }] of this.#openClaims)
+      if (nonce !== releasedNonce && expiry >= this.#ledgerChainHeight)
+        firstIndex = Math.min(firstIndex, index);
+    return firstIndex;
   }
 
   /** Records that rowId, which has the form of a payment request's id, is that of a row. */
@@ -179,13 +253,13 @@ export class BatchClaims {
   }
 
   /** Returns once the id has an outcome, which may be that of another run's record. */
-  async #commitRecord(id: string, memo: string): Promise<void> {
+  async #commitRecord(id: string, memo: string, isNewId = false): Promise<void> {
     const { wallet, sender } = this.context;
     const transfer = { recipient: wallet.address, amount: RECORD_AMOUNT, maxFee: 0n, memo };
     const action = { kind: "transfer" as const, ...transfer };
     try {
       const result = await runWithOptions(this.options, (signal) =>
-        sender.submitOnce({ id, action, isNewId: false }, signal),
+        sender.submitOnce({ id, action, isNewId }, signal),
       );
       if (result.status === "unknown") throw result.cause;
     } catch (error) {
@@ -194,33 +268,55 @@ export class BatchClaims {
   }
 
   #findRecord(index = this.#nextIndex): Promise<Answer_Outcome | undefined> {
+    return this.#findOutcome(this.#deriveRecordId(index));
+  }
+
+  #findOutcome(id: string): Promise<Answer_Outcome | undefined> {
     return runWithOptions(this.options, (signal) =>
-      this.context.outcomes.findOutcome(this.#deriveRecordId(index), "current", signal),
+      this.context.outcomes.findOutcome(id, "current", signal),
     );
   }
 
   /** Takes the outcome at the next index. Returns whether it is a conflicting claim. */
-  #recordOutcome({ proof: { result, header } }: Answer_Outcome): boolean {
-    this.#nextIndex++;
-    this.firstTimeMillis ??= getProvenHeader(header).timeMillis ?? 0n;
-    if (result.kind !== "rejection" || result.request.action.kind !== "transfer") return false;
-    const [, kind, nonce, countText, digest] = MEMO_PATTERN.exec(result.request.action.memo) ?? [];
-    if (nonce === undefined) return false;
-    const { expiry } = result.request;
-    const rowCount = Number(countText);
+  async #recordOutcome(outcome: Answer_Outcome): Promise<boolean> {
+    const record = parseRecord(outcome);
+    // If this throws, the next index must still name the record.
+    const isConflict = record?.isClaim === true && (await this.#isConflictingClaim(record));
+    const index = this.#nextIndex++;
+    const { timeMillis, chainHeight } = getProvenHeader(outcome.proof.header);
+    this.firstTimeMillis ??= timeMillis ?? 0n;
+    if (chainHeight > this.#ledgerChainHeight) this.#ledgerChainHeight = chainHeight;
+    if (!record) return false;
+    const { isClaim, nonce, digest, expiry } = record;
+    if (!isClaim) this.#openClaims.delete(nonce);
+    else if (expiry >= (this.#openClaims.get(nonce)?.expiry ?? 0n))
+      this.#openClaims.set(nonce, { index, expiry });
     if (nonce === this.#nonce) {
-      this.#ownExpiry = kind === "claim" ? expiry : undefined;
-    } else if (kind === "release") {
+      this.#ownExpiry = isClaim ? expiry : undefined;
+    } else if (!isClaim) {
       this.#conflictingExpiries.delete(nonce);
       this.#compatibleExpiries.delete(nonce);
-    } else if (rowCount > this.log.rowCount || this.#computeDigest(rowCount) !== digest) {
+    } else if (isConflict) {
       const earlier = this.#conflictingExpiries.get(nonce) ?? 0n;
       this.#conflictingExpiries.set(nonce, expiry > earlier ? expiry : earlier);
-      return true;
-    } else {
+    } else if (!this.log.fingerprints || digest === this.#computeDigest(this.log.rowCount)) {
       this.#compatibleExpiries.set(nonce, expiry);
     }
-    return false;
+    return isConflict;
+  }
+
+  async #isConflictingClaim({ nonce, count, digest, inlineText }: ClaimRecord): Promise<boolean> {
+    const { rowCount, fingerprints } = this.log;
+    if (!fingerprints) return count > rowCount || this.#computeDigest(count) !== digest;
+    if (digest.startsWith(this.#computeDigest(rowCount).slice(0, BATCH_DIGITS))) return false;
+    if (count > MAX_STORED_COUNT || fingerprints.hasSharedFingerprint(inlineText)) return true;
+    const outcomes = await mapInGroups(listFingerprintRecordIds(nonce, count), (id) =>
+      this.#findOutcome(id),
+    );
+    // A fingerprint that cannot be read may be that of any row.
+    return outcomes
+      .map(findRecordRequest)
+      .some((request) => !request || fingerprints.hasSharedFingerprint(request.memo));
   }
 
   #deriveRecordId(index: number): string {

@@ -242,7 +242,7 @@ export class BatchPayer {
   async #openRowLog(): Promise<BatchClaims> {
     const log = createRowLog(this.#batchUuid, this.#transfers);
     const rowClaims = new BatchClaims(this.context, log, this.options);
-    await rowClaims.skipExpiredRecords(this.#startChainHeight);
+    await rowClaims.readRecentRecords(this.#startChainHeight);
     return rowClaims;
   }
 

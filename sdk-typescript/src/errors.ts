@@ -102,15 +102,15 @@ export class BatchInUseError extends ConflictError {
   override name = "BatchInUseError";
 
   /**
-   * `remainingBlocks` is absent if that run started after this one. With `hasOtherId`, it has the
-   * same rows under another batch id.
+   * `remainingBlocks` is absent if that run started after this one. With `hasOtherId`, it has
+   * another batch id, and the recipient and amount of a row.
    */
   constructor(
     readonly remainingBlocks?: bigint,
     readonly hasOtherId = false,
   ) {
     const [subject, remedy] = hasOtherId
-      ? ["a batch with another id has the same rows", "that id"]
+      ? ["a batch with another id shares rows with this one", "that id"]
       : ["another run of this batch has other rows", "those rows"];
     super(
       remainingBlocks === undefined

@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import fc from "fast-check";
-import { BatchClaims, createBatchLog } from "../src/batch-claims.js";
+import { BatchClaims, createBatchLog, createRowLog } from "../src/batch-claims.js";
 import { BatchHistory } from "../src/batch-history.js";
 import { type BatchContext, BatchPayer } from "../src/batch-payment.js";
 import {
@@ -29,6 +29,7 @@ import {
 } from "../src/index.js";
 import { createKey, getKeyAddress } from "../src/keys.js";
 import { RequestSender } from "../src/request-sender.js";
+import { listFingerprintRecordIds } from "../src/row-fingerprints.js";
 import { type Attempt, type Content, SlotTree } from "../src/slot-tree.js";
 
 const vectors = JSON.parse(
@@ -207,7 +208,12 @@ test("batches.json: claim", async () => {
   const { memo } = (ledger.claims.get(id) as Request).action as Content;
   assert.match(memo, new RegExp(`^claim [0-9a-f]{12} 2 ${digest}$`));
   const rowClaim = (ledger.claims.get(vectors.claim.row_log_id) as Request).action as Content;
-  assert.match(rowClaim.memo, new RegExp(`^claim [0-9a-f]{12} 0 ${vectors.claim.row_log_digest}$`));
+  const { row_log_digest, fingerprints, fingerprint_record: record } = vectors.claim;
+  assert.equal(
+    rowClaim.memo.replace(/ [0-9a-f]{12} /, " NONCE "),
+    `claim NONCE 2 ${row_log_digest} 0 ${fingerprints}`,
+  );
+  assert.equal(listFingerprintRecordIds(record.nonce, 17)[record.index], record.id);
 });
 
 /** Returns a ledger that a signature of SALARY has not reached. */
@@ -716,5 +722,78 @@ test("a paid batch keeps the claim of an interrupted run with another memo", asy
   const id = computeRowId(computeBatchUuid(batchId), recipient, 0n);
   ledger.slots.set(id, { ...edited, status: "completed" });
   assert.equal((await ledger.createPayer([edited]).sendRows())[0]?.status, "completed");
+  await assert.rejects(createPayerWithId(ledger, "other").sendRows(), BatchInUseError);
+});
+
+function createRows(firstAmount: number, rowCount: number): Content[] {
+  return Array.from({ length: rowCount }, (_, index) => ({
+    amount: BigInt(firstAmount + index),
+    memo: "",
+  }));
+}
+
+function sendOtherBatch(context: BatchContext, id: string, contents: Content[]) {
+  const rows = contents.map((row) => ({ ...row, to: recipient }));
+  return new BatchPayer(context, { id, rows }, {}).sendRows();
+}
+
+// A claim holds up to 4 fingerprints, and each further record 16.
+for (const rowCount of [1, 4, 5, 16, 17, 33]) {
+  test(`an interrupted batch of rowCount=${rowCount} stops only batches that share a row`, async () => {
+    const ledger = new MemoryLedger(() => Promise.reject(new Error("no answer")));
+    const rows = createRows(1, rowCount);
+    await ledger.createPayer(rows).sendRows();
+    ledger.decideStatus = async () => "completed";
+    const context = ledger.createContext();
+    const sendSharedRow = (row: Content) =>
+      sendOtherBatch(context, "April", [...createRows(99, 1), row]);
+    for (const row of rows)
+      await assert.rejects(sendSharedRow(row), new BatchInUseError(31n, true));
+    await sendOtherBatch(context, "May", createRows(40, 5));
+    assert.equal(ledger.slots.size, 5);
+    ledger.chainHeight += 31n;
+    await sendSharedRow(rows[0] as Content);
+    assert.equal(ledger.slots.size, 7);
+  });
+}
+
+test("of batches that start together with a shared row only one pays it", async () => {
+  const ledger = new MemoryLedger();
+  await Promise.allSettled(
+    [10, 20, 30].map((amount) =>
+      sendOtherBatch(ledger.createContext(), `${amount}`, [SALARY, ...createRows(amount, 5)]),
+    ),
+  );
+  assert.equal([...ledger.slots.values()].filter(({ amount }) => amount === 5n).length, 1);
+});
+
+test("a claim stays in force after later batches have finished", async () => {
+  const context = (await interruptRun()).createContext();
+  for (let amount = 10; amount < 20; amount++) {
+    await sendOtherBatch(context, `${amount}`, createRows(amount, 1));
+    await assert.rejects(sendOtherBatch(context, "April", [SALARY, BONUS]), BatchInUseError);
+  }
+});
+
+test("a run does not read each record of finished batches", async () => {
+  const context = new MemoryLedger().createContext();
+  for (let amount = 1; amount <= 100; amount++)
+    await sendOtherBatch(context, `${amount}`, createRows(amount, 5));
+  const { findOutcome } = context.outcomes;
+  let lookupCount = 0;
+  context.outcomes.findOutcome = (...lookup) => {
+    lookupCount++;
+    return findOutcome(...lookup);
+  };
+  await sendOtherBatch(context, "April", [SALARY]);
+  assert.ok(lookupCount < 30, `lookupCount=${lookupCount}`);
+});
+
+test("a claim whose fingerprints are not stored conflicts with every other batch", async () => {
+  const ledger = new MemoryLedger();
+  const rows = createRows(100, 65_537).map((row) => ({ ...row, recipient }));
+  const log = createRowLog(computeBatchUuid(batchId), rows);
+  await new BatchClaims(ledger.createContext(), log, {}).commitClaim();
+  assert.equal(ledger.claims.size, 1);
   await assert.rejects(createPayerWithId(ledger, "other").sendRows(), BatchInUseError);
 });

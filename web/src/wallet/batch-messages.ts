@@ -67,7 +67,7 @@ export function describeBatchError(error: unknown, rows: BatchRow[]): string {
   if (error instanceof InsufficientFundsError)
     return `The unpaid rows need ${formatExact(error.requiredAmount)}, and the balance is ${formatExact(error.balance)}.`;
   if (error instanceof BatchInUseError && error.hasOtherId)
-    return `These lines were also started under another name, and may still be paid. Use that name, or wait ${error.remainingBlocks ?? 30} blocks.`;
+    return `Some of these lines were also started under another name, and may still be paid. Finish that batch, or wait ${error.remainingBlocks ?? 30} blocks.`;
   if (error instanceof BatchInUseError)
     return `This batch was also started with other lines, which may still be paid. Choose that file again, or wait ${error.remainingBlocks ?? 30} blocks. A new name would pay every line again.`;
   if (!(error instanceof InvalidRowError)) return describeError(error);

@@ -1,18 +1,21 @@
 package org.tarnwell.client;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -27,8 +30,16 @@ import org.tarnwell.protocol.wallet.Action;
  */
 final class BatchClaims {
   private static final Pattern MEMO =
-      Pattern.compile("(claim|release) ([0-9a-f]{12}) ([0-9]{1,9}) ([0-9a-f]{64})");
+      Pattern.compile(
+          "(claim|release) ([0-9a-f]{12}) ([0-9]{1,9}) ([0-9a-f]{64})(?: ([0-9]{1,9}) (\\S*))?");
   private static final int NONCE_DIGITS = 12;
+
+  /** In the row log, a digest has this many digits for the batch, and as many for the rows. */
+  private static final int BATCH_DIGITS = 32;
+
+  private static final int MAX_CONCURRENT_LOOKUPS = 256;
+
+  private record OpenClaim(int index, long expiry) {}
 
   private final NetworkClient client;
   private final WalletReader wallet;
@@ -37,16 +48,27 @@ final class BatchClaims {
   private final int ownRowCount;
   private final IntFunction<String> hashFirstRows;
   private final String conflictMessage;
+
+  /** Null in the log of a batch. */
+  private final @Nullable RowFingerprints fingerprints;
+
   private final String nonce =
       HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits(), NONCE_DIGITS);
   private final Map<Integer, String> digestsByRowCount = new HashMap<>();
 
-  /** By nonce, the unreleased claims whose rows are not the first rows of this run. */
+  /** By nonce, the unreleased claims that conflict with this run. */
   private final Map<String, Long> conflictingExpiries = new HashMap<>();
 
-  /** By nonce, the other unreleased claims of other runs. */
+  /** By nonce, the other unreleased claims of other runs; in the row log only with this digest. */
   private final Map<String, Long> compatibleExpiries = new HashMap<>();
 
+  /** By nonce, the unreleased claims of all runs. */
+  private final Map<String, OpenClaim> openClaims = new HashMap<>();
+
+  /** A chain height that the wallet's ledger has committed. */
+  private long ledgerChainHeight;
+
+  private boolean hasStoredFingerprints;
   private int nextIndex;
   private long firstTimeMillis = Long.MAX_VALUE;
   private @Nullable Long ownExpiry;
@@ -58,7 +80,8 @@ final class BatchClaims {
       UUID logUuid,
       int ownRowCount,
       IntFunction<String> hashFirstRows,
-      String conflictMessage) {
+      String conflictMessage,
+      @Nullable RowFingerprints fingerprints) {
     this.client = client;
     this.wallet = wallet;
     this.sender = sender;
@@ -66,6 +89,7 @@ final class BatchClaims {
     this.ownRowCount = ownRowCount;
     this.hashFirstRows = hashFirstRows;
     this.conflictMessage = conflictMessage;
+    this.fingerprints = fingerprints;
   }
 
   /** Returns the log of a batch, in which runs with other rows conflict. */
@@ -81,52 +105,81 @@ final class BatchClaims {
         sender,
         batchUuid,
         rows.size(),
-        rowCount -> hashRows(rows.subList(0, rowCount), true),
-        "another run has started to pay this batch with other rows, so this one sends no more");
+        rowCount -> hashRows(rows.subList(0, rowCount)),
+        "another run has started to pay this batch with other rows, so this one sends no more",
+        null);
   }
 
   /**
-   * Returns the log of all batches with the recipients and amounts of rows, in which runs with
-   * another batchUuid conflict.
+   * Returns the log of all batches of the wallet, in which runs conflict that have another
+   * batchUuid, and the recipient and amount of one of rows.
    */
   BatchClaims createRowLog(UUID batchUuid, List<Payment> rows) {
+    RowFingerprints rowFingerprints = new RowFingerprints(rows);
+    String digest =
+        hashText(batchUuid.toString()).substring(0, BATCH_DIGITS)
+            + hashText(rowFingerprints.joinFingerprints()).substring(0, BATCH_DIGITS);
     return new BatchClaims(
         client,
         wallet,
         sender,
-        RequestIds.deriveId(BatchIds.BATCH_NAMESPACE, "rows:" + hashRows(rows, false)),
-        0,
-        _ -> hashText(batchUuid.toString()),
-        "a batch with another id has started to pay the same rows, so this one sends no more");
+        RequestIds.deriveId(BatchIds.BATCH_NAMESPACE, "rows"),
+        rowFingerprints.getCount(),
+        _ -> digest,
+        "a batch with another id has started to pay the recipient and amount of a row, so this one sends no more",
+        rowFingerprints);
   }
 
   /**
-   * Skips the records that had expired before chainHeight, by an exponential search. A row log
-   * grows with each payment of its rows, and its records are in the order of their commits.
+   * Finds the row log's last record by an exponential search, and reads the log from the index that
+   * it names. All earlier claims are released or expired.
+   *
+   * @param chainHeight that of a linearizable read of the wallet
    */
-  void skipExpiredRecords(long chainHeight) throws InterruptedException {
-    int step = 1;
-    for (; isExpired(nextIndex + step - 1, chainHeight); step *= 2) {
-      nextIndex += step;
-    }
-    for (step /= 2; step > 0; step /= 2) {
-      if (isExpired(nextIndex + step - 1, chainHeight)) {
-        nextIndex += step;
+  void readRecentRecords(long chainHeight) throws InterruptedException {
+    ledgerChainHeight = chainHeight;
+    int endIndex = 0;
+    boolean isGrowing = true;
+    for (int step = 1; step > 0; step = isGrowing ? step * 2 : step / 2) {
+      Optional<Answer.Outcome> outcome = findRecord(endIndex + step - 1);
+      isGrowing &= outcome.isPresent();
+      if (outcome.isPresent()) {
+        endIndex += step;
+        Matcher memo = MEMO.matcher(findMemo(outcome.get().proof()).orElse(""));
+        if (memo.matches() && memo.group(5) != null) {
+          nextIndex = Integer.parseInt(memo.group(5));
+        }
       }
     }
-  }
-
-  private boolean isExpired(int index, long chainHeight) throws InterruptedException {
-    return findRecord(index)
-        .map(outcome -> outcome.proof().header().getHeader().chainHeight())
-        .filter(commitHeight -> commitHeight + Limits.MAX_EXPIRY_BLOCKS < chainHeight)
-        .isPresent();
+    List<UUID> ids = IntStream.range(nextIndex, endIndex).mapToObj(this::deriveRecordId).toList();
+    for (Optional<Answer.Outcome> outcome : findOutcomes(ids)) {
+      if (outcome.isEmpty()) {
+        return;
+      }
+      recordOutcome(outcome.get().proof());
+    }
   }
 
   private Optional<Answer.Outcome> findRecord(int index) throws InterruptedException {
-    return client
-        .getRequestTracker()
-        .findCurrentOutcome(wallet, deriveRecordId(index), client.computeDeadlineNs());
+    return findOutcome(deriveRecordId(index));
+  }
+
+  private Optional<Answer.Outcome> findOutcome(UUID id) throws InterruptedException {
+    return client.getRequestTracker().findCurrentOutcome(wallet, id, client.computeDeadlineNs());
+  }
+
+  private List<Optional<Answer.Outcome>> findOutcomes(List<UUID> ids) throws InterruptedException {
+    List<Optional<Answer.Outcome>> outcomes = new ArrayList<>();
+    for (int start = 0; start < ids.size(); start += MAX_CONCURRENT_LOOKUPS) {
+      List<CompletableFuture<Optional<Answer.Outcome>>> lookups =
+          ids.subList(start, Math.min(ids.size(), start + MAX_CONCURRENT_LOOKUPS)).stream()
+              .map(id -> client.getScheduler().runBlocking(() -> findOutcome(id)))
+              .toList();
+      for (CompletableFuture<Optional<Answer.Outcome>> lookup : lookups) {
+        outcomes.add(Scheduler.awaitResult(lookup));
+      }
+    }
+    return outcomes;
   }
 
   /** Reads the log. Returns the chain height from which no signature of other rows can apply. */
@@ -151,12 +204,28 @@ final class BatchClaims {
     if (ownExpiry != null && expiry - ownExpiry > client.getOptions().expiryBlocks() / 3) {
       ownExpiry = null;
     }
+    if (fingerprints != null && !hasStoredFingerprints) {
+      storeFingerprints(fingerprints.listRecordMemos());
+      hasStoredFingerprints = true;
+    }
     while (ownExpiry == null) {
       if (appendRecord("claim", nonce)) {
         throw new ClientException(ProblemCode.CONFLICT, conflictMessage);
       }
     }
     return Math.min(expiry, ownExpiry);
+  }
+
+  private void storeFingerprints(List<String> memos) throws InterruptedException {
+    long deadlineNs = client.computeDeadlineNs();
+    List<CompletableFuture<RequestResult>> results = new ArrayList<>();
+    for (String memo : memos) {
+      UUID id = RowFingerprints.deriveRecordId(nonce, results.size());
+      results.add(sender.sendNew(id, createRecordAction(memo), false, deadlineNs));
+    }
+    for (CompletableFuture<RequestResult> result : results) {
+      requireOutcome(Scheduler.awaitResult(result));
+    }
   }
 
   /** Call it only if no signature of this run can still apply. */
@@ -201,7 +270,23 @@ final class BatchClaims {
   /** Makes one attempt. Returns true if a conflicting claim has taken the index. */
   private boolean appendRecord(String kind, String runNonce) throws InterruptedException {
     String memo = kind + " " + runNonce + " " + ownRowCount + " " + computeDigest(ownRowCount);
+    if (fingerprints != null) {
+      memo +=
+          kind.equals("claim")
+              ? " " + findFirstOpenIndex(null) + " " + fingerprints.formatInlineText()
+              : " " + findFirstOpenIndex(runNonce) + " ";
+    }
     return recordOutcome(commitRecord(deriveRecordId(nextIndex), memo));
+  }
+
+  /** Returns the index of the first claim that is in force after a record at nextIndex. */
+  private int findFirstOpenIndex(@Nullable String releasedNonce) {
+    openClaims.values().removeIf(claim -> claim.expiry < ledgerChainHeight);
+    return openClaims.entrySet().stream()
+        .filter(claim -> !claim.getKey().equals(releasedNonce))
+        .mapToInt(claim -> claim.getValue().index)
+        .min()
+        .orElse(nextIndex);
   }
 
   /** Records that rowId, which has the form of a payment request's id, is that of a row. */
@@ -211,48 +296,92 @@ final class BatchClaims {
 
   /** Returns the outcome of id, which may be that of another run's record. */
   private ResultProof commitRecord(UUID id, String memo) throws InterruptedException {
-    // No balance covers this amount, and the rejection stores the request.
-    Action action = new Action.Transfer(wallet.address(), Long.MAX_VALUE, 0, memo);
     try {
-      RequestResult result =
-          Scheduler.awaitResult(sender.sendIfAbsent(id, action, client.computeDeadlineNs()));
-      ResultProof outcome = result.outcome();
-      if (outcome == null) {
-        throw new ClientException(ProblemCode.TIMEOUT, result.detail());
-      }
-      return outcome;
+      return requireOutcome(
+          Scheduler.awaitResult(
+              sender.sendIfAbsent(id, createRecordAction(memo), client.computeDeadlineNs())));
     } catch (ConflictException conflict) {
       return conflict.getProof();
     }
   }
 
-  /** Takes the outcome at nextIndex. Returns whether it is a conflicting claim. */
-  private boolean recordOutcome(ResultProof outcome) {
-    nextIndex++;
-    firstTimeMillis = Math.min(firstTimeMillis, outcome.header().getHeader().timeMillis());
-    if (!(outcome.result() instanceof Result.Rejection rejection
-        && rejection.request().action() instanceof Action.Transfer transfer)) {
-      return false;
+  /** No balance covers this amount, and the rejection stores the request. */
+  private Action createRecordAction(String memo) {
+    return new Action.Transfer(wallet.address(), Long.MAX_VALUE, 0, memo);
+  }
+
+  private static ResultProof requireOutcome(RequestResult result) {
+    ResultProof outcome = result.outcome();
+    if (outcome == null) {
+      throw new ClientException(ProblemCode.TIMEOUT, result.detail());
     }
-    Matcher memo = MEMO.matcher(transfer.memo());
+    return outcome;
+  }
+
+  private static Optional<String> findMemo(ResultProof outcome) {
+    return outcome.result() instanceof Result.Rejection rejection
+            && rejection.request().action() instanceof Action.Transfer transfer
+        ? Optional.of(transfer.memo())
+        : Optional.empty();
+  }
+
+  /** Takes the outcome at nextIndex. Returns whether it is a conflicting claim. */
+  private boolean recordOutcome(ResultProof outcome) throws InterruptedException {
+    Matcher memo = MEMO.matcher(findMemo(outcome).orElse(""));
+    // If this throws, nextIndex must still name the record.
+    boolean isConflict = memo.matches() && isConflictingClaim(memo);
+    int index = nextIndex++;
+    firstTimeMillis = Math.min(firstTimeMillis, outcome.header().getHeader().timeMillis());
+    ledgerChainHeight = Math.max(ledgerChainHeight, outcome.header().getHeader().chainHeight());
     if (!memo.matches()) {
       return false;
     }
     boolean isClaim = memo.group(1).equals("claim");
-    long expiry = rejection.request().expiry();
-    int rowCount = Integer.parseInt(memo.group(3));
-    if (memo.group(2).equals(nonce)) {
+    String runNonce = memo.group(2);
+    long expiry = ((Result.Rejection) outcome.result()).request().expiry();
+    if (isClaim) {
+      openClaims.merge(
+          runNonce,
+          new OpenClaim(index, expiry),
+          (earlier, later) -> earlier.expiry > later.expiry ? earlier : later);
+    } else {
+      openClaims.remove(runNonce);
+    }
+    if (runNonce.equals(nonce)) {
       ownExpiry = isClaim ? expiry : null;
     } else if (!isClaim) {
-      conflictingExpiries.remove(memo.group(2));
-      compatibleExpiries.remove(memo.group(2));
-    } else if (rowCount > ownRowCount || !computeDigest(rowCount).equals(memo.group(4))) {
-      conflictingExpiries.merge(memo.group(2), expiry, Math::max);
-      return true;
-    } else {
-      compatibleExpiries.put(memo.group(2), expiry);
+      conflictingExpiries.remove(runNonce);
+      compatibleExpiries.remove(runNonce);
+    } else if (isConflict) {
+      conflictingExpiries.merge(runNonce, expiry, Math::max);
+    } else if (fingerprints == null || computeDigest(ownRowCount).equals(memo.group(4))) {
+      compatibleExpiries.put(runNonce, expiry);
     }
-    return false;
+    return isConflict;
+  }
+
+  private boolean isConflictingClaim(Matcher memo) throws InterruptedException {
+    if (!memo.group(1).equals("claim")) {
+      return false;
+    }
+    int count = Integer.parseInt(memo.group(3));
+    RowFingerprints own = fingerprints;
+    if (own == null) {
+      return count > ownRowCount || !computeDigest(count).equals(memo.group(4));
+    }
+    if (memo.group(4).regionMatches(0, computeDigest(ownRowCount), 0, BATCH_DIGITS)) {
+      return false;
+    }
+    List<UUID> ids =
+        IntStream.range(0, RowFingerprints.countRecords(count))
+            .mapToObj(index -> RowFingerprints.deriveRecordId(memo.group(2), index))
+            .toList();
+    // A fingerprint that cannot be read may be that of any row.
+    return count > RowFingerprints.MAX_STORED_COUNT
+        || own.hasSharedFingerprint(Objects.requireNonNullElse(memo.group(6), ""))
+        || findOutcomes(ids).stream()
+            .map(outcome -> outcome.flatMap(found -> findMemo(found.proof())))
+            .anyMatch(text -> text.map(own::hasSharedFingerprint).orElse(true));
   }
 
   private UUID deriveRecordId(int index) {
@@ -264,7 +393,7 @@ final class BatchClaims {
   }
 
   /** Does not depend on the order of rows. */
-  private static String hashRows(List<Payment> rows, boolean includesMemos) {
+  private static String hashRows(List<Payment> rows) {
     return hashText(
         rows.stream()
             .map(
@@ -273,9 +402,7 @@ final class BatchClaims {
                         + ":"
                         + row.amount()
                         + ":"
-                        + (includesMemos
-                            ? HexFormat.of().formatHex(row.memo().getBytes(StandardCharsets.UTF_8))
-                            : ""))
+                        + HexFormat.of().formatHex(row.memo().getBytes(StandardCharsets.UTF_8)))
             .sorted()
             .collect(Collectors.joining(",")));
   }

@@ -179,7 +179,7 @@ final class BatchSender {
 
   private BatchClaims openRowLog() throws InterruptedException {
     BatchClaims log = claims.createRowLog(batchUuid, payments);
-    log.skipExpiredRecords(startChainHeight);
+    log.readRecentRecords(startChainHeight);
     return log;
   }
 
@@ -190,7 +190,7 @@ final class BatchSender {
     if (remainingBlocks > 0) {
       throw new ClientException(
           ProblemCode.CONFLICT,
-          "nothing was sent: an unfinished batch with another id has the same rows, which may still be paid. Repeat it with that id, or wait %d blocks."
+          "nothing was sent: an unfinished batch with another id has the recipient and amount of a row, and may still pay it. Finish that batch, or wait %d blocks."
               .formatted(remainingBlocks));
     }
   }

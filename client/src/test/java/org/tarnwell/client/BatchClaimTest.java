@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +129,65 @@ class BatchClaimTest extends NetworkFixture {
     sendRawPayment(wallet, delayed.id(), 5, "edited");
     assertThat(sendRows(new Payment(RECIPIENT, 5, "edited")).join().getFirst().isRepeat()).isTrue();
     assertThatThrownBy(sendNextSalary()::join).hasMessageContaining("another id");
+  }
+
+  private static Payment[] createRows(int firstAmount, int rowCount) {
+    return IntStream.range(firstAmount, firstAmount + rowCount)
+        .mapToObj(amount -> new Payment(RECIPIENT, amount, ""))
+        .toArray(Payment[]::new);
+  }
+
+  private CompletableFuture<List<RequestResult>> sendOtherBatch(String batchId, Payment... rows) {
+    return wallet.sendBatch(batchId, List.of(rows), (_, _) -> {});
+  }
+
+  /** A claim holds up to 4 fingerprints, and each further record 16. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 5, 16, 17, 33})
+  void interruptedBatchStopsOnlyBatchesThatShareARow(int rowCount) {
+    Payment[] rows = createRows(1, rowCount);
+    Request delayed = interruptRun(rows);
+    for (Payment row : rows) {
+      assertThatThrownBy(sendOtherBatch("April", BONUS, row)::join)
+          .hasMessageContaining("another id");
+    }
+    assertThat(sendOtherBatch("May", createRows(40, 5)).join())
+        .extracting(RequestResult::status)
+        .containsOnly(Status.COMPLETED);
+
+    source.chainHeight = delayed.expiry() + 1;
+    stopChainClock();
+    assertThat(sendOtherBatch("April", BONUS, rows[0]).join())
+        .extracting(RequestResult::status)
+        .containsOnly(Status.COMPLETED);
+  }
+
+  @Test
+  void claimStaysInForceAfterLaterBatchesHaveFinished() {
+    interruptRun(SALARY);
+    for (int amount = 10; amount < 20; amount++) {
+      sendOtherBatch("batch " + amount, createRows(amount, 1)).join();
+      assertThatThrownBy(sendOtherBatch("April", SALARY, BONUS)::join)
+          .hasMessageContaining("another id");
+    }
+  }
+
+  @Test
+  void finishedBatchKeepsTheClaimOfARunWithOtherRowsThatHasNotReachedItsLog() {
+    UUID claimId = RequestIds.deriveId(BatchIds.deriveBatchUuid("March"), "claim:0");
+    network.behaviors.put(
+        0,
+        call ->
+            call.call() instanceof Call.Submit submit
+                    && submit.request().request().id().equals(claimId)
+                ? null
+                : network.answerByRole(0, call));
+    CompletableFuture<?> _ = sendRows(SALARY, BONUS);
+    waitUntil(() -> listSubmissions().anyMatch(signed -> signed.request().id().equals(claimId)));
+    stopChainClock();
+    network.behaviors.clear();
+    sendRows(SALARY).join();
+    assertThatThrownBy(sendOtherBatch("April", BONUS)::join).hasMessageContaining("another id");
   }
 
   @Test

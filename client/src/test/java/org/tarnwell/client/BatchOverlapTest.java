@@ -165,7 +165,14 @@ class BatchOverlapTest extends NetworkFixture {
 
   @Test
   void rowInFlightIsNotPaidByABatchWithOtherRows() {
-    sendSalaryAround(() -> sendRows("Extras", SALARY, TRAVEL).join());
+    sendSalaryAround(
+        () -> assertFailsWith(sendRows("Extras", SALARY, TRAVEL), ProblemCode.CONFLICT));
+    assertThat(List.of(countDebits(5), countDebits(9))).containsExactly(1L, 0L);
+  }
+
+  @Test
+  void rowInFlightIsNotPaidByHand() {
+    sendSalaryAround(() -> wallet.sendPayment(RECIPIENT, 5, "by hand").join());
     expectFailure("j1-concurrent-batch-row", () -> assertThat(countDebits(5)).isEqualTo(1));
   }
 

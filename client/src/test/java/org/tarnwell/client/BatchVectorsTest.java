@@ -34,7 +34,16 @@ class BatchVectorsTest extends NetworkFixture {
 
   record KeyChangeId(KeyFile.Role role, PublicKey key, int slot, UUID id) {}
 
-  record Claim(List<Row> rows, UUID id, String digest, UUID rowLogId, String rowLogDigest) {}
+  record Claim(
+      List<Row> rows,
+      UUID id,
+      String digest,
+      UUID rowLogId,
+      String rowLogDigest,
+      String fingerprints,
+      FingerprintRecord fingerprintRecord) {}
+
+  record FingerprintRecord(String nonce, int index, UUID id) {}
 
   record BatchId(String text, UUID uuid) {}
 
@@ -108,7 +117,12 @@ class BatchVectorsTest extends NetworkFixture {
         .extracting(Request::id)
         .startsWith(vectors.claim.rowLogId, vectors.claim.id);
     assertThat(((Action.Transfer) requests.getFirst().action()).memo())
-        .matches("claim [0-9a-f]{12} 0 " + vectors.claim.rowLogDigest);
+        .matches(
+            "claim [0-9a-f]{12} 2 %s 0 \\Q%s\\E"
+                .formatted(vectors.claim.rowLogDigest, vectors.claim.fingerprints));
+    FingerprintRecord expected = vectors.claim.fingerprintRecord;
+    assertThat(RowFingerprints.deriveRecordId(expected.nonce, expected.index))
+        .isEqualTo(expected.id);
     assertThat(((Action.Transfer) requests.get(1).action()).memo())
         .matches("claim [0-9a-f]{12} 2 " + vectors.claim.digest);
   }
