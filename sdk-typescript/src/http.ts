@@ -73,9 +73,12 @@ export class HttpTransport {
     });
     if (response.ok) return response;
     try {
-      const { code, detail } = Object(parseJsonText(await this.#readText(response)));
+      const { type, code, detail } = Object(parseJsonText(await this.#readText(response)));
+      const problemCode = decodeJson("ProblemCode", code);
+      if (type !== `urn:tarnwell:problem:${problemCode}`)
+        throw new FormatError(`type does not belong to code=${problemCode}`);
       const retryAfterMs = Number(response.headers.get("retry-after")) * 1000 || 0;
-      throw new ProblemError(decodeJson("ProblemCode", code), String(detail), { retryAfterMs });
+      throw new ProblemError(problemCode, String(detail), { retryAfterMs });
     } catch (error) {
       if (!(error instanceof FormatError)) throw error;
       // A reverse proxy answers for a server that is down, with a body in any format.

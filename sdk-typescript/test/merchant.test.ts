@@ -362,7 +362,10 @@ test("a recovery key takes a wallet back from a thief, with its address and hist
       if (!id || submittedIds.has(id)) return fetch(url, init);
       submittedIds.add(id);
       await sendRawTransfer(client, thiefKey, { id, to: address, amount: 1n }, 1000);
-      return Response.json({ code: "rationed", detail: "" }, { status: 429 });
+      return Response.json(
+        { type: "urn:tarnwell:problem:rationed", code: "rationed", detail: "" },
+        { status: 429 },
+      );
     },
   });
   assert.equal(

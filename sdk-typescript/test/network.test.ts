@@ -52,7 +52,7 @@ function formatResult(result: RequestResult): string {
 }
 
 function createProblemResponse(code: string): Response {
-  return Response.json({ code, detail: "" }, { status: 400 });
+  return Response.json({ type: `urn:tarnwell:problem:${code}`, code, detail: "" }, { status: 400 });
 }
 
 /** Returns the payer's wallet on a client whose exchanges with ledger 0's operator go to `respond`. */

@@ -148,7 +148,7 @@ test("calls that query the chain retry a failed query until their timeout", asyn
 test("an error response that is not a problem document is retried", async () => {
   const { receipt } = await createPaidWallets();
   const bodies = ['{"message":""}', '{"code":503}', '{"delay":0.5}', "{", Uint8Array.of(0xe9)];
-  for (const body of bodies) {
+  for (const body of [...bodies, '{"code":"not_found"}']) {
     const createFailingClient = (failureCount: number) => {
       let queryCount = 0;
       return cluster.createClient({

@@ -56,8 +56,10 @@ final class ResponseBuffer {
   /** Interprets the body as an RFC 9457 document, or only the status if a proxy answered. */
   Answer.Problem decodeProblem(int status) {
     try {
+      // A gateway's own error may have a code too, but not the type that belongs to it.
       if (WireFormat.JSON.decodeValue(Object.class, bytes, 0, length) instanceof Map<?, ?> document
-          && document.get("code") instanceof String code) {
+          && document.get("code") instanceof String code
+          && ("urn:tarnwell:problem:" + code).equals(document.get("type"))) {
         return Answer.Problem.createProblem(
             ProblemCode.valueOf(code.toUpperCase(Locale.ROOT)),
             String.valueOf(document.get("detail")));

@@ -319,7 +319,15 @@ final class FakeNetwork implements AutoCloseable {
               SignedFact.class, new SignedFact(fact, factSigner.signRecord((Record) fact)));
     } else {
       status = 404;
-      body = Json.writeValue(Map.of("code", "NOT_FOUND", "detail", "no such record"));
+      body =
+          Json.writeValue(
+              Map.of(
+                  "type",
+                  "urn:tarnwell:problem:not_found",
+                  "code",
+                  "not_found",
+                  "detail",
+                  "no such record"));
     }
     exchange.sendResponseHeaders(status, body.length);
     exchange.getResponseBody().write(body);

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Batch;
@@ -79,5 +81,20 @@ class ResponseBufferTest {
       offset += length;
     }
     return items;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          502 | {"code":"not_found"}                                         | UNAVAILABLE
+          404 | {"code":"not_found","type":"about:blank"}                    | UNAVAILABLE
+          404 | {"code":"not_found","type":"urn:tarnwell:problem:not_found"} | NOT_FOUND
+          """)
+  void codeCountsOnlyInAProblemDocument(int status, String body, ProblemCode expectedCode) {
+    ResponseBuffer buffer = new ResponseBuffer(WireFormat.JSON, 1024);
+    buffer.appendData(ByteBuffer.wrap(body.getBytes(StandardCharsets.UTF_8)));
+    assertThat(buffer.decodeProblem(status).code()).isEqualTo(expectedCode);
   }
 }
