@@ -52,10 +52,15 @@ final class ResultFilePayer {
                 .formatted(file));
       }
     }
+    if (payers.size() > 1) {
+      throw new CommandException(
+          "nothing was sent: %s holds the results of several wallets, %s. A batch belongs to its wallet, so each would pay the others' rows again. Keep one input file and one result file per wallet."
+              .formatted(file, String.join(" and ", payers)));
+    }
     if (!payers.contains(wallet.toString())) {
       throw new CommandException(
           "nothing was sent: %s holds the results of the wallet %s. A batch belongs to its wallet, so another one would pay every row again. Give that wallet's --key."
-              .formatted(file, String.join(" and ", payers)));
+              .formatted(file, payers.iterator().next()));
     }
   }
 

@@ -92,6 +92,21 @@ class BatchResultsTest {
   }
 
   @Test
+  void mergedFileOfTwoPayersIsRefusedForEach() throws Exception {
+    Path file = directory.resolve("results.csv");
+    Address otherPayer = createAddress();
+    createResults(file, otherPayer).writeUnknownResults();
+    String otherRows = Files.readString(file).replaceFirst(".*\n", "");
+    createResults(file, payer).writeUnknownResults();
+    Files.writeString(file, Files.readString(file) + otherRows);
+
+    for (Address wallet : List.of(payer, otherPayer)) {
+      assertThatThrownBy(createResults(file, wallet)::requireOwnFile)
+          .hasMessageContaining("several wallets");
+    }
+  }
+
+  @Test
   void headerOfRelease02NeedsNoPayer() throws Exception {
     Path file = directory.resolve("results.csv");
     createResults(file, payer).writeUnknownResults();
