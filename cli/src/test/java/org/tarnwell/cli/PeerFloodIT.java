@@ -32,6 +32,7 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.Suspicion;
 import org.tarnwell.replication.message.ViewCertificate;
@@ -107,7 +108,11 @@ class PeerFloodIT {
             .toList();
     cluster
         .runCluster(
-            "fund", "--raw-account", signers.getFirst().getPublicKey(), "--amount", KEY_COUNT * fee)
+            "fund",
+            "--account",
+            new AccountAddress(signers.getFirst().getPublicKey()),
+            "--amount",
+            KEY_COUNT * fee)
         .requireSuccess();
     for (int fundedCount = 1; fundedCount < KEY_COUNT; fundedCount *= 2) {
       int offset = fundedCount;

@@ -324,6 +324,17 @@ class WalletRepeatIT {
   }
 
   @Test
+  void clusterFundsNoRawAccountWithoutABalance() throws Exception {
+    PublicKey account = KeyFiles.readPublicPart(payee).publicKey();
+    Object[] funding = {"--raw-account", account, "--amount", 5};
+    cluster.runCluster("fund", funding).requireFailure("has no balance");
+    cluster
+        .runCluster("fund", "--account", new AccountAddress(account), "--amount", 5)
+        .requireSuccess();
+    cluster.runCluster("fund", funding).requireSuccess();
+  }
+
+  @Test
   void rawAccountNeedsABalanceUnlessTheWithdrawalIsARepeat() throws Exception {
     PublicKey account = KeyFiles.readPublicPart(payee).publicKey();
     Object[] withdrawal = {"--amount", 5, "--raw-account", account, "--id", UUID.randomUUID()};

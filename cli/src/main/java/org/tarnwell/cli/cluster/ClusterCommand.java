@@ -152,10 +152,12 @@ public final class ClusterCommand {
                 id.getId(),
                 wallet != null
                     ? payer.sendPayment(id.getId(), wallet, amount.getAmount(), "")
-                    : payer.withdrawFunds(
-                        id.getId(),
-                        new AccountAddress(recipient.getKey()).toString(),
-                        amount.getAmount())));
+                    : recipient.isRaw()
+                        ? payer.withdrawFunds(id.getId(), recipient.getKey(), amount.getAmount())
+                        : payer.withdrawFunds(
+                            id.getId(),
+                            new AccountAddress(recipient.getKey()).toString(),
+                            amount.getAmount())));
       }
     }
   }

@@ -20,7 +20,7 @@ public class AccountOption {
       required = true,
       paramLabel = "PUBLIC_KEY",
       description =
-          "A chain account's key in hexadecimal. It has no checksum, so wallet withdraw needs an account with a balance.")
+          "A chain account's key in hexadecimal. It has no checksum, so the account must have a balance.")
   private @Nullable PublicKey rawKey;
 
   public boolean isRaw() {
