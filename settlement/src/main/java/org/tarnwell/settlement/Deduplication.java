@@ -5,6 +5,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.RevealedSecret;
 import org.tarnwell.protocol.chain.Transaction;
@@ -123,8 +124,12 @@ final class Deduplication {
   static boolean isReplacement(Transaction queued, Transaction merged) {
 
     if (queued instanceof Transaction.SubmitOrder first
-        && merged instanceof Transaction.SubmitOrder second) {
-      Orders.requireSameInstruction(first.order().instruction(), second.order());
+        && merged instanceof Transaction.SubmitOrder second
+        && !first.order().instruction().equals(second.order().instruction())) {
+      throw new RefusedException(
+          ProblemCode.CONFLICT,
+          "id=%s belongs to a queued order, which has not applied and may still apply: instruction=%s. Repeat that order to learn its outcome"
+              .formatted(first.order().id(), first.order().instruction()));
     }
     return getRecency(merged) >= getRecency(queued);
   }

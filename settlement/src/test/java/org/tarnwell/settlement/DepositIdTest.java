@@ -52,6 +52,14 @@ class DepositIdTest {
   }
 
   @Test
+  void conflictWithAQueuedDepositSaysThatItHasNotApplied() {
+    network.submitValid(createDeposit(1, wallet, 40));
+    assertThat(
+            requireNonNull(network.chain.submitTransaction(createDeposit(1, wallet, 41))).detail())
+        .contains("amount=40", "has not applied");
+  }
+
+  @Test
   void refusesOnlyTheSameWalletsIdAfterARestart() {
     network.commitTransactions(createDeposit(1, wallet, 40));
     network.chain = network.restoreChain();
