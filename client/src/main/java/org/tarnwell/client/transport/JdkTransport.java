@@ -3,6 +3,7 @@ package org.tarnwell.client.transport;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.CookieHandler;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.http.HttpClient;
@@ -10,6 +11,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -135,13 +137,20 @@ public final class JdkTransport implements Transport {
   }
 
   /** Blocks a virtual thread, whose interruption closes the socket. */
-  private static void sendToAddress(
+  private void sendToAddress(
       AddressConnector connector, Exchange exchange, ResponseSubscriber subscriber) {
     try {
       HttpURLConnection connection = connector.openConnection(exchange.uri());
       connection.setInstanceFollowRedirects(false);
       connection.setUseCaches(false);
       connection.setRequestProperty("Accept", exchange.mediaType());
+      client.authenticator().ifPresent(connection::setAuthenticator);
+      CookieHandler cookies = client.cookieHandler().orElse(null);
+      List<String> cookieValues =
+          cookies == null ? null : cookies.get(exchange.uri(), Map.of()).get("Cookie");
+      if (cookieValues != null && !cookieValues.isEmpty()) {
+        connection.setRequestProperty("Cookie", String.join("; ", cookieValues));
+      }
       byte[] body = exchange.body();
       if (body != null) {
         connection.setRequestProperty("Content-Type", exchange.mediaType());
@@ -151,6 +160,9 @@ public final class JdkTransport implements Transport {
         }
       }
       readResponse(connection, subscriber);
+      if (cookies != null) {
+        cookies.put(exchange.uri(), connection.getHeaderFields());
+      }
       subscriber.onComplete();
     } catch (IOException | RuntimeException exception) {
       subscriber.onError(exception);

@@ -4,17 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
+import java.net.Authenticator;
+import java.net.CookieManager;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.PasswordAuthentication;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -23,7 +28,9 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.KeyManagerFactory;
@@ -144,6 +151,52 @@ class JdkTransportTest {
       }
     }
     assertThatThrownBy(response.status::join).hasCauseInstanceOf(IOException.class);
+  }
+
+  @Test
+  void secondAddressGetsTheCredentialsAndCookiesOfTheClient() throws IOException {
+    List<String> receivedCookies = new CopyOnWriteArrayList<>();
+    HttpHandler requirePassword =
+        exchange -> {
+          Headers headers = exchange.getRequestHeaders();
+          boolean isAuthorized =
+              "Basic dXNlcjp0ZXN0LW9ubHk=".equals(headers.getFirst("Authorization"));
+          if (isAuthorized) {
+            receivedCookies.add(Objects.requireNonNullElse(headers.getFirst("Cookie"), ""));
+          }
+          exchange.getResponseHeaders().add("WWW-Authenticate", "Basic realm=\"gateway\"");
+          exchange.getResponseHeaders().add("Set-Cookie", "session=1");
+          exchange.sendResponseHeaders(isAuthorized ? 204 : 401, -1);
+          exchange.close();
+        };
+    HttpClient client =
+        HttpClient.newBuilder()
+            .cookieHandler(new CookieManager())
+            .authenticator(
+                new Authenticator() {
+                  @Override
+                  protected PasswordAuthentication getPasswordAuthentication() {
+                    return new PasswordAuthentication("user", PASSWORD.toCharArray());
+                  }
+                })
+            .build();
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(LISTENING, 0), 8, "/", requirePassword);
+    server.start();
+    URI uri = URI.create("http://node.test:" + server.getAddress().getPort() + "/v1/batch");
+    try (Transport transport =
+        new JdkTransport(client, _ -> new InetAddress[] {REFUSING, LISTENING})) {
+      for (int index = 0; index < 2; index++) {
+        ResponseRecorder response = new ResponseRecorder();
+        transport.sendExchange(
+            new Transport.Exchange(uri, "text/plain", new byte[1], Duration.ofSeconds(60)),
+            response);
+        assertThat(response.status.join()).isEqualTo(204);
+      }
+    } finally {
+      server.stop(0);
+    }
+    assertThat(receivedCookies).containsExactly("", "session=1");
   }
 
   @Test
