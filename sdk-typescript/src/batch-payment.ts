@@ -220,11 +220,7 @@ export class BatchPayer {
     if (remainingBlocks <= 0n) this.#minReadHeight = claimEndHeight;
     const absentSlots = await this.#readTrees(this.#trees.flatMap((tree) => tree.listFirstSlots()));
     const history = this.#history;
-    if (
-      !this.#hasOpenRows &&
-      [...this.#results.values()].every(({ status }) => status === "completed")
-    )
-      return { ...this.#createReview(history), balance, sequence, height };
+    if (this.#isBatchPaid) return { ...this.#createReview(history), balance, sequence, height };
     for await (const entry of wallet.readStatement(this.options)) {
       history.addEntry(entry);
       this.#historyCursor = entry.sequence;
@@ -250,6 +246,13 @@ export class BatchPayer {
     this.#rowClaims = await this.#openRowLog();
     const remainingBlocks = (await this.#rowClaims.readClaims()) - chainHeight;
     if (remainingBlocks > 0n) throw new BatchInUseError(remainingBlocks, true);
+  }
+
+  get #isBatchPaid(): boolean {
+    return (
+      !this.#hasOpenRows &&
+      [...this.#results.values()].every(({ status }) => status === "completed")
+    );
   }
 
   get #hasOpenRows(): boolean {
@@ -399,10 +402,10 @@ export class BatchPayer {
     throw new InvalidRowError(ledgers.indexOf(highest), cause);
   }
 
-  /** Reads firstSlots and the descendants of the used ones, while a row is unpaid. Returns the unused. */
+  /** Reads firstSlots and the descendants of the used ones, while a row is not paid. Returns the unused. */
   async #readTrees(firstSlots: Slot[]): Promise<Slot[]> {
     const levels: Slot[][] = [];
-    for (let slots = firstSlots; slots.length > 0 && this.#hasOpenRows; ) {
+    for (let slots = firstSlots; slots.length > 0 && !this.#isBatchPaid; ) {
       await runInGroups(slots, (group) =>
         runWithOptions(this.options, (signal) =>
           Promise.all(

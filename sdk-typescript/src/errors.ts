@@ -110,12 +110,12 @@ export class BatchInUseError extends ConflictError {
     readonly hasOtherId = false,
   ) {
     const [subject, remedy] = hasOtherId
-      ? ["a batch with another id shares rows with this one", "that id"]
-      : ["another run of this batch has other rows", "those rows"];
+      ? ["a batch with another id shares rows with this one", "finish that batch"]
+      : ["another run of this batch has other rows", "repeat it with those rows"];
     super(
       remainingBlocks === undefined
         ? `${subject}, and has started to pay them, so this run sends no more`
-        : `${subject}, which may still be paid: repeat it with ${remedy}, or wait ${remainingBlocks} blocks`,
+        : `${subject}, which may still be paid: ${remedy}, or wait ${remainingBlocks} blocks`,
     );
   }
 }

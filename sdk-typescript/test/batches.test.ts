@@ -797,3 +797,14 @@ test("a claim whose fingerprints are not stored conflicts with every other batch
   assert.equal(ledger.claims.size, 1);
   await assert.rejects(createPayerWithId(ledger, "other").sendRows(), BatchInUseError);
 });
+
+test("a removed row is no similar payment of an unknown row", async () => {
+  const ledger = new MemoryLedger();
+  await ledger.createPayer([SALARY, { ...SALARY, memo: "removed" }]).sendRows();
+  for (const [id, slot] of ledger.slots) {
+    ledger.payOutsideBatch(recipient, slot.amount, slot.memo, id);
+    slot.status = "unknown" as Status;
+  }
+  const { rows } = await ledger.createPayer([SALARY]).reviewRows();
+  assert.deepEqual([rows[0]?.status, rows[0]?.similarPayment], ["unknown", undefined]);
+});

@@ -147,8 +147,7 @@ final class BatchSender {
 
     List<Slot> absentSlots = new ArrayList<>();
     readTrees(collectSlots(SlotTree::listFirstSlots), absentSlots);
-    if (Arrays.stream(results)
-        .allMatch(result -> result != null && result.status() == Status.COMPLETED)) {
+    if (isBatchPaid()) {
       return createReview(view.getBalance());
     }
     if (hasOpenRows()
@@ -204,6 +203,11 @@ final class BatchSender {
     tree.setFirstSlotCount(Math.min(debitCount + 1, MAX_FIRST_SLOTS));
     trees.put(recipient, tree);
     return tree.listFirstSlots();
+  }
+
+  private boolean isBatchPaid() {
+    return Arrays.stream(results)
+        .allMatch(result -> result != null && result.status() == Status.COMPLETED);
   }
 
   private boolean hasOpenRows() {
@@ -323,13 +327,13 @@ final class BatchSender {
   }
 
   /**
-   * Reads firstSlots and the descendants of the used ones, while a row is unpaid. Adds the others
-   * to absentSlots.
+   * Reads firstSlots and the descendants of the used ones, while a row is unpaid or unknown. Adds
+   * the others to absentSlots.
    */
   private void readTrees(List<Slot> firstSlots, List<Slot> absentSlots)
       throws InterruptedException {
     for (List<Slot> slots = firstSlots;
-        !slots.isEmpty() && hasOpenRows();
+        !slots.isEmpty() && !isBatchPaid();
         slots = collectSlots(SlotTree::listNextSlots)) {
       readSlots(slots, chooseExpiry(), false);
       slots.stream().filter(slot -> !slot.hasResult()).forEach(absentSlots::add);

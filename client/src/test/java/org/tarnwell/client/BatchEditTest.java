@@ -292,6 +292,22 @@ class BatchEditTest extends NetworkFixture {
   }
 
   @Test
+  void removedRowIsNoSimilarPaymentOfAnUnknownRow() {
+    sendRows("March", SALARY, new Payment(RECIPIENT, SALARY.amount(), "removed"));
+    for (int node = 0; node < 6; node++) {
+      int index = node;
+      network.behaviors.put(
+          node,
+          call -> call.call() instanceof Call.GetCredit ? null : network.answerByRole(index, call));
+    }
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(3)));
+    BatchReview.Row row = wallet.reviewBatch("March", List.of(SALARY)).join().rows().getFirst();
+
+    assertThat(row.status()).isEqualTo(BatchReview.Status.UNKNOWN);
+    assertThat(row.similarPayment()).isNull();
+  }
+
+  @Test
   void reviewClaimsNothingAboutARecipientWhoseLedgerIsSilent() {
     openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(3)));
     for (int node = 1; node < 5; node++) {
