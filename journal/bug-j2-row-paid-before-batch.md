@@ -13,6 +13,10 @@
 **What is open.** A payment more than 5 days before the first such run. No fix is possible: the ledger then holds the same entries as for last week's payroll, which must not stop this week's.
 A dry run, and a file that is refused as invalid, do not date a batch either. The review lists an equal older payment.
 
+**Failed attempt.** The ids of a named batch differ from those of single payments, so a Java prototype asked for a confirmation at any age if the newest payment of a row's recipient and amount was no named batch's.
+It passed the test of this bug. But after a failed row of February had been paid by hand, it refused all of March's payroll, which an unattended job of 0.3.0 pays; `BatchEditTest.paymentBeforeTheFirstRunNeedsConfirmationForFiveDays` failed too.
+A late payment of the last period's row and an early one of this period's can be the same entry. It ran against mock nodes only, and was not kept.
+
 **Tests.** `BatchOverlapTest`: `runThatIsRefusedForItsBalanceDatesTheBatch` and `refusalOfASimilarRowDoesNotLapse` failed before the fix, as did their counterparts in `batches.test.ts`.
 `rowThatWasPaidByHandSixDaysBeforeTheFirstRunIsNotPaidAgain` is marked as expected to fail.
 

@@ -21,4 +21,4 @@ If the JVM has `-Dsun.net.http.allowRestrictedHeaders=true`, as the launcher's d
 **Tests.** `JdkTransportTest`: the servers of its address tests require the name as `Host`, with and without TLS, in a default JVM. The plain case was an expected failure before the fix.
 `everyAddressGetsTheHostNameIfTheJvmAllowsTheHeader` checks the launcher's option.
 
-**Cost.** Without TLS and that option, a proxy must accept an absolute target, as HTTP/1.1 requires. The chain and the nodes do. Such exchanges take only the TLS settings of a caller's own `HttpClient`.
+**Cost.** Without TLS and that option, a proxy must accept an absolute target, as HTTP/1.1 requires. The chain and the nodes do. Such exchanges take only the TLS settings, the [authenticator and the cookies](bug-second-address-drops-credentials.md) of a caller's own `HttpClient`.

@@ -24,6 +24,7 @@ benchmarks/commands.sh
 Latency was higher in all three pairs; the cause was not traced. The first run with the fixes waited 10 s for the host's processors, the others under 2 s.
 An earlier comparison, of `0edd5d6c`, showed no difference beyond the noise. Each batch of writes takes a second sync, so on a disk with slow syncs a commit waits for twice as many.
 Batches take about 1.7 times as long, for the reads and commits that detect a concurrent payment of a row.
+The batches of a wallet now also share one log, so [100 concurrent ones take 3 to 18 times as long](bug-j1-concurrent-batch-row.md).
 
 ## Availability
 
@@ -42,3 +43,5 @@ Batches take about 1.7 times as long, for the reads and commits that detect a co
 | A ledger whose other participants restart beside a dead member | That member returns, or about 35 s pass | [Rollbacks](bug-undetected-rollback.md) |
 | A freeze that redraws most seats | Most newcomers prove their presence: at least 1 block | [Redraws](bug-redraw-seats-dead-majority.md) |
 | A rotation to an existing key | The wallet's whole history is read | [Rotations back](bug-gap-blocks-rotation-to-existing-key.md) |
+| A batch that shares a row with an unfinished one; it is refused | That one ends, or 30 blocks pass | [J1](bug-j1-concurrent-batch-row.md) |
+| A batch of over 224 distinct rows, during a flood of rejections | The flood ends | [J1](bug-j1-concurrent-batch-row.md) |

@@ -37,6 +37,11 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | A node dies between the two passes of the chain's recovery | The skip file needs another touch, which `/ready` says. No fork in 4 runs. |
 | The wait for an unreadable store, beside a dead member, a stopped chain or one node of 0.3.0 | It held in 9 runs. [Several such nodes](bug-released-members-ignore-unreadable-store.md) broke it. |
 | Credits miss the deadline of 3 blocks with blocks of 1 s | None of about 4,700 did with blocks of 10 s. In a traced case, the source had stopped committing 4 s before it showed `stalled`, and the checker counted that time. The credit came 0.7 s after the source resumed. |
+| A statement is wrong beside two gaps in the history | In TypeScript, with the gaps' `unavailable` answers injected before a real cluster. Periods before, between and after them were exact. One across them yielded the entries before the first, and timed out. No store was damaged, and Java was not run. |
+| The repeat of a batch with only `unknown` rows pays during a gap | With the same injection it timed out, and spent nothing. |
+| An expired prepared payment under the id of a payment request, or of its attempt 1 or 2, blocks or repeats that payment | In Java each request was then paid once, and its merchant saw `completed`. Under the request's own id, which only `signRequest` signs, the payer's status by id is a conflict. |
+| After a rotation, `sendRequest` of an expired request throws `UNAUTHORIZED` | It does, as in 0.3.0, unless the key that was loaded last can read the wallet. Otherwise 1 call of 12 did, when the refusal of the former key preceded the proof of the expiry. Both answers are true, and a request that had applied was `COMPLETED` in all 5 orders. Not changed. |
+| With a paused chain, `wallet token --timeout 2s` takes longer | 8.7 and 7.8 s, against 2.9 s with the chain, and it printed the tokens. The timeout applies to each call, and the stored route is used only after the chain's has passed. Not changed. |
 
 ## Only read
 
@@ -52,9 +57,3 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 - A resigned or convicted node as the only holder of a restored chain's blocks, and 16 MiB recovery answers from several nodes at once.
 - Several simultaneous vacancies among members that operate 8 ledgers.
 - A real `EIO` in a replaced store's log.
-- Statements over two gaps in the history, and the repeat of a batch with only `unknown` rows during a gap.
-- An expired prepared payment under the id of a payment request or of its attempt.
-- A caller's own `HttpClient` with an authenticator or cookies, at a name's later address.
-- Seen once: the review of a shortened batch showed the batch's own debit as a similar payment of an `unknown` row.
-- After a key rotation, concurrent `sendRequest` calls for an expired request threw `UNAUTHORIZED` in 5 of 7 orders of loading the keys. Release 0.3.0 was not compared.
-- With a paused chain, `wallet token --timeout 2s` took 6.7 s.
