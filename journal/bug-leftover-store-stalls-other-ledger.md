@@ -13,6 +13,6 @@ The recovering member waited for it without end, also after the store was delete
 
 **Failed attempts.** Reading the stores again, to notice a deletion, [voided a payment](bug-repaired-store-voids-payment.md). Letting intact members rule out a hidden commit was not built: a pending epoch's commits need not involve them.
 
-**Cost.** A newcomer that restarts after it was drawn still causes the wait, until the store is deleted and the node restarts. So does a leftover store on a participant that loses its state again.
+**Cost.** A newcomer that restarts after it was drawn still causes the wait, until [the store is deleted](bug-deleted-store-stalls-ledger.md). So does a leftover store on a participant that loses its state again.
 
 **Test.** `QuarantinedStoreRecoveryTest.unreadableStoreFromBeforeANewcomersEpochCausesNoWait`.

@@ -12,6 +12,6 @@
 
 **Failed attempts.** None.
 
-**Cost.** Deleting such a store ends the wait only after the node's restart, as the runbook says.
+**Cost.** Deleting such a store ended the wait only after the node's restart, until [a later fix](bug-deleted-store-stalls-ledger.md).
 
 **Test.** `QuarantinedStoreRecoveryTest.storeOutsideTheEpochHoldsTheLastCopy`, which now repairs the store 15 blocks before the restart.

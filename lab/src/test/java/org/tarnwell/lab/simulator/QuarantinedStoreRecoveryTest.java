@@ -359,7 +359,7 @@ class QuarantinedStoreRecoveryTest {
 
   /**
    * The newcomer that replaces dead member 3 moved its store aside before it was drawn. After a
-   * restart it cannot know that, and the wait ends with a restart without the damage.
+   * restart it cannot know that, and the wait ends with the damage.
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -402,9 +402,6 @@ class QuarantinedStoreRecoveryTest {
       scenario.world.getNode(4).startNode();
       scenario.simulation.runBlocks(2);
       damagedKeys.clear();
-      scenario.world.getNode(4).killNode();
-      scenario.simulation.runBlocks(0.1);
-      scenario.world.getNode(4).startNode();
     }
 
     scenario.simulation.runUntil(
@@ -444,6 +441,46 @@ class QuarantinedStoreRecoveryTest {
       boolean isNewcomer, boolean isHandoverRecorded, boolean isHeadUnknown) {
     Scenario scenario = new Scenario(Topology.createTopology(12, 5), 1);
     List<DiskImage> backups = captureBackups(scenario);
+    int holder = leaveLastCopyOutsideEpoch(scenario, backups, isNewcomer, isHandoverRecorded);
+    Runnable repair =
+        isHeadUnknown ? damageRow(scenario, holder, Table.LOG_STATE.createKey(0)) : null;
+    restoreNodes(scenario, backups);
+    if (!isHandoverRecorded) {
+      scenario.world.getChain().startChain();
+    }
+    if (repair != null) {
+      assertWaitsForRepair(scenario, holder, repair);
+    }
+    assertResumes(scenario);
+  }
+
+  /** The administrator removes the unreadable store, and adds an intact copy after gapBlocks. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12})
+  void replacingAnUnreadableStoreLongBeforeTheRestartVoidsNoPayment(int gapBlocks) {
+    Scenario scenario = new Scenario(Topology.createTopology(12, 5), 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    int holder = leaveLastCopyOutsideEpoch(scenario, backups, true, false);
+    Runnable repair = damageRow(scenario, holder, Table.LOG_STATE.createKey(0));
+    restoreNodes(scenario, backups);
+    scenario.world.getChain().startChain();
+    scenario.simulation.runBlocks(6);
+
+    SimulatedDisk otherDisk = new SimulatedDisk();
+    getDisk(scenario, holder).moveQuarantinedStores(otherDisk);
+    scenario.simulation.runBlocks(gapBlocks);
+    repair.run();
+    otherDisk.moveQuarantinedStores(getDisk(scenario, holder));
+    scenario.simulation.runBlocks(42 - gapBlocks);
+    killNodes(scenario);
+    startNodes(scenario);
+
+    assertResumes(scenario);
+  }
+
+  /** Stops all nodes, and returns the only one whose log holds the last commit. */
+  private static int leaveLastCopyOutsideEpoch(
+      Scenario scenario, List<DiskImage> backups, boolean isNewcomer, boolean isHandoverRecorded) {
     backups.forEach(backup -> scenario.simulation.getModel().markImpaired(backup.node()));
     scenario.world.getNode(5).killNode();
     scenario.simulation.runUntil(
@@ -471,16 +508,7 @@ class QuarantinedStoreRecoveryTest {
     }
     killNodes(scenario);
     damageOtherLogs(scenario, holder);
-    Runnable repair =
-        isHeadUnknown ? damageRow(scenario, holder, Table.LOG_STATE.createKey(0)) : null;
-    restoreNodes(scenario, backups);
-    if (!isHandoverRecorded) {
-      scenario.world.getChain().startChain();
-    }
-    if (repair != null) {
-      assertWaitsForRepair(scenario, holder, repair);
-    }
-    assertResumes(scenario);
+    return holder;
   }
 
   /** The operator missed view 1, which the restored members have forgotten. */

@@ -28,15 +28,23 @@ import org.tarnwell.replication.storage.SnapshotStore;
 final class QuarantinedArchive {
   private record Source(QuarantinedHead head, LedgerLog log, SnapshotStore snapshots) {}
 
+  /**
+   * How long an unreadable store must stay absent. An administrator who replaces it by an intact
+   * copy may remove it first, and the server lists its stores only once per minute.
+   */
+  private static final long REMOVAL_DELAY_MICROS = 180_000_000;
+
   private final NodeContext context;
   private final int ledger;
   private final LedgerEpochs epochs;
 
   /** Cached, because opening the stores blocks the node. */
-  private final List<QuarantinedHead> heads;
+  private List<QuarantinedHead> heads;
 
-  /** Must stay true after a store's repair, because heads still lacks that store. */
-  private final boolean hasUnknownHead;
+  private boolean hasUnknownHead;
+
+  /** Since when the stores have shown no unknown head and none outside heads, or null. */
+  private @Nullable Long removedAtMicros;
 
   /** The heads of the stores whose snapshot lacks a chunk. */
   private final Set<UpdateId> damagedSnapshotHeads = new HashSet<>();
@@ -53,7 +61,28 @@ final class QuarantinedArchive {
   boolean omitsEmptyPage(PeerMessage.FetchUpdates fetch) {
     return hasUnknownHead
         && (fetch.fromHeight() == Long.MAX_VALUE || !isParticipant())
-        && hasParticipatedBeforeStart();
+        && hasParticipatedBeforeStart()
+        && !detectStoreRemoval();
+  }
+
+  /**
+   * Returns whether the unreadable stores are gone. A repaired one that shows a new head takes a
+   * restart, because only the start compares a store with the chain's branch.
+   */
+  private boolean detectStoreRemoval() {
+    List<QuarantinedHead> currentHeads =
+        QuarantinedHead.isAnyHeadUnknown(context.store(), ledger)
+            ? null
+            : QuarantinedHead.readHeads(context.store(), ledger);
+    if (currentHeads == null || !heads.containsAll(currentHeads)) {
+      removedAtMicros = null;
+    } else if (removedAtMicros == null) {
+      removedAtMicros = context.getTimeMicros();
+    } else if (context.getTimeMicros() - removedAtMicros >= REMOVAL_DELAY_MICROS) {
+      heads = currentHeads;
+      hasUnknownHead = false;
+    }
+    return !hasUnknownHead;
   }
 
   /** The stores were moved aside before this process started, and so hold no later epoch. */

@@ -98,6 +98,12 @@ public final class SimulatedDisk implements Store {
     quarantinedStores.add(replaced);
   }
 
+  /** Moves the replaced stores to target, as an administrator may while the node runs. */
+  public void moveQuarantinedStores(SimulatedDisk target) {
+    target.quarantinedStores.addAll(quarantinedStores);
+    quarantinedStores.clear();
+  }
+
   /** Returns a disk with the current content, all of it durable. */
   public SimulatedDisk createCopy() {
     SimulatedDisk copy = new SimulatedDisk();
