@@ -8,10 +8,10 @@
 
 **Cause.** The node took the outer directory for an unreadable store.
 
-**Fix.** It skips a directory that holds only the nested store.
+**Fix.** It skips a directory that holds only the nested store, and at most a `lost+found`, as a mount point does. A directory with only a `lost+found` still counts as unreadable, because `fsck` may have moved a store there.
 
 **Failed attempts.** None.
 
 **Cost.** None.
 
-**Test.** `QuarantinedStoreTest.omitsADirectoryThatHoldsOnlyANestedStore`.
+**Test.** `QuarantinedStoreTest.omitsADirectoryThatHoldsOnlyANestedStore` and `omitsAMountPointThatHoldsOnlyANestedStore`.

@@ -67,7 +67,7 @@ public final class QuarantinedStores implements AutoCloseable {
         if (!Files.isRegularFile(directory)) {
           // mv puts the store there if its target exists.
           boolean hasNestedStore = Files.isDirectory(directory.resolve(name));
-          if (!hasNestedStore || !Arrays.equals(directory.toFile().list(), new String[] {name})) {
+          if (!hasNestedStore || hasOtherEntries(directory, name)) {
             directories.add(directory);
           }
           if (hasNestedStore) {
@@ -85,6 +85,12 @@ public final class QuarantinedStores implements AutoCloseable {
     }
     directories.removeIf(QuarantinedStores::isAbsentOrEmpty);
     return directories;
+  }
+
+  /** The root of a file system has lost+found. A directory that cannot be listed may have any. */
+  private static boolean hasOtherEntries(Path directory, String storeName) {
+    String[] names = directory.toFile().list();
+    return names == null || !List.of(storeName, "lost+found").containsAll(Arrays.asList(names));
   }
 
   /** A directory that cannot be listed may hold a store. */

@@ -92,6 +92,18 @@ class QuarantinedStoreTest {
   }
 
   @Test
+  void omitsAMountPointThatHoldsOnlyANestedStore() throws IOException {
+    Files.createDirectories(root.resolve("store-corrupt-1/lost+found"));
+    Files.move(directory, root.resolve("store-corrupt-1/store"));
+    try (CoreLoop loop = new CoreLoop();
+        QuarantinedStores stores = new QuarantinedStores(directory, loop)) {
+      assertThat(stores.listStores())
+          .map(store -> store.mayHaveLostWrite(STATE_KEY))
+          .containsExactly(false);
+    }
+  }
+
+  @Test
   void readsTheRecordsAfterZeroedSectors() throws IOException {
     zeroSectorOfRecord(20);
     zeroSectorOfRecord(60);
