@@ -51,3 +51,20 @@ A run of `bin/promise-check --minutes 4 --operators 8 --block-ms 2000` (seed 170
 - The flood test's changes made it stricter: it must outlast `silence_blocks`, reach each call's own limit, and have its read served.
 - The workload runner times a whole ledger from the debit once it has refused a call, which is wider than J25. It was not narrowed, because its log has no time of a refusal.
 - The random seeds found 9 of 21 planted defects on release 0.2. That was neither measured again nor improved.
+
+## Second reading of the changed tests
+
+A reader that wrote none of them went through every test, checker and simulator file that lost lines between `3faaf69` and `3d14efff`.
+
+| Change | Verdict | Evidence |
+| --- | --- | --- |
+| `HonestNodeSafety` allows 3 blocks between a conviction and a captured ledger's outcome, not 0. | Later, and otherwise narrower. | It now needs that ledger's reports in the block, and a challenged newcomer until the outcome. With 0 blocks `DishonestMajorityTest` fails, on a ledger that no promise covers. |
+| `FaultModel`, `Invariants`, `Atomicity`, `Progress` | Stricter, but for one case. | A terminated member that is Byzantine only on another ledger now also ends the faults of a report window. That occurred in none of 200 seeds, and was left. |
+| `FaultInjector` restarts after 100 ms. `WorkloadIT`'s fraud workloads last 32 s, not 10 s. | Changed timing, same assertions. | The [crash loop](bug-simulated-crash-loop.md) was the simulator's, and the attack had not been delivered. `WorkloadIT` no longer implies an early takeover. |
+| `ReadAuthorizationTest` expects 201 checks, not 200. | As exact. | The stranger's check is a [recorded cost](bug-lagging-members-deny-valid-key.md), and is asserted alone. A second check of it fails the test. On a busy host calls expired in the node's queue, so the test now resends them. |
+| `BatchEditTest`, `batches.test.ts` | As strict. | They expect exactly the record that dates a refused batch. Both fail if the 5 days are 1 ms shorter. |
+| `statements.test.ts` | Stricter. | Its test of shared signatures fails without either condition of `signAlone`. |
+| `key-sequences.test.ts` | **Tightened.** | The key check had stayed, but that of the refusal's text was gone. It is back, and fails with another text. Each sequence now also ends with a key check. Without the refusal only the dedicated test fails, and none of the 24 sequences. |
+| `DamagedHistoryIT` takes its backup earlier. | **Tightened.** | It no longer showed that the wiped node's peers were damaged. Now all three backups must fail, and start no repair. It fails if a peer's request moves a store aside. |
+| `ReportWindowTest` | **Tightened.** | It again asserts that the window is open after 29 blocks. A window of 29 blocks fails it, as it did without that line. |
+| `ChainFixture`, `ChainRecoveryTest`, `wallet-batches.ts` and the other files | As strict, by reading. | They follow a fix's signatures or behavior, or moved. `OutageIT` waits for a precondition. `wallet.test.ts` searches `localStorage`, of which IndexedDB holds only a copy. |

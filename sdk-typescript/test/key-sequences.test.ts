@@ -70,6 +70,11 @@ async function checkSequence(steps: (typeof SEQUENCES)[number], ledger: number):
   const predictOutcome = (key: WalletKey) =>
     !installedKeys.has(key) ? "completed" : key === currentKey && !isUsed ? "repeat" : "conflict";
 
+  const assertCurrentKey = async (message: string) => {
+    const { signingKey } = (await new Wallet(client, recoveryKey).getHistory({ limit: 0 })).keys;
+    assert.equal(signingKey, getKeyInfo(currentKey).publicKey, message);
+  };
+
   for (const [index, { kind, isRecovery, keyIndex }] of steps.entries()) {
     const message = JSON.stringify(steps.slice(0, index + 1));
     const key = keys[keyIndex] as WalletKey;
@@ -126,10 +131,10 @@ async function checkSequence(steps: (typeof SEQUENCES)[number], ledger: number):
       assert.equal(await rotateKey(client), expectedOutcome, message);
       if (expectedOutcome === "completed") recordRotation(key, isRecovery);
     }
-    const { signingKey } = (await new Wallet(client, recoveryKey).getHistory({ limit: 0 })).keys;
-    assert.equal(signingKey, getKeyInfo(currentKey).publicKey, message);
+    await assertCurrentKey(message);
   }
   await finishDelayedRotation?.();
+  await assertCurrentKey(JSON.stringify(steps));
 }
 
 for (const [index, steps] of SEQUENCES.entries()) {
@@ -150,17 +155,22 @@ test("a delayed recovery does not reinstall a key that the signing key has insta
     ),
   ];
   let rotations: Promise<string[]> | undefined;
+  const submissionAnswers: Promise<string>[] = [];
   const slowClient = cluster.createClient({
     async fetch(url, init) {
-      if (`${init?.body}`.includes('"kind":"submit"')) rotations ??= rotateTwice();
+      const isSubmission = `${init?.body}`.includes('"kind":"submit"');
+      if (isSubmission) rotations ??= rotateTwice();
       await rotations;
-      return fetch(url, init);
+      const response = await fetch(url, init);
+      if (isSubmission) submissionAnswers.push(response.clone().text().catch(String));
+      return response;
     },
   });
   const result = await new Wallet(slowClient, expectedRecoveryKey).rotateKey(replacedKey, {
     timeoutMs: 180_000,
   });
   assert.equal(result.status, "expired");
+  assert.match((await Promise.all(submissionAnswers)).join(), /recover to a new key/);
   assert.deepEqual(await rotations, ["completed", "completed"]);
   const { keys } = await new Wallet(client, expectedRecoveryKey).getHistory({ limit: 0 });
   assert.equal(keys.signingKey, getKeyInfo(currentKey).publicKey);

@@ -57,10 +57,14 @@ class DamagedHistoryIT {
         invertBit(nodes.get(index).getFiles().getDataDirectory(), 0.3 + 0.2 * index);
       }
       // The damage lasts only until the requests of the wiped node start its repair.
-      Path damaged = nodes.getFirst().getFiles().directory();
-      CommandRun.runMain(
-              "operator", "backup", "--dir", damaged, "--output", directory.resolve("0.zip"))
-          .requireFailure("fails its checksum");
+      for (ManagedProcess node : nodes.subList(0, 3)) {
+        Path damaged = node.getFiles().directory();
+        CommandRun.runMain(
+                "operator", "backup", "--dir", damaged, "--output", directory.resolve("0.zip"))
+            .requireFailure("fails its checksum");
+      }
+      // A backup must start no repair, or the wiped node would copy from an intact peer.
+      assertThat(nodes).noneMatch(DamagedHistoryIT::hasLoggedDamage);
       wiped.startProcess();
 
       TestCluster.waitUntil(() -> cluster.runCluster("status"), _ -> hasWholeHistory(wiped));

@@ -47,6 +47,7 @@ class ReportWindowTest {
                 network.beginReport(0, 1).withVotes(List.of(saved)).signReport(),
                 network.beginReport(0, 2).signReport())));
     network.createBlocks(29);
+    assertThat(network.getLedger(0).removals()).isEmpty();
     network.commitTransactions(new Transaction.AddCertificate(network.certifyHeader(saved)));
     assertThat(network.getLedger(0).removals()).hasSizeGreaterThanOrEqualTo(2);
     assertThat(network.commitPresences(0).outcomes()).hasSize(1);
