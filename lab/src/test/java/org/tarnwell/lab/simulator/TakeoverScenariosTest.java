@@ -406,6 +406,9 @@ class TakeoverScenariosTest {
     scenario.faults.crashNode(0, UNTIL_HEALED);
     scenario.simulation.runUntil("a ranking", 10, () -> scenario.awaitVacancy(8).rankedAt() > 0);
     assertThat(scenario.awaitVacancy(0).ranking()).containsExactlyInAnyOrder(1, 2);
+    // The freeze needs the winner, whose downtime is otherwise random and up to 4 blocks.
+    int winner = scenario.awaitVacancy(0).ranking().getFirst();
+    scenario.world.getLoop().scheduleAfterBlocks(2.69, scenario.world.getNode(winner)::startNode);
 
     scenario.corruptNodes(List.of(1, 2));
     for (int member : List.of(1, 2)) {

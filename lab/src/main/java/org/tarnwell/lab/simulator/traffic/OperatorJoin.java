@@ -77,7 +77,7 @@ public final class OperatorJoin implements SimulationObserver {
           .submitTransaction(
               world.getNetwork().getWalletEndpoint(),
               SimulatedAccounts.signOrder(
-                  world, signer, new UUID(0, appliedCount), instructions.get(appliedCount)));
+                  world, signer, createId(appliedCount), instructions.get(appliedCount)));
     }
     if (paymentCount++ < MAX_PAYMENTS) {
       Address sender = wallets.getAddress(world.getRandom().nextInt(ledger), 0);
@@ -97,8 +97,12 @@ public final class OperatorJoin implements SimulationObserver {
     return (int)
         IntStream.range(0, instructions.size())
             .takeWhile(
-                index ->
-                    SimulatedAccounts.isApplied(world, signer.getPublicKey(), new UUID(0, index)))
+                index -> SimulatedAccounts.isApplied(world, signer.getPublicKey(), createId(index)))
             .count();
+  }
+
+  /** Differs from the ids of {@link SimulatedAccounts}, which deposits into the same wallets. */
+  private static UUID createId(int index) {
+    return new UUID(1, index);
   }
 }
