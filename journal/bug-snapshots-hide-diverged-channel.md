@@ -1,14 +1,15 @@
-# A diverged channel stays open if every replica of the destination came from a snapshot
+# A diverged channel stayed open if every replica of the destination came from a snapshot
 
-**Status:** open. Time ran out, and no fix was attempted.
+**Status:** fixed.
 
-**Found by** an independent tester of [the fix](bug-voided-message-swallows-payments.md) that closes such a channel, on real processes.
+**Found by** an independent tester of [the first fix](bug-voided-message-swallows-payments.md) that closed such a channel, on real processes.
 
-**How it shows.** A ledger loses every copy of a credited debit. Before it resumes through `lost_operators`, the destination's participants are wiped in turn.
-Each later payment to that destination is debited, and neither credited nor refunded. No node logs `channel_diverged`, and both ledgers are `serving`.
+**How it showed.** A ledger lost every copy of a credited debit. Before it resumed through `lost_operators`, the destination's participants were wiped in turn.
+Each later payment to that destination was debited, and neither credited nor refunded. No node logged `channel_diverged`, and both ledgers were `serving`.
 
-**Cause.** The detection needs the source's certificate in `SourceCertificates`, which no snapshot includes. By the code, replacing the participants by rotations has the same effect.
+**Cause.** The detection needed the source's certificate in `SourceCertificates`, which no snapshot includes.
 
-**Options.** Send those certificates with a snapshot. Or compare a verified `ChannelHead` with the inbound head in the ledger's own state, which would lose only the first payments.
+**Fix.** The ledgers [compare the channel's heads](bug-debit-before-divergence-notice.md), which are part of the state and so of every snapshot. That entry has the cost and the limits.
 
-**Test.** `DivergedChannelTest.destinationThatCameFromSnapshotsLosesNoDebit`, expected to fail.
+**Test.** `DivergedChannelTest.destinationThatCameFromSnapshotsLosesNoDebit`.
+On real processes, a payment of 100 took the payer from 10,000 to 9,899 and credited nothing. With the fix no balance changes, and `operator status` exits with 1.

@@ -1,6 +1,6 @@
 # After a freeze voided a processed message, new payments were debited and never credited
 
-**Status:** fixed. A [remainder](bug-debit-before-divergence-notice.md) is open.
+**Status:** fixed. A [comparison of the heads](bug-debit-before-divergence-notice.md) has since replaced the fix below, which left two cases open.
 
 **Found by** an independent tester of the operator's tools.
 
@@ -18,4 +18,3 @@ It is proposer's policy, and uses existing messages that 0.3.0 ignores. No ledge
 **Cost.** The two ledgers never pay each other again, unless the source repeats the voided messages exactly. An intact channel can close too, if the void update only proved older messages again or the destination never included its delivery. The voided payment itself stays wrong.
 
 **Test.** `DivergedChannelTest`. In the tester's script on real processes, the four later payments are refused with `destination_unavailable`, and no balance changes.
-No test isolates the passing of a void certificate between participants.

@@ -145,6 +145,19 @@ final class Channel {
     return oldest.message();
   }
 
+  /** Returns whether head follows the last acknowledged or a queued message with sequence. */
+  boolean hasOutboundHead(long sequence, Hash head) {
+    if (sequence <= acknowledgedSequence) {
+      return sequence == acknowledgedSequence && head.equals(acknowledgedHead);
+    }
+    for (QueuedMessage queued : outbox.reversed()) {
+      if (queued.message().sequence() <= sequence) {
+        return queued.message().sequence() == sequence && head.equals(queued.head());
+      }
+    }
+    return false;
+  }
+
   /** Scans from the newest message, because callers mostly ask for a short suffix. */
   List<ChannelMessage> listOutbound(long afterSequence, long throughSequence) {
     List<ChannelMessage> messages = new ArrayList<>();

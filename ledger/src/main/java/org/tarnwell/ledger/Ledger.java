@@ -329,6 +329,11 @@ public final class Ledger {
     return state.channels.getChannel(destination).getOutboundSequence();
   }
 
+  /** Returns whether the outbox continues an inbound sequence and head of destination. */
+  public boolean hasOutboundHead(int destination, long sequence, Hash head) {
+    return state.channels.getChannel(destination).hasOutboundHead(sequence, head);
+  }
+
   public long getAcknowledgedSequence(int destination) {
     return state.channels.getChannel(destination).getAcknowledgedSequence();
   }

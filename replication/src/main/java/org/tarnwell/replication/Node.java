@@ -379,8 +379,12 @@ public final class Node implements NodeEvents {
           Objects.requireNonNull(redemptionRelay).onRedemption(peer, relay.redemption());
       case PeerMessage.StallNotice notice ->
           leaders.getStallWatcher().onNotice(peer, notice.ledger());
-      case PeerMessage.Certified(int _, Certificate certificate) ->
-          leaders.getStallWatcher().onCertificate(context, certificate);
+      case PeerMessage.Certified(int ledger, Certificate certificate) -> {
+        leaders.getStallWatcher().onCertificate(context, certificate);
+        if (host.isLegacyPeer(peer)) {
+          replicas.values().forEach(each -> each.onLegacyCertificate(peer, ledger));
+        }
+      }
       default -> {}
     }
     if (message instanceof PeerMessage.Blocks blocks) {

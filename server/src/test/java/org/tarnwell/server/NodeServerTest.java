@@ -537,7 +537,8 @@ class NodeServerTest {
             -1,
             0,
             0,
-            0);
+            0,
+            null);
     fixture.node.formerReplicas = List.of(former);
 
     byte[] adminBody =

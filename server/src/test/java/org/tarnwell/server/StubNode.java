@@ -177,7 +177,8 @@ final class StubNode implements NodeEvents, NodeQueries {
                 0,
                 0,
                 5,
-                0)),
+                0,
+                null)),
         formerReplicas,
         isReadingChain);
   }

@@ -154,6 +154,11 @@ final class StatusCommand extends NetworkSubcommand {
             "keep store-corrupt-* and before-restore-*: they may hold the last copy of ledger=%d up to height=%d"
                 .formatted(replica.ledger(), replica.backfillHeight()));
       }
+      if (replica.divergedLedgers() != null) {
+        problems.add(
+            "ledger=%d and ledgers=%s refuse payments to each other, because a freeze voided a message between them; run `tarnwell audit`"
+                .formatted(replica.ledger(), replica.divergedLedgers()));
+      }
       if (replica.missingLiquidity() > 0) {
         problems.add(
             ("ledger=%d lacks liquidity=%d and may refund incoming payments; fund the operator's"

@@ -23,19 +23,21 @@ class StatusCommandTest {
 
   @ParameterizedTest
   @CsvSource({
-    "MEMBER, AMNESIA, 0, false, lost its state",
-    "MEMBER, SYNCING, 0, false, is syncing",
-    "MEMBER, SERVING, 9, true, keep store-corrupt",
-    "MEMBER, SERVING, 9, false,",
-    "MEMBER, SERVING, 0, true,",
-    "NEWCOMER, SYNCING, 9, false,"
+    "MEMBER, AMNESIA, 0, false, lost its state,",
+    "MEMBER, SYNCING, 0, false, is syncing,",
+    "MEMBER, SERVING, 9, true, keep store-corrupt,",
+    "MEMBER, SERVING, 9, false,,",
+    "MEMBER, SERVING, 0, true,,",
+    "MEMBER, SERVING, 0, false, ledgers=[4] refuse payments, 4",
+    "NEWCOMER, SYNCING, 9, false,,"
   })
-  void replicaIsAProblemIfItCannotSignOrNeedsAQuarantinedStore(
+  void replicaIsAProblemIfItCannotSignOrNeedsAQuarantinedStoreOrHasDiverged(
       NodeStatus.Role role,
       NodeStatus.Phase phase,
       long backfillHeight,
       boolean hasQuarantinedStore,
-      String expectedText) {
+      String expectedText,
+      Integer divergedLedger) {
     NodeStatus.ReplicaStatus replica =
         new NodeStatus.ReplicaStatus(
             0,
@@ -54,7 +56,8 @@ class StatusCommandTest {
             0,
             0,
             4,
-            0);
+            0,
+            divergedLedger == null ? null : List.of(divergedLedger));
     assertThat(
             StatusCommand.listProblems(
                 new AdminStatus(3, 1, List.of(replica), List.of()), hasQuarantinedStore))

@@ -1,13 +1,13 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.lab.simulator.runtime.Topology;
@@ -17,6 +17,7 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.host.NodeStatus;
@@ -103,13 +104,16 @@ class DivergedChannelTest {
         .balance();
   }
 
+  private SignedRequest signTransfer(int source, int destination, long amount) {
+    return scenario.wallets.signRequest(
+        scenario.getWallet(source),
+        new Action.Transfer(scenario.getWallet(destination), amount, 10, ""),
+        Limits.MAX_EXPIRY_BLOCKS / 2);
+  }
+
   /** Submits to the leader, because simulated wallets avoid a ledger that has lost a commit. */
   private void submitTransfer(int source, int destination, long amount) {
-    SignedRequest request =
-        scenario.wallets.signRequest(
-            scenario.getWallet(source),
-            new Action.Transfer(scenario.getWallet(destination), amount, 10, ""),
-            Limits.MAX_EXPIRY_BLOCKS / 2);
+    SignedRequest request = signTransfer(source, destination, amount);
     scenario
         .world
         .getNode(awaitLeader(source))
@@ -160,7 +164,6 @@ class DivergedChannelTest {
 
   @Test
   void channelReopensIfTheSourceRepeatsTheVoidedAcknowledgement() {
-    List<String> events = scenario.recordEvents(ledger -> ledger == 4);
     completePayment(4, 0);
     scenario.simulation.runBlocks(1);
     List<DiskImage> images = captureDisks();
@@ -170,35 +173,151 @@ class DivergedChannelTest {
       }
       scenario.simulation.runBlocks(0.1);
     }
+    assertThat(isAcknowledged(4, 0)).isTrue();
     voidUpdatesAfter(images);
-    assertThat(events).contains("channel_diverged");
 
     scenario.simulation.runBlocks(30);
     assertCredited(0, 4);
     assertCredited(4, 0);
   }
 
-  @Test
-  void noticesOfAMinorityAndOfOtherNodesStopNoDebit() {
-    for (int sender : List.of(1, 2, 3, 4, 5)) {
+  /** Ledger 4 has the members 5, 6 and 7. Nodes 1 to 4 hold no seat in it. */
+  private void injectAnswers(int lastSender, boolean isMatch) {
+    long resumedAt = scenario.listOutcomes().getLast().closedAt();
+    for (int sender = 1; sender <= lastSender; sender++) {
       for (int recipient : scenario.getEpoch().listParticipants()) {
-        if (sender != recipient) {
+        for (int count = 0; count < 20 && sender != recipient; count++) {
           scenario.injectMessage(
               sender,
               recipient,
-              new PeerMessage.ChannelNotice(0, 4, PeerMessage.ChannelNotice.DIVERGED));
+              new PeerMessage.ChannelComparison(0, 4, resumedAt, 0, Hash.ZERO, isMatch));
         }
       }
     }
     scenario.simulation.runBlocks(0.5);
+  }
+
+  /** Drops what the members of ledger 4 tell ledger 0 about their channel. */
+  private void dropAnswers() {
+    scenario.dropMessages(
+        (_, _, message) ->
+            message instanceof PeerMessage.ChannelNotice
+                || (message instanceof PeerMessage.ChannelComparison answer
+                    && answer.peerLedger() == 4));
+  }
+
+  /** A freeze that the reports decide in its first block loses no update. */
+  @Test
+  void mismatchesOfAMinorityAndMissingAnswersStopNoDebitAfterADecidedFreeze() {
+    dropAnswers();
+    scenario.freezeLedger(0);
+    scenario.awaitOutcome();
+    scenario.simulation.runBlocks(1);
+    injectAnswers(5, false);
     completePayment(0, 4);
+  }
+
+  @Test
+  void mismatchesOfAMajorityCloseTheChannelUntilItMatches() {
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    dropAnswers();
+    scenario.freezeLedger(0);
+    scenario.awaitOutcome();
+    scenario.simulation.runBlocks(1);
+    injectAnswers(6, false);
+    assertThat(events).contains("channel_diverged");
+    long balance = getBalance(0);
+    submitTransfer(0, 4, 100);
+    scenario.simulation.runBlocks(1);
+    assertThat(getBalance(0)).isEqualTo(balance);
+
+    scenario.world.getNetwork().getDropFilters().clear();
+    scenario.simulation.runBlocks(1.5);
+    assertCredited(0, 4);
+    assertThat(scenario.getReplica(awaitLeader(0)).divergedLedgers()).isNull();
+  }
+
+  @Test
+  void matchesOfAMinorityOpenNoChannel() {
+    List<DiskImage> images = captureDisks();
+    completePayment(0, 4);
+    voidUpdatesAfter(images);
+    injectAnswers(5, true);
+    assertNoDebit();
+  }
+
+  @Test
+  void restartedNodesDebitNothingWithoutAnswers() {
+    List<DiskImage> images = captureDisks();
+    completePayment(0, 4);
+    voidUpdatesAfter(images);
+    scenario
+        .world
+        .getNetwork()
+        .getDropFilters()
+        .add(
+            (_, _, message) ->
+                message instanceof PeerMessage.ChannelComparison
+                    || message instanceof PeerMessage.ChannelNotice);
+    for (int node = 1; node < 8; node++) {
+      restartNode(node);
+    }
+    scenario.simulation.runBlocks(12);
+    List<Long> balances = List.of(getBalance(0), getBalance(4));
+    submitTransfer(0, 4, 100);
+    submitTransfer(4, 0, 20);
+    scenario.simulation.runBlocks(3);
+
+    assertThat(List.of(getBalance(0), getBalance(4))).isEqualTo(balances);
+  }
+
+  /** Members of 0.3.0 do not answer, and a majority of them must not close an intact channel. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void onlyAMajorityOfLegacyMembersReplacesTheAnswers(int legacyCount) {
+    List<DiskImage> images = captureDisks();
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 2)).isEqualTo(State.COMPLETED);
+    Set<Integer> legacyPeers = Set.copyOf(List.of(5, 6).subList(0, legacyCount));
+    scenario.world.getNodes().forEach(node -> node.setLegacyPeers(legacyPeers));
+    dropAnswers();
+    voidUpdatesAfter(images);
+    long balance = getBalance(4);
+    submitTransfer(0, 4, 100);
+    scenario.simulation.runBlocks(3);
+
+    assertThat(getBalance(4)).isEqualTo(legacyCount == 2 ? balance + 100 : balance);
+  }
+
+  /** The members of ledger 4 accept the escalation before ledger 0 freezes. */
+  @Test
+  void escalationFromBeforeTheFreezeIsNotDebited() {
+    List<DiskImage> images = captureDisks();
+    completePayment(0, 4);
+    long balance = getBalance(4);
+    SignedRequest request = signTransfer(4, 0, 20);
+    scenario.simulation.getModel().markImpaired(7);
+    scenario
+        .world
+        .getNetwork()
+        .getDropFilters()
+        .add((_, _, message) -> message instanceof PeerMessage.Forward);
+    scenario
+        .world
+        .getNode(7)
+        .postInput(node -> node.onCall(new LedgerCall(4, true, new Call.Submit(request)), _ -> {}));
+    scenario.simulation.runBlocks(0.1);
+    voidUpdatesAfter(images);
+    scenario.world.getNetwork().getDropFilters().clear();
+    scenario.simulation.runBlocks(3);
+
+    assertThat(getBalance(4)).isEqualTo(balance);
   }
 
   @Test
   void debitBeforeTheFirstNoticeIsCreditedOrRefunded() {
     List<DiskImage> images = captureDisks();
     completePayment(0, 4);
-    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.ChannelNotice);
+    dropAnswers();
     voidUpdatesAfter(images);
     long payerBalance = getBalance(0);
     long payeeBalance = getBalance(4);
@@ -208,7 +327,7 @@ class DivergedChannelTest {
     scenario.simulation.runBlocks(10);
     boolean isAtomic = getBalance(0) == payerBalance || getBalance(4) == payeeBalance + 100;
 
-    expectFailure("debit-before-divergence-notice", () -> assertThat(isAtomic).isTrue());
+    assertThat(isAtomic).isTrue();
   }
 
   @Test
@@ -242,7 +361,8 @@ class DivergedChannelTest {
     scenario.simulation.runBlocks(10);
     boolean isAtomic = getBalance(0) == payerBalance || getBalance(4) == payeeBalance + 100;
 
-    expectFailure("snapshots-hide-diverged-channel", () -> assertThat(isAtomic).isTrue());
+    assertThat(isAtomic).isTrue();
+    assertThat(scenario.getReplica(awaitLeader(0)).divergedLedgers()).containsExactly(4);
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletState;
+import org.tarnwell.replication.channel.DivergedChannels;
 import org.tarnwell.replication.channel.InboundChannels;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
@@ -37,6 +38,7 @@ public final class Escalations {
   private final LedgerHead log;
   private final Leadership leadership;
   private final InboundChannels inbound;
+  private final DivergedChannels divergedChannels;
   private final Map<SignedRequest, Long> requests = new LinkedHashMap<>();
   private final Map<ReadNonce, Long> nonces = new LinkedHashMap<>();
 
@@ -49,11 +51,16 @@ public final class Escalations {
   private int admittedInTickCount;
 
   public Escalations(
-      NodeContext context, LedgerHead log, Leadership leadership, InboundChannels inbound) {
+      NodeContext context,
+      LedgerHead log,
+      Leadership leadership,
+      InboundChannels inbound,
+      DivergedChannels divergedChannels) {
     this.context = context;
     this.log = log;
     this.leadership = leadership;
     this.inbound = inbound;
+    this.divergedChannels = divergedChannels;
   }
 
   public boolean isFull() {
@@ -134,13 +141,16 @@ public final class Escalations {
                 : micros);
   }
 
-  /** Forwards everything again, since a message may be lost and the leader may have changed. */
+  /**
+   * Forwards everything again, since a message may be lost and the leader may have changed. Omits
+   * deferred debits, because an escalation outlasts a freeze and the leader does not defer it.
+   */
   public void forwardAll() {
-
-    if (!requests.isEmpty() || !nonces.isEmpty()) {
+    List<SignedRequest> forwarded =
+        requests.keySet().stream().filter(signed -> !divergedChannels.isDeferred(signed)).toList();
+    if (!forwarded.isEmpty() || !nonces.isEmpty()) {
       sendToLeader(
-          new PeerMessage.Forward(
-              log.getLedgerId(), List.copyOf(requests.keySet()), List.copyOf(nonces.keySet())));
+          new PeerMessage.Forward(log.getLedgerId(), forwarded, List.copyOf(nonces.keySet())));
     }
   }
 
@@ -202,7 +212,10 @@ public final class Escalations {
     if (ledger == null || log.mayHaveOutcome(HistoryIndex.RequestKey.createKey(signed.request()))) {
       return Admission.DUPLICATE;
     }
-    return ledger.checkEscalation(signed, context.chain());
+    Admission admission = ledger.checkEscalation(signed, context.chain());
+    return admission == Admission.APPLIED && divergedChannels.isDeferred(signed)
+        ? Admission.DESTINATION_UNAVAILABLE
+        : admission;
   }
 
   private void sendToLeader(PeerMessage.Forward forward) {

@@ -163,7 +163,7 @@ public final class RequestQueue {
     return signed.request().action() instanceof Action.Transfer transfer
         && transfer.recipient().ledger() != log.getLedgerId()
         && (context.leaders().getStallWatcher().isStalled(transfer.recipient().ledger())
-            || divergedChannels.isDiverged(transfer.recipient().ledger())
+            || divergedChannels.isDeferred(signed)
             || (leadership.isLeading()
                 && context
                     .leaders()

@@ -1,145 +1,260 @@
 package org.tarnwell.replication.channel;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.context.FreezeHistory.Freeze;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
- * The peer ledgers to which this ledger defers every debit, because a freeze has voided a message
- * between the two. The source then reuses sequence numbers, so the destination accepts none of its
- * later credits, refunds and acknowledgements. Only the destination holds the void certificate, so
- * its members notify the source.
+ * Defers debits on the channels that a freeze may have broken. If it voided a processed message,
+ * the source reuses the sequence number, and the destination accepts no later credit, refund or
+ * acknowledgement. So after a freeze of either ledger, a majority of the peer ledger's members must
+ * confirm that each ledger's inbound head is in the other's outbound hash chain. Nothing is stored:
+ * a new replica or process asks again.
  */
 public final class DivergedChannels {
-  /** A notice counts for this long, so that it outlasts a restart of its sender. */
-  private static final int NOTICE_LIFETIME_TICKS = 30 * NodeContext.TICKS_PER_BLOCK;
+  /** A replica that lags causes mismatches too, so a member counts only after this many. */
+  private static final int MIN_MISMATCH_COUNT = NodeContext.TICKS_PER_BLOCK;
+
+  /** The answers of one peer ledger's members since the freeze that ended at resumedAt. */
+  private record Comparison(
+      long resumedAt, Set<Integer> matchingMembers, Map<Integer, Integer> mismatchCounts) {}
 
   private final NodeContext context;
   private final LedgerHead log;
-  private final SourceCertificates certificates;
 
-  /** For each peer ledger, the tick of each member's newest notice. */
-  private final Map<Integer, Map<Integer, Long>> noticeTicks = new TreeMap<>();
+  // The keys and items of these are peer ledgers.
+  private final Map<Integer, Comparison> comparisons = new HashMap<>();
+  private final Map<Integer, Long> confirmedHeights = new HashMap<>();
+  private final Set<Integer> divergedLedgers = new TreeSet<>();
 
-  private Set<Integer> divergedLedgers = Set.of();
   private long tickCount;
 
-  public DivergedChannels(NodeContext context, LedgerHead log, InboundChannels inbound) {
+  public DivergedChannels(NodeContext context, LedgerHead log) {
     this.context = context;
     this.log = log;
-    certificates = inbound.getSourceCertificates();
   }
 
-  public boolean isDiverged(int peerLedger) {
-    return divergedLedgers.contains(peerLedger);
+  /** Returns whether signed pays to another ledger whose channel is not known to be intact. */
+  public boolean isDeferred(SignedRequest signed) {
+    LedgerRecord peer =
+        signed.request().action() instanceof Action.Transfer transfer
+            ? findPeerLedger(transfer.recipient().ledger())
+            : null;
+    return peer != null
+        && (peer.takeover() != null
+            || divergedLedgers.contains(peer.id())
+            || !isConfirmed(peer, Freeze::uncertainResumedAt));
   }
 
-  public boolean hasDivergedChannel() {
-    return !divergedLedgers.isEmpty();
-  }
-
-  public void onNotice(int sender, int peerLedger) {
-    EpochRecord epoch = context.chain().findCurrentEpoch(peerLedger);
-    if (peerLedger != log.getLedgerId() && epoch != null && epoch.findSeat(sender) != null) {
-      noticeTicks.computeIfAbsent(peerLedger, _ -> new HashMap<>()).put(sender, tickCount);
-      updateLedgers();
-    }
-  }
-
-  /** Handles a source's certificate from a participant. A snapshot includes none. */
-  public void onSourceCertificate(Certificate certificate) {
-    certificates.offerVoidCertificate(certificate);
+  public List<Integer> listDivergedLedgers() {
+    return List.copyOf(divergedLedgers);
   }
 
   public void onTick() {
     tickCount++;
-    noticeTicks
-        .values()
-        .forEach(
-            ticks -> ticks.values().removeIf(tick -> tickCount - tick > NOTICE_LIFETIME_TICKS));
-    noticeTicks.values().removeIf(Map::isEmpty);
-    updateLedgers();
-    listVoidCertificates().forEach(this::sendNotices);
+    requestHeads();
   }
 
-  /** Omits the sources of which the ledger has consumed no message. */
-  private List<Certificate> listVoidCertificates() {
-    Ledger ledger = log.findLedger();
-    return ledger == null
-        ? List.of()
-        : certificates.listVoidCertificates().stream()
-            .filter(certificate -> ledger.getInboundSequence(certificate.header().ledger()) > 0)
-            .toList();
+  /** Asks the members of every unconfirmed peer ledger that have not reported a match. */
+  public void requestHeads() {
+    for (LedgerRecord peer : context.chain().listLedgers()) {
+      if (peer.id() == log.getLedgerId()
+          || peer.takeover() != null
+          || isConfirmed(peer, Freeze::resumedAt)
+          || (divergedLedgers.contains(peer.id())
+              && tickCount % NodeContext.TICKS_PER_BLOCK != 0)) {
+        continue;
+      }
+      Ledger ledger = findComparableLedger(peer);
+      if (ledger != null) {
+        requestHead(ledger, peer);
+      }
+    }
   }
 
-  private void sendNotices(Certificate certificate) {
-    int source = certificate.header().ledger();
-    int ledgerId = log.getLedgerId();
-    PeerMessage notice =
-        new PeerMessage.ChannelNotice(
-            /* ledger= */ source, /* source= */ ledgerId, PeerMessage.ChannelNotice.DIVERGED);
-    // Includes this node, which may be a participant of both ledgers.
-    context.chain().listOpenEpochs(source).stream()
-        .flatMap(epoch -> epoch.listParticipants().stream())
-        .distinct()
-        .forEach(participant -> context.sendMessage(participant, notice));
-    if (tickCount % NodeContext.TICKS_PER_BLOCK != 0) {
+  private void requestHead(Ledger ledger, LedgerRecord peer) {
+    long resumedAt = getResumedAt(peer, Freeze::resumedAt);
+    Comparison comparison = findComparison(peer);
+    if (comparison == null) {
+      comparison = new Comparison(resumedAt, new HashSet<>(), new HashMap<>());
+      comparisons.put(peer.id(), comparison);
+    }
+    PeerMessage request =
+        new PeerMessage.CompareChannel(
+            peer.id(),
+            log.getLedgerId(),
+            resumedAt,
+            ledger.getInboundSequence(peer.id()),
+            ledger.getInboundHead(peer.id()));
+    for (int member : listMembers(peer)) {
+      if (!comparison.matchingMembers().contains(member)) {
+        context.sendMessage(member, request);
+        context.sendMessage(member, new PeerMessage.FetchCertificate(peer.id()));
+      }
+    }
+  }
+
+  /** Returns the answer to request, or null if this replica cannot give one yet. */
+  public @Nullable PeerMessage compareChannel(PeerMessage.CompareChannel request) {
+    LedgerRecord peer = findPeerLedger(request.peerLedger());
+    Ledger ledger = peer == null ? null : findComparableLedger(peer);
+    if (peer == null
+        || ledger == null
+        || getResumedAt(peer, Freeze::resumedAt) < request.resumedAt()) {
+      return null;
+    }
+    boolean isMatch =
+        ledger.hasOutboundHead(peer.id(), request.inboundSequence(), request.inboundHead());
+    return isMatch || isStateRecent()
+        ? new PeerMessage.ChannelComparison(
+            peer.id(),
+            log.getLedgerId(),
+            request.resumedAt(),
+            ledger.getInboundSequence(peer.id()),
+            ledger.getInboundHead(peer.id()),
+            isMatch)
+        : null;
+  }
+
+  public void onComparison(int sender, PeerMessage.ChannelComparison answer) {
+    LedgerRecord peer = findPeerLedger(answer.peerLedger());
+    Comparison comparison = peer == null ? null : findComparison(peer);
+    Ledger ledger = peer == null ? null : findComparableLedger(peer);
+    if (peer == null
+        || comparison == null
+        || ledger == null
+        || comparison.resumedAt() != answer.resumedAt()
+        || !listMembers(peer).contains(sender)) {
       return;
     }
-    context.broadcastMessage(
-        log.getEpochs().listParticipants(), new PeerMessage.Certified(ledgerId, certificate));
-    // The source may have repeated the voided messages, and can then prove the same head again.
-    List<Integer> members =
-        Objects.requireNonNull(context.chain().findCurrentEpoch(source)).listMembers();
-    long sequence = Objects.requireNonNull(log.findLedger()).getInboundSequence(source);
-    context.sendMessage(
-        members.get(Math.floorMod(tickCount / NodeContext.TICKS_PER_BLOCK, members.size())),
-        new PeerMessage.ChannelPull(source, ledgerId, sequence - 1));
+    if (answer.isMatch()
+        && ledger.hasOutboundHead(peer.id(), answer.inboundSequence(), answer.inboundHead())) {
+      recordMatch(peer, comparison, sender);
+    } else if (isStateRecent()) {
+      Map<Integer, Integer> counts = comparison.mismatchCounts();
+      counts.merge(sender, 1, Integer::sum);
+      if (hasMajority(peer, member -> counts.getOrDefault(member, 0) >= MIN_MISMATCH_COUNT)
+          && divergedLedgers.add(peer.id())) {
+        logDivergence(ledger, answer);
+      }
+    }
   }
 
-  private void updateLedgers() {
-    Map<Integer, String> causes = new TreeMap<>();
-    noticeTicks.forEach(
-        (peerLedger, ticks) -> {
-          List<Integer> members =
-              Objects.requireNonNull(context.chain().findCurrentEpoch(peerLedger)).listMembers();
-          // Former members count only towards keeping it, until the newcomers send notices too.
-          long senderCount =
-              isDiverged(peerLedger)
-                  ? ticks.size()
-                  : members.stream().filter(ticks::containsKey).count();
-          if (senderCount > members.size() / 2) {
-            causes.put(peerLedger, "void_ledger=" + log.getLedgerId());
-          }
-        });
-    for (Certificate certificate : listVoidCertificates()) {
-      Header header = certificate.header();
-      causes.put(
-          header.ledger(),
-          "void_ledger=%d void_epoch=%d void_height=%d"
-              .formatted(header.ledger(), header.epoch(), header.height()));
+  /**
+   * Counts a member of release 0.3.0 as a match, so that an upgrade refuses no payment. That
+   * release answers only the {@link PeerMessage.FetchCertificate} beside a request.
+   */
+  public void onLegacyCertificate(int sender, int peerLedger) {
+    LedgerRecord peer = findPeerLedger(peerLedger);
+    Comparison comparison = peer == null ? null : findComparison(peer);
+    if (peer != null && comparison != null && listMembers(peer).contains(sender)) {
+      recordMatch(peer, comparison, sender);
     }
-    causes.forEach(
-        (peerLedger, cause) -> {
-          if (!isDiverged(peerLedger)) {
-            context
-                .host()
-                .logEvent(
-                    "channel_diverged",
-                    log.getLedgerId(),
-                    "peer_ledger=" + peerLedger + " " + cause);
-          }
-        });
-    divergedLedgers = causes.keySet();
+  }
+
+  private void recordMatch(LedgerRecord peer, Comparison comparison, int member) {
+    comparison.matchingMembers().add(member);
+    comparison.mismatchCounts().remove(member);
+    if (hasMajority(peer, comparison.matchingMembers()::contains)) {
+      confirmedHeights.put(peer.id(), comparison.resumedAt());
+      comparisons.remove(peer.id());
+      divergedLedgers.remove(peer.id());
+    }
+  }
+
+  private void logDivergence(Ledger ledger, PeerMessage.ChannelComparison answer) {
+    int peerLedger = answer.peerLedger();
+    context
+        .host()
+        .logEvent(
+            "channel_diverged",
+            log.getLedgerId(),
+            "peer_ledger=%d resumed_at=%d outbound_sequence=%d inbound_sequence=%d"
+                .formatted(
+                    peerLedger,
+                    answer.resumedAt(),
+                    ledger.getOutboundSequence(peerLedger),
+                    ledger.getInboundSequence(peerLedger)));
+  }
+
+  private @Nullable LedgerRecord findPeerLedger(int ledger) {
+    return ledger == log.getLedgerId() ? null : context.chain().findLedger(ledger);
+  }
+
+  /** Returns the open comparison with peer, unless another freeze has ended since its start. */
+  private @Nullable Comparison findComparison(LedgerRecord peer) {
+    Comparison comparison = comparisons.get(peer.id());
+    return comparison != null && comparison.resumedAt() == getResumedAt(peer, Freeze::resumedAt)
+        ? comparison
+        : null;
+  }
+
+  private boolean isConfirmed(LedgerRecord peer, ToLongFunction<Freeze> getHeight) {
+    long resumedAt = getResumedAt(peer, getHeight);
+    return resumedAt == 0 || resumedAt <= confirmedHeights.getOrDefault(peer.id(), 0L);
+  }
+
+  /**
+   * Returns the greater height of the two ledgers' freezes, or 0 if one ledger is newer than it.
+   */
+  private long getResumedAt(LedgerRecord peer, ToLongFunction<Freeze> getHeight) {
+    LedgerRecord own = log.getEpochs().getRecord();
+    long resumedAt =
+        Math.max(getHeight.applyAsLong(getFreeze(own)), getHeight.applyAsLong(getFreeze(peer)));
+    return resumedAt < Math.max(own.createdAt(), peer.createdAt()) ? 0 : resumedAt;
+  }
+
+  private Freeze getFreeze(LedgerRecord ledger) {
+    return context.leaders().getFreezeHistory().getNewestFreeze(ledger);
+  }
+
+  /**
+   * Returns the state, if it follows this ledger's newest freeze and no later update can include a
+   * message that the freezes of peer have voided. A match then holds until the next freeze.
+   */
+  private @Nullable Ledger findComparableLedger(LedgerRecord peer) {
+    return log.getHeight() >= getFreeze(log.getEpochs().getRecord()).baseHeight()
+            && getCertifiedChainHeight() >= getFreeze(peer).stoppedAt()
+        ? log.findLedger()
+        : null;
+  }
+
+  private boolean isStateRecent() {
+    return getCertifiedChainHeight() >= context.chain().getHeight() - 1;
+  }
+
+  private long getCertifiedChainHeight() {
+    Certificate certificate = log.findCertificate();
+    return certificate == null ? 0 : certificate.header().chainHeight();
+  }
+
+  /** Includes the pending epochs, to which a handover may be committed during a chain outage. */
+  private List<Integer> listMembers(LedgerRecord peer) {
+    return context.chain().listOpenEpochs(peer.id()).stream()
+        .flatMap(epoch -> epoch.listMembers().stream())
+        .distinct()
+        .toList();
+  }
+
+  private boolean hasMajority(LedgerRecord peer, Predicate<Integer> isCounted) {
+    return context.chain().listOpenEpochs(peer.id()).stream()
+        .map(EpochRecord::listMembers)
+        .anyMatch(members -> members.stream().filter(isCounted).count() > members.size() / 2);
   }
 }

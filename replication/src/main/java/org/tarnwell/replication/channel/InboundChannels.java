@@ -20,8 +20,6 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
-import org.tarnwell.protocol.update.Result;
-import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerHead;
@@ -71,18 +69,11 @@ public final class InboundChannels {
     sourceCertificates = new SourceCertificates(context, log.getLedgerId());
   }
 
-  SourceCertificates getSourceCertificates() {
-    return sourceCertificates;
-  }
-
   private static long getLastSequence(Entry.Delivery delivery) {
     return delivery.messages().getLast().sequence();
   }
 
-  /**
-   * Returns whether an unverified delivery has messages that are neither processed nor held, or
-   * replaces a void certificate.
-   */
+  /** Returns whether an unverified delivery has messages that are neither processed nor held. */
   public boolean isNew(Entry.Delivery received) {
     Ledger ledger = log.findLedger();
     int source = received.getSource();
@@ -91,24 +82,7 @@ public final class InboundChannels {
         || context.chain().findLedger(source) == null) {
       return false;
     }
-    return getLastSequence(received) > getReceivedSequence(ledger, source)
-        || replacesVoidCertificate(ledger, received);
-  }
-
-  /** Returns whether a live epoch proves the head that this ledger consumed from a void update. */
-  private boolean replacesVoidCertificate(Ledger ledger, Entry.Delivery received) {
-    int source = received.getSource();
-    return sourceCertificates.hasVoidCertificate(source)
-        && received
-            .proof()
-            .result()
-            .equals(
-                new Result.ChannelHead(
-                    log.getLedgerId(),
-                    ledger.getInboundSequence(source),
-                    ledger.getInboundHead(source)))
-        && isLive(received)
-        && QuorumChecks.isLinked(received.proof());
+    return getLastSequence(received) > getReceivedSequence(ledger, source);
   }
 
   /** Returns the last sequence of source that is processed, or held with a proof that counts. */
@@ -125,10 +99,6 @@ public final class InboundChannels {
       return;
     }
     Ledger ledger = Objects.requireNonNull(log.findLedger());
-    if (replacesVoidCertificate(ledger, received)) {
-      sourceCertificates.addCertificate(received);
-      return;
-    }
     int source = received.getSource();
     HeldDelivery earlier = held.get(source);
     List<ChannelMessage> messages = new ArrayList<>();
@@ -498,7 +468,6 @@ public final class InboundChannels {
 
   /** Offers the sources' certificates to their open report windows, again in every block. */
   public void onChainAdvanced() {
-    sourceCertificates.updateVoidSources();
     sourceCertificates.storeCertificates();
     sourceCertificates.submitCertificates();
   }

@@ -34,6 +34,7 @@ public final class LeaderDirectory {
 
   private final ChainView chain;
   private final StallWatcher stalls;
+  private final FreezeHistory freezes;
   private final Map<Integer, Announced> byLedger = new TreeMap<>();
   private final Map<Integer, Pause> pauses = new TreeMap<>();
   private int tickCount;
@@ -41,6 +42,7 @@ public final class LeaderDirectory {
   public LeaderDirectory(ChainView chain, Timeouts timeouts) {
     this.chain = chain;
     this.stalls = new StallWatcher(chain, timeouts);
+    this.freezes = new FreezeHistory(chain);
   }
 
   /** Returns the ledger's leader, or {@link Leadership#NO_LEADER} if it does not exist. */
@@ -82,6 +84,10 @@ public final class LeaderDirectory {
 
   public StallWatcher getStallWatcher() {
     return stalls;
+  }
+
+  public FreezeHistory getFreezeHistory() {
+    return freezes;
   }
 
   /** Verifies and records an announcement. Returns whether it is news. */

@@ -46,6 +46,7 @@ public record NodeStatus(
    * @param health null for role FORMER, which observes no commits
    * @param leader the operator id of the participant that orders updates, or -1 while there is none
    * @param missingLiquidity what the ledger lacks and this node, as its operator, cannot top up
+   * @param divergedLedgers the peer ledgers whose channel has diverged; null if there are none
    */
   public record ReplicaStatus(
       int ledger,
@@ -64,7 +65,8 @@ public record NodeStatus(
       int leader,
       int view,
       int votingMemberCount,
-      long missingLiquidity) {
+      long missingLiquidity,
+      @Nullable List<Integer> divergedLedgers) {
     public ReplicaStatus withBackfillHeight(long height) {
       return new ReplicaStatus(
           ledger,
@@ -83,7 +85,8 @@ public record NodeStatus(
           leader,
           view,
           votingMemberCount,
-          missingLiquidity);
+          missingLiquidity,
+          divergedLedgers);
     }
   }
 }

@@ -149,13 +149,28 @@ public sealed interface PeerMessage {
 
   /** An unverified hint that source has committed messages up to sequence for ledger. */
   @Tag(12)
-  record ChannelNotice(int ledger, int source, long sequence) implements PeerMessage {
-    /**
-     * As sequence, says that source has consumed a message from a void update of ledger. Earlier
-     * releases ignore it.
-     */
-    public static final long DIVERGED = 0;
-  }
+  record ChannelNotice(int ledger, int source, long sequence) implements PeerMessage {}
+
+  /**
+   * Asks a member of ledger whether the inbound head of peerLedger is in its outbound hash chain.
+   *
+   * @param resumedAt the chain height at which the newest freeze of either ledger ended
+   */
+  @Tag(73)
+  record CompareChannel(
+      int ledger, int peerLedger, long resumedAt, long inboundSequence, Hash inboundHead)
+      implements PeerMessage {}
+
+  /** Answers {@link CompareChannel} by isMatch, and gives the inbound head of peerLedger. */
+  @Tag(74)
+  record ChannelComparison(
+      int ledger,
+      int peerLedger,
+      long resumedAt,
+      long inboundSequence,
+      Hash inboundHead,
+      boolean isMatch)
+      implements PeerMessage {}
 
   /** Asks a replica of ledger, the source, for its messages to destination past afterSequence. */
   @Tag(13)

@@ -65,6 +65,7 @@ final class LogUpdater implements LogWriter {
     parts.certificateSubmitter.onChainAdvanced(
         current == null ? null : current.rules.getState().proof());
     parts.inbound.onChainAdvanced();
+    parts.divergedChannels.requestHeads();
   }
 
   /** Rolls back the updates that lie beyond, or on a fork of, their epoch's final update. */

@@ -2,7 +2,6 @@ package org.tarnwell.replication.replica;
 
 import java.util.function.Consumer;
 import org.tarnwell.protocol.chain.Transaction;
-import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Passes each type of peer message to the part of a replica that handles it. */
@@ -21,18 +20,11 @@ record MessageRouter(ReplicaParts parts) {
         return false;
       }
       case PeerMessage.ChannelNotice notice -> {
-        if (notice.sequence() == PeerMessage.ChannelNotice.DIVERGED) {
-          parts.divergedChannels.onNotice(peer, notice.source());
-        } else {
-          parts.inbound.expectMessages(notice.source(), notice.sequence(), peer);
-        }
+        parts.inbound.expectMessages(notice.source(), notice.sequence(), peer);
         return false;
       }
-      case PeerMessage.Certified(int ledger, Certificate certificate)
-          when certificate.header().ledger() != ledger -> {
-        if (isParticipant) {
-          parts.divergedChannels.onSourceCertificate(certificate);
-        }
+      case PeerMessage.ChannelComparison comparison -> {
+        parts.divergedChannels.onComparison(peer, comparison);
         return false;
       }
       case PeerMessage.ProposalTags tags -> {
@@ -123,6 +115,7 @@ record MessageRouter(ReplicaParts parts) {
           PeerMessage.FetchBlocks _,
           PeerMessage.FetchKey _,
           PeerMessage.ChannelPull _,
+          PeerMessage.CompareChannel _,
           PeerMessage.KeyGrant _,
           PeerMessage.Blocks _,
           PeerMessage.StallNotice _,

@@ -68,6 +68,11 @@ public final class PeerRequests {
       case PeerMessage.ChannelPull pull ->
           sendResponse(
               peer, () -> replica == null ? null : replica.parts.outbound.findDelivery(pull));
+      case PeerMessage.CompareChannel request ->
+          sendResponse(
+              peer,
+              () ->
+                  replica == null ? null : replica.parts.divergedChannels.compareChannel(request));
       case PeerMessage.FetchKey _ ->
           sendResponse(peer, () -> context.macKeys().createResponse(peer));
       case PeerMessage.KeyGrant grant -> context.macKeys().onResponse(peer, grant.key());
@@ -89,6 +94,7 @@ public final class PeerRequests {
       case PeerMessage.FetchUpdates _, PeerMessage.FetchHistory _, PeerMessage.FetchSnapshot _ ->
           isParticipant(peer, message.ledger());
       case PeerMessage.ChannelPull pull -> isParticipant(peer, pull.destination());
+      case PeerMessage.CompareChannel request -> isParticipant(peer, request.peerLedger());
       default -> true;
     };
   }

@@ -128,6 +128,11 @@ public final class Replica {
     parts.outbound.repeatPush(ledger);
   }
 
+  /** Reacts to a certificate of any ledger from a peer that runs release 0.3.0. */
+  public void onLegacyCertificate(int peer, int ledger) {
+    parts.divergedChannels.onLegacyCertificate(peer, ledger);
+  }
+
   /** Runs the failover timers. hostDelayMicros is the wait in the host's queues. */
   public void onPoll(long hostDelayMicros) {
     parts.clock.onTimer();
@@ -280,7 +285,7 @@ public final class Replica {
             getLiveSession(),
             sessions.getLeader(),
             liquidity.getMissingLiquidity(),
-            parts.divergedChannels.hasDivergedChannel()));
+            parts.divergedChannels.listDivergedLedgers()));
   }
 
   public Credential.@Nullable Payment findRefusedPayment(Header header, Result.Refusal refusal) {

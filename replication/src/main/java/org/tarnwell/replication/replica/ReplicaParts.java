@@ -63,11 +63,11 @@ final class ReplicaParts {
     outbound = new OutboundChannels(node, log, sessions);
     snapshotter = new Snapshotter(context, log, outbound::storeHeads);
     inbound = new InboundChannels(node, log, sessions);
-    divergedChannels = new DivergedChannels(node, log, inbound);
+    divergedChannels = new DivergedChannels(node, log);
     inboundTags = new InboundTags(node);
     deliveryChecks = new DeliveryChecks(node, log, inbound);
     pendingCalls = new PendingCalls(node, log);
-    escalations = new Escalations(node, log, sessions, inbound);
+    escalations = new Escalations(node, log, sessions, inbound, divergedChannels);
     queue = new RequestQueue(node, log, sessions, pendingCalls, divergedChannels);
     calls = new CallHandler(node, log, sessions, inbound, pendingCalls, escalations, queue);
     writer = new LogUpdater(this);

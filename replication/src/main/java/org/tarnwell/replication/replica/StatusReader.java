@@ -1,5 +1,6 @@
 package org.tarnwell.replication.replica;
 
+import java.util.List;
 import java.util.Objects;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Health;
@@ -28,7 +29,7 @@ final class StatusReader {
       EpochSession session,
       int leader,
       long missingLiquidity,
-      boolean hasDivergedChannel) {
+      List<Integer> divergedLedgers) {
     Ledger ledger = log.findLedger();
     EpochRecord record = session.rules.getRecord();
     if (hasLeft(context.self(), log, session)) {
@@ -57,11 +58,12 @@ final class StatusReader {
         ledger == null ? 0 : ledger.getMaxChannelBacklog(),
         session.takeover.countAccusers(),
         Math.max(getMissingHeight(log, session), log.getDamagedUpdates().getUnservedHeight()),
-        health == Health.SERVING && hasDivergedChannel ? Health.DEGRADED : health,
+        health == Health.SERVING && !divergedLedgers.isEmpty() ? Health.DEGRADED : health,
         leader,
         session.rules.getView().view(),
         votingCount,
-        missingLiquidity);
+        missingLiquidity,
+        divergedLedgers.isEmpty() ? null : divergedLedgers);
   }
 
   /** Returns whether a committed handover, which no block shows yet, has ended this node's part. */
@@ -117,7 +119,8 @@ final class StatusReader {
         Leadership.NO_LEADER,
         0,
         0,
-        0);
+        0,
+        null);
   }
 
   private static int countVotingMembers(int self, EpochSession session) {

@@ -17,6 +17,8 @@ record MessageFrame(byte[] bytes, boolean isExtension) {
             PeerConnection.MESSAGE, Encoding.encodeValue(PeerMessage.class, message)),
         message instanceof PeerMessage.RelayRedemption
             || message instanceof PeerMessage.SilenceCount
+            || message instanceof PeerMessage.CompareChannel
+            || message instanceof PeerMessage.ChannelComparison
             || message.ledger() == ForkEvidence.COMPARE_ONLY
             || endsLegacyWait(message));
   }
