@@ -16,4 +16,17 @@
 **Why it stays open.** No rule can resume at that base, because only hashes of its state remain. Resuming below it is the second outcome, which creates money.
 In the first outcome the nodes log `base_waiting`, with the missing heights and the operators that held them (`DivergedChannelTest.membersNameTheBaseThatNoPeerSends`).
 
+A payment that is in flight between the two ledgers when the message is lost can also be debited and never credited.
+
+**Failed attempt**, for the second outcome: the commit "Repeat a void debit from its destination's copy", which the next one reverts. The destination returns the void delivery from its log. The source checks that it continues its own hash chain, and debits the senders again.
+
+| Case, in the simulator | Result |
+| --- | --- |
+| The payer still has the amount | The debit is repeated, the amount exists once, and the channel reopens |
+| The payer spends the restored balance before the destination answers | Nothing is left to debit |
+| A lost payment within the ledger had funded the payer | Nothing is left to debit, and no copy says whose money it was |
+
+Holding all spending until every ledger has answered would close the second case, but no rule closes the third without charging somebody else. The attempt would also not apply if the destination's nodes had only snapshots.
+It was reverted although it fixes the first case, because it adds a validity rule: by their code, members of 0.3.0 would call that update invalid and convict an honest leader. It needs a new ledger format.
+
 **Test.** `LostStateScenariosTest.ledgerResumesAfterTheLossOfACreditedDebit` is marked as expected to fail. It shows the first outcome.

@@ -190,8 +190,6 @@ public final class UpdateBuilder {
   private Admission applyEntry(UpdateContext context, Entry entry) {
     return switch (entry) {
       case Entry.Submission submission -> applyRequest(context, submission.request());
-      case Entry.Delivery delivery when delivery.getSource() == state.ledgerId ->
-          VoidDebits.repeatDebits(context, delivery);
       case Entry.Delivery delivery -> applyDelivery(context, delivery);
       case Entry.Acknowledge acknowledge -> applyAcknowledge(context, acknowledge.source());
       case Entry.Allocation _ -> Admission.INVALID;

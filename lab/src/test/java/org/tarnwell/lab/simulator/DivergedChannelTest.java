@@ -366,54 +366,6 @@ class DivergedChannelTest {
   }
 
   @Test
-  void voidDebitIsRepeated() {
-    long payerBalance = getBalance(0);
-    long payeeBalance = getBalance(4);
-    List<DiskImage> images = captureDisks();
-    completePayment(0, 4);
-    long debit = payerBalance - getBalance(0);
-    voidUpdatesAfter(images);
-
-    // voidUpdatesAfter pays 7 and a fee to ledger 3.
-    assertThat(getBalance(0)).isEqualTo(payerBalance - debit - (debit + 2));
-    assertThat(getBalance(4)).isEqualTo(payeeBalance + 5);
-    assertCredited(0, 4);
-  }
-
-  /** The payer has spent the restored balance when ledger 4 returns the delivery. */
-  @Test
-  void voidDebitIsRepeatedAfterTheBalanceIsSpent() {
-    long balance = getBalance(0);
-    List<DiskImage> images = captureDisks();
-    completePayment(0, 4);
-    long fee = balance - getBalance(0) - 5;
-    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Deliver);
-    voidUpdatesAfter(images);
-    submitTransfer(0, 3, getBalance(0) - fee);
-    scenario.simulation.runBlocks(3);
-    assertThat(getBalance(0)).isZero();
-    scenario.world.getNetwork().getDropFilters().clear();
-    scenario.simulation.runBlocks(10);
-
-    assertThat(scenario.world.getNode(awaitLeader(0)).copyLedger(0).getOutboundSequence(4)).isOne();
-  }
-
-  /** The payment that funded the payer is lost too, and no other ledger knows of it. */
-  @Test
-  void voidDebitIsRepeatedAfterTheLossOfItsFunding() {
-    long amount = getBalance(0) + 50;
-    List<DiskImage> images = captureDisks();
-    SimulatedRequest funding =
-        scenario.wallets.sendPayment(scenario.wallets.getAddress(0, 1), scenario.getWallet(0), 100);
-    assertThat(scenario.awaitOutcome(funding, 2)).isEqualTo(State.COMPLETED);
-    assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 4, amount), 5))
-        .isEqualTo(State.COMPLETED);
-    voidUpdatesAfter(images);
-
-    assertThat(scenario.world.getNode(awaitLeader(0)).copyLedger(0).getOutboundSequence(4)).isOne();
-  }
-
-  @Test
   void membersNameTheBaseThatNoPeerSends() {
     List<String> events = scenario.recordEvents(ledger -> ledger == 0);
     List<DiskImage> images = captureDisks();

@@ -9,20 +9,14 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.Ledger;
-import org.tarnwell.ledger.UpdateBuilder;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
-import org.tarnwell.protocol.crypto.SignatureCheck;
-import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
-import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.context.FreezeHistory.Freeze;
 import org.tarnwell.replication.context.NodeContext;
-import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -49,7 +43,6 @@ public final class DivergedChannels {
   private final Map<Integer, Long> confirmedHeights = new HashMap<>();
   private final Set<Integer> divergedLedgers = new TreeSet<>();
 
-  private final Set<Entry.Delivery> voidDeliveries = new java.util.LinkedHashSet<>();
   private long tickCount;
 
   public DivergedChannels(NodeContext context, LedgerHead log) {
@@ -71,33 +64,6 @@ public final class DivergedChannels {
 
   public List<Integer> listDivergedLedgers() {
     return List.copyOf(divergedLedgers);
-  }
-
-  /** Returns the deliveries among the last 1,000 updates that a freeze of source has voided. */
-  public void returnVoidDeliveries(int recipient, int source) {
-    LedgerEpochs epochs = new LedgerEpochs(context, source);
-    for (long height = Math.max(1, log.getHeight() - 1000); height <= log.getHeight(); height++) {
-      Update update = log.getStorage().findUpdate(height);
-      for (Entry entry : update == null ? List.<Entry>of() : update.body().entries()) {
-        if (entry instanceof Entry.Delivery delivery
-            && delivery.getSource() == source
-            && epochs.isVoid(delivery.proof().header().getHeader().computeId())) {
-          context.sendMessage(recipient, new PeerMessage.Deliver(source, delivery));
-        }
-      }
-    }
-  }
-
-  public void onVoidDelivery(Entry.Delivery delivery) {
-    List<SignatureCheck> checks = EntryChecks.listChecks(delivery, context.chain());
-    if (checks != null && checks.stream().allMatch(context.settings().verifier()::verifySignature)) {
-      voidDeliveries.add(delivery);
-    }
-  }
-
-  public void addVoidDeliveries(UpdateBuilder builder) {
-    voidDeliveries.forEach(builder::addEntry);
-    voidDeliveries.clear();
   }
 
   public void onTick() {

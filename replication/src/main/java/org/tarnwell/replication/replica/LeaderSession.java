@@ -276,7 +276,6 @@ final class LeaderSession implements Role {
             parts.inbound.chooseTimeMillis(),
             context.macKeys().createSalt(ledger.getHeadId()),
             context.chain());
-    parts.divergedChannels.addVoidDeliveries(builder);
     parts.queue.addEscalatedRequests(builder);
     int messageCount = parts.inbound.addDeliveries(builder, chainHeight);
     acknowledgements.forEach(source -> builder.addEntry(new Entry.Acknowledge(source)));

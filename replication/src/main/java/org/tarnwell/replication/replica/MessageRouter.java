@@ -14,10 +14,6 @@ record MessageRouter(ReplicaParts parts) {
       session.peers.recordMessage(peer);
     }
     switch (message) {
-      case PeerMessage.Deliver deliver when deliver.delivery().getSource() == deliver.ledger() -> {
-        parts.divergedChannels.onVoidDelivery(deliver.delivery());
-        return false;
-      }
       case PeerMessage.Deliver deliver -> {
         parts.inboundTags.onDeliver(peer, deliver);
         parts.deliveryChecks.addDelivery(peer, deliver.delivery());

@@ -68,10 +68,6 @@ public final class PeerRequests {
       case PeerMessage.ChannelPull pull ->
           sendResponse(
               peer, () -> replica == null ? null : replica.parts.outbound.findDelivery(pull));
-      case PeerMessage.CompareChannel request when replica != null -> {
-        replica.parts.divergedChannels.returnVoidDeliveries(peer, request.peerLedger());
-        sendResponse(peer, () -> replica.parts.divergedChannels.compareChannel(request));
-      }
       case PeerMessage.CompareChannel request ->
           sendResponse(
               peer,
