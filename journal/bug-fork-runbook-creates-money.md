@@ -14,6 +14,6 @@ The store's log then ends before the first update that depends on a difference, 
 
 **Rejected.** Ignoring the whole store loses the history before the fork if all stores were renamed. Truncating at the fork's height loses payments of ledgers for which the branches do not differ.
 
-**Cost.** The wait, which only administrators end, and which [loses the later payments](bug-discarded-branch-loses-payments.md). A node also runs no ledger until the chain is as high as each of its replaced stores.
+**Cost.** The wait, which only administrators end, and which [loses the later payments](bug-discarded-branch-loses-payments.md). Its wait for a longer branch [was a bug](bug-longer-discarded-branch-forfeits-stake.md).
 
 **Test.** `ForkRunbookIT.committedDepositOfTheDiscardedBranchIsNotCredited`.

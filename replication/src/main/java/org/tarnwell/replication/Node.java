@@ -218,6 +218,10 @@ public final class Node implements NodeEvents {
     if (current == null) {
       return;
     }
+    if (discardedBranches.isComparisonDue()) {
+      discardedBranches.compareStores(host, submitter.getForkEvidence());
+      readQuarantinedStores(current);
+    }
     FormerReplicas former = Objects.requireNonNull(formerReplicas);
     for (EpochRecord epoch : changed) {
       Replica replica = replicas.get(epoch.ledger());
@@ -271,17 +275,23 @@ public final class Node implements NodeEvents {
                   chain.getHeight(),
                   this::onPeerMessage,
                   lostStateHeight);
-          requests = new PeerRequests(context);
           redemptionRelay = new RedemptionRelay(context);
           silenceCounts = new SilenceCountSender(context);
-          formerReplicas = new FormerReplicas(context);
-          for (LedgerRecord ledger : chain.listLedgers()) {
-            formerReplicas.addLedger(ledger.id());
-          }
+          readQuarantinedStores(context);
         }
       }
     }
     return context;
+  }
+
+  /** Creates every part that caches the heads of the replaced stores. */
+  private void readQuarantinedStores(NodeContext current) {
+    requests = new PeerRequests(current);
+    formerReplicas = new FormerReplicas(current);
+    for (LedgerRecord ledger : chain.listLedgers()) {
+      formerReplicas.addLedger(ledger.id());
+    }
+    replicas.values().forEach(Replica::readQuarantinedStores);
   }
 
   /**

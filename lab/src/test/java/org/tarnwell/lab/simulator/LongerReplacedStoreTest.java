@@ -2,13 +2,22 @@ package org.tarnwell.lab.simulator;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
+import org.tarnwell.protocol.chain.StakeEvent;
+import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.replication.chain.ChainView;
 import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.storage.Rows;
+import org.tarnwell.replication.storage.Table;
 
 /** A second simulation with the same seed supplies a replaced store above the chain's tip. */
 class LongerReplacedStoreTest {
@@ -17,6 +26,25 @@ class LongerReplacedStoreTest {
   private final List<String> events = live.recordEvents(ledger -> ledger == 0);
 
   private NodeStatus restartWithLongerStore() {
+    return restartWithStore(() -> longer.world.getNode(0).getDisk().createCopy());
+  }
+
+  /**
+   * Takes only the blocks from the second simulation. Its ledgers have certified other updates at
+   * the live ones' heights, which no fork of the chain causes.
+   */
+  private SimulatedDisk createDiscardedStore() {
+    SimulatedDisk store = live.world.getNode(0).getDisk().createCopy();
+    longer
+        .world
+        .getNode(0)
+        .getDisk()
+        .scanRange(Table.BLOCK.createKey(0), Table.BLOCK.createKey(2), Integer.MAX_VALUE)
+        .forEach(row -> store.putValue(row.key().getArray(), row.value().getArray()));
+    return store;
+  }
+
+  private NodeStatus restartWithStore(Supplier<SimulatedDisk> createStore) {
     longer.simulation.runBlocks(30);
     longer.payLocally();
     live.simulation.runBlocks(8);
@@ -24,7 +52,7 @@ class LongerReplacedStoreTest {
     live.simulation.getModel().markImpaired(0);
     node.killNode();
     SimulatedDisk replacement = node.getDisk().createCopy();
-    replacement.addQuarantinedStore(longer.world.getNode(0).getDisk().createCopy());
+    replacement.addQuarantinedStore(createStore.get());
     node.replaceDisk(replacement, true);
     node.startNode();
     return waitForStatus(node);
@@ -39,11 +67,64 @@ class LongerReplacedStoreTest {
   void longerDiscardedBranchDoesNotDelayTheNode() {
     longer.freezeLedger(1);
 
-    NodeStatus status = restartWithLongerStore();
+    NodeStatus status = restartWithStore(this::createDiscardedStore);
 
-    expectFailure(
-        "longer-discarded-branch-forfeits-stake",
-        () -> assertThat(status.isReadingChain()).isFalse());
+    assertThat(status.isReadingChain()).isFalse();
+  }
+
+  @Test
+  void longerDiscardedBranchCostsNoLedgerSeatOrStake() {
+    longer.freezeLedger(1);
+    longer.simulation.runBlocks(80);
+    List<StakeEvent> seizures = live.recordStakeEvents(StakeEvent.Kind.SEIZED);
+    int seatCount = getSeatCount();
+
+    restartWithStore(this::createDiscardedStore);
+    live.simulation.runBlocks(90);
+
+    assertThat(seizures).isEmpty();
+    assertThat(live.getEpoch().operator()).isZero();
+    assertThat(getSeatCount()).isEqualTo(seatCount);
+    assertThat(events).doesNotContain("discarded_branch");
+    live.finishScenario();
+  }
+
+  /** The discarded block of height 7 holds a deposit, whose rows damage may hide. */
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "tip", "deposit"})
+  void damageDoesNotHideADiscardedDeposit(String damagedRow) {
+    longer.freezeLedger(1);
+
+    restartWithStore(
+        () -> {
+          SimulatedDisk store = createDiscardedStore();
+          PublicKey wallet = live.world.createWalletSigner(0, 0).getPublicKey();
+          VaultEvent deposit = new VaultEvent(0, VaultEvent.Kind.DEPOSIT, 40, wallet, wallet);
+          byte[] eventsKey = Table.VAULT_EVENTS.createKey(0, 7);
+          new Rows(store)
+              .putRow(
+                  ChainView.VaultEvents.class,
+                  eventsKey,
+                  new ChainView.VaultEvents(List.of(deposit)));
+          List<byte[]> damagedKeys =
+              switch (damagedRow) {
+                case "tip" -> List.of(Table.BLOCK.createKey(1));
+                case "deposit" -> List.of(eventsKey, Table.BLOCK.createKey(0, 7));
+                default -> List.of();
+              };
+          for (byte[] key : damagedKeys) {
+            store.deleteKey(key);
+            store.getDamagedKeys().add(Bytes.wrapArray(key));
+          }
+          return store;
+        });
+    live.simulation.runBlocks(23);
+
+    assertThat(events).contains("discarded_branch");
+  }
+
+  private int getSeatCount() {
+    return requireNonNull(live.world.getChain().getReader().findOperator(0)).seatCount();
   }
 
   @Test

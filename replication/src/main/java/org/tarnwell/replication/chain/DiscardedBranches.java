@@ -9,7 +9,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.replication.host.NodeHost;
@@ -25,52 +27,49 @@ import org.tarnwell.replication.storage.TruncatedStore;
  */
 public final class DiscardedBranches {
   /** Identifies a log in a replaced store, whose view lasts for only one event. */
-  private record LogId(ChainView.Tip tip, int ledger, LedgerLog.@Nullable State state) {}
+  private record LogId(ChainView.@Nullable Tip tip, int ledger, LedgerLog.@Nullable State state) {}
 
   private final Store liveStore;
   private final ChainView chain;
-  private final long maxTipHeight;
+  private final Map<LogId, Long> maxHeights = new HashMap<>();
+
+  /** The chain height at which canCompareStores last read the stores, and its result. */
+  private long checkedHeight = -1;
+
+  private boolean canCompareStores;
+
+  /** The lowest tip of a replaced store that was above the live tip at the last comparison. */
+  private long nextComparisonHeight = Long.MAX_VALUE;
 
   public DiscardedBranches(Store liveStore, ChainView chain) {
     this.liveStore = liveStore;
     this.chain = chain;
-    maxTipHeight =
-        liveStore.listQuarantinedStores().stream()
-            .map(DiscardedBranches::findTip)
-            .mapToLong(tip -> tip == null ? 0 : tip.height())
-            .reduce(0, Math::max);
   }
 
-  /** Returns whether the live branch is as long as that of every replaced store. */
+  /** Returns false while a replaced store extends the live tip, as the next block may do too. */
   public boolean canCompareStores() {
-    return chain.getHeight() >= maxTipHeight;
+    if (!canCompareStores && checkedHeight != chain.getHeight()) {
+      checkedHeight = chain.getHeight();
+      canCompareStores = liveStore.listQuarantinedStores().stream().noneMatch(this::extendsLiveTip);
+    }
+    return canCompareStores;
+  }
+
+  private boolean extendsLiveTip(Store store) {
+    ChainView.Tip tip = findTip(store);
+    ChainView.Tip liveTip = findTip(liveStore);
+    if (tip == null || tip.height() <= chain.getHeight()) {
+      return false;
+    }
+    SignedBlock stored = BlockComparison.findBlock(store, chain.getHeight());
+    return liveTip == null
+        || (stored != null && Hashing.hashRecord(stored.block()).equals(liveTip.hash()));
   }
 
   /** Returns the live store, whose replaced stores end before their first conflicting updates. */
   public Store createFilteredStore(NodeHost host, ForkEvidence evidence) {
-    Map<LogId, Long> maxHeights = new HashMap<>();
-    for (Store store : liveStore.listQuarantinedStores()) {
-      ChainView.Tip tip = findTip(store);
-      Hash liveHash = tip == null ? null : evidence.findBlockHash(tip.height());
-      if (tip == null || tip.hash().equals(liveHash)) {
-        continue;
-      }
-      if (liveHash != null) {
-        evidence.recordDiscardedTip(tip.height());
-      }
-      for (LedgerRecord ledger : chain.listLedgers()) {
-        Long maxHeight = findTruncationHeight(store, ledger.id());
-        if (maxHeight != null) {
-          maxHeights.put(readLogId(store, tip, ledger.id()), maxHeight);
-          host.logEvent(
-              "discarded_branch",
-              ledger.id(),
-              "a replaced store's updates above height=%d depend on another branch of the chain"
-                  .formatted(maxHeight));
-        }
-      }
-    }
-    if (maxHeights.isEmpty()) {
+    compareStores(host, evidence);
+    if (maxHeights.isEmpty() && nextComparisonHeight == Long.MAX_VALUE) {
       return liveStore;
     }
     return new ForwardingStore(liveStore) {
@@ -83,12 +82,70 @@ public final class DiscardedBranches {
     };
   }
 
+  /** Returns whether the chain has reached the tip of a store that was longer when compared. */
+  public boolean isComparisonDue() {
+    return chain.getHeight() >= nextComparisonHeight;
+  }
+
+  /**
+   * Updates the filtered store. An update whose chainHeight exceeds the live tip is hidden too,
+   * because a future block can make it invalid.
+   */
+  public void compareStores(NodeHost host, ForkEvidence evidence) {
+    maxHeights.clear();
+    nextComparisonHeight = Long.MAX_VALUE;
+    for (Store store : liveStore.listQuarantinedStores()) {
+      ChainView.Tip tip = findTip(store);
+      Hash liveHash = tip == null ? null : evidence.findBlockHash(tip.height());
+      BlockComparison blocks =
+          new BlockComparison(
+              store,
+              liveStore,
+              tip == null || store.mayHaveLostWrite(ChainView.createTipKey())
+                  ? chain.getHeight()
+                  : Math.min(tip.height(), chain.getHeight()));
+      long differingHeight = blocks.getMaxDifferingHeight();
+      if (differingHeight == 0 && (tip == null || tip.hash().equals(liveHash))) {
+        continue;
+      }
+      long tipHeight = QuarantinedBlocks.findTipHeight(store, differingHeight);
+      boolean isLonger = tipHeight > chain.getHeight();
+      if (isLonger) {
+        nextComparisonHeight = Math.min(nextComparisonHeight, tipHeight);
+      }
+      if (liveHash != null
+          || evidence.isConflicting(BlockComparison.findBlock(store, differingHeight))) {
+        evidence.recordDiscardedTip(tipHeight);
+      }
+      for (LedgerRecord ledger : chain.listLedgers()) {
+        Long maxHeight = findTruncationHeight(store, ledger.id(), blocks);
+        if (maxHeight == null) {
+          continue;
+        }
+        maxHeights.put(readLogId(store, tip, ledger.id()), maxHeight);
+        if (isLonger) {
+          host.logEvent(
+              "branch_undecided",
+              ledger.id(),
+              "a replaced store's updates above height=%d are hidden until chain_height=%d; keep it"
+                  .formatted(maxHeight, tipHeight));
+        } else {
+          host.logEvent(
+              "discarded_branch",
+              ledger.id(),
+              "a replaced store's updates above height=%d depend on another branch of the chain"
+                  .formatted(maxHeight));
+        }
+      }
+    }
+  }
+
   private static Store truncateLogs(Store store, Map<LogId, Long> maxHeights) {
     ChainView.Tip tip = findTip(store);
     Store view = store;
     for (Map.Entry<LogId, Long> entry : maxHeights.entrySet()) {
       int ledger = entry.getKey().ledger();
-      if (tip != null && entry.getKey().equals(readLogId(store, tip, ledger))) {
+      if (entry.getKey().equals(readLogId(store, tip, ledger))) {
         view = new TruncatedStore(view, ledger, entry.getValue());
       }
     }
@@ -99,13 +156,13 @@ public final class DiscardedBranches {
     return QuarantinedBlocks.findRow(store, ChainView.Tip.class, ChainView.createTipKey());
   }
 
-  private static LogId readLogId(Store store, ChainView.Tip tip, int ledger) {
+  private static LogId readLogId(Store store, ChainView.@Nullable Tip tip, int ledger) {
     byte[] key = Table.LOG_STATE.createKey(ledger);
     return new LogId(tip, ledger, QuarantinedBlocks.findRow(store, LedgerLog.State.class, key));
   }
 
   /** Returns the height before the first conflicting update, or null if no header conflicts. */
-  private @Nullable Long findTruncationHeight(Store store, int ledger) {
+  private @Nullable Long findTruncationHeight(Store store, int ledger, BlockComparison blocks) {
     try {
       LedgerLog log = new LedgerLog(store, ledger);
       LedgerLog.SignedHeader last = log.findHeader(log.getState().headHeight());
@@ -113,7 +170,11 @@ public final class DiscardedBranches {
         // The log is empty, or a recovery waits for its unreadable end anyway.
         return null;
       }
-      long vaultConflictHeight = getVaultConflictHeight(store, ledger, last.header().chainHeight());
+      long vaultConflictHeight =
+          Math.min(
+              blocks.getConflictHeight(ledger),
+              getVaultConflictHeight(
+                  store, ledger, Math.min(last.header().chainHeight(), chain.getHeight())));
       if (isCompatible(store, last.header(), vaultConflictHeight)) {
         return null;
       }

@@ -47,7 +47,7 @@ public final class ForkEvidence {
   /** Compares a block of peer with this node's at that height, once this node has one. */
   public void compareBlock(int peer, SignedBlock signed) {
     long height = signed.block().height();
-    Claim claim = new Claim(height, Hashing.hashRecord(signed.block()), signed.signature());
+    Claim claim = createClaim(signed);
     Set<Claim> claims = recentClaims.computeIfAbsent(peer, _ -> new HashSet<>());
     if (claims.size() > WINDOW_BLOCKS || !claims.add(claim)) {
       return;
@@ -76,15 +76,31 @@ public final class ForkEvidence {
   }
 
   private void checkClaim(Claim claim) {
-    Hash ownHash = findBlockHash(claim.height());
-    SignatureCheck check =
-        new SignatureCheck(settings.network().chainKey(), claim.hash(), claim.signature());
-    if (ownHash != null
-        && !ownHash.equals(claim.hash())
-        && settings.verifier().verifySignature(check)) {
+    if (isConflicting(claim)) {
       peerForkHeight = claim.height();
       peerExpiryHeight = chain.getHeight() + WINDOW_BLOCKS;
     }
+  }
+
+  /**
+   * Returns whether the chain's key signed the block, and this node keeps another at its height.
+   */
+  boolean isConflicting(@Nullable SignedBlock signed) {
+    return signed != null && isConflicting(createClaim(signed));
+  }
+
+  private static Claim createClaim(SignedBlock signed) {
+    return new Claim(
+        signed.block().height(), Hashing.hashRecord(signed.block()), signed.signature());
+  }
+
+  private boolean isConflicting(Claim claim) {
+    Hash ownHash = findBlockHash(claim.height());
+    SignatureCheck check =
+        new SignatureCheck(settings.network().chainKey(), claim.hash(), claim.signature());
+    return ownHash != null
+        && !ownHash.equals(claim.hash())
+        && settings.verifier().verifySignature(check);
   }
 
   void recordDiscardedTip(long height) {

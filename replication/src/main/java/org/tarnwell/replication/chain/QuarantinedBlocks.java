@@ -99,7 +99,7 @@ public final class QuarantinedBlocks {
   }
 
   /** Returns at least minHeight. In a damaged store, the tip's row can be absent or outdated. */
-  private static long findTipHeight(Store store, long minHeight) {
+  static long findTipHeight(Store store, long minHeight) {
     ChainView.Tip tip = findRow(store, ChainView.Tip.class, ChainView.createTipKey());
     long height = Math.max(minHeight, tip == null ? 0 : tip.height());
     while (store.getValue(ChainView.createBlockKey(height + 1)) != null) {

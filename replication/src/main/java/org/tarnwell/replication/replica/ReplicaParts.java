@@ -49,7 +49,7 @@ final class ReplicaParts {
   final ReplicaTimers timers;
   final CapacityMeter meter;
   final TimeBounds timeBounds;
-  final QuarantinedHistory quarantinedHistory;
+  QuarantinedHistory quarantinedHistory;
 
   ReplicaParts(NodeContext node, int ledger, Runnable finishEvent) {
     context = node.withHost(new DrivenHost(node.host(), finishEvent));
