@@ -15,7 +15,7 @@ It signs no verdict on an invalid update up to 10 blocks after that, up to the e
 **Rejected.** Requesting the peers' blocks loses the race against the proposal. Applying the announced block would spread a branch, and keep the node from reading the time from the chain's own answer.
 Withholding transactions, as for a fork that the chain itself shows, would let one peer stop a node's reports.
 
-**Cost.** One block of at most 48 KiB per peer and block interval. Whoever holds a discarded block can raise the alert, and avoid a verdict, for the 8,640 blocks that nodes keep. Two conflicting signatures still convict.
+**Cost.** One block per peer and block interval; above 48 KiB, only for recipients of updates. Whoever holds a discarded block can raise the alert, and avoid a verdict, for the 8,640 blocks that nodes keep. Two conflicting signatures still convict.
 
 **Tests.** `ForkRunbookIT.keptBranchReportsTheForkUntilItIsRepaired` and `ChainForkVerdictTest`. Both testers' scripts pass.
 

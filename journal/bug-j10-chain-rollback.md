@@ -25,7 +25,7 @@ It outlives the process, and no backup or disk snapshot contains it. A store who
 host published. Any other start erases the marker, so that a partly recovered store stays untrusted, and waits for every participant.
 The comparison of inodes is deleted. The marker belongs to the key and not the directory, so a copy that ran on the same host is noticed.
 
-The marker cannot know that the chain ran on another host meanwhile, so even a matching store waits for half of the participants.
+The marker cannot know that the chain ran on another host meanwhile, so even a matching store waits for half of the participants, [who know](bug-chain-returns-to-former-host.md).
 
 The same mistake elsewhere: `genesis` wrote `skip-unreachable-nodes` into the chain's directory, so a second copy of that directory signed
 block 1 again. It no longer does. The chain now sees the file while it waits, so one creates it after reading which nodes are missing.
@@ -44,4 +44,3 @@ block 1 again. It no longer does. The chain now sees the file while it waits, so
 
 - A block that reached no node, or only nodes that were [skipped](bug-skipped-node-holds-last-blocks.md), lost their disks or hide it, is lost with the chain's disk.
 - A resumed snapshot of a running chain's memory passes through no start. It is a second chain with the same key.
-- A [return to an old host](bug-chain-returns-to-former-host.md) that has not rebooted forks if the half that answers lacks every block of the other host.

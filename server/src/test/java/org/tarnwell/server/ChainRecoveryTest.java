@@ -48,6 +48,7 @@ import org.tarnwell.replication.storage.Table;
 import org.tarnwell.server.admin.AdminEndpoint;
 import org.tarnwell.server.admin.AdminListeners;
 import org.tarnwell.server.chain.ChainRuntime;
+import org.tarnwell.server.chain.FencingToken;
 import org.tarnwell.server.chain.RecoveryAnswer;
 import org.tarnwell.server.chain.RecoveryChallenge;
 import org.tarnwell.server.http.Liveness;
@@ -577,22 +578,95 @@ class ChainRecoveryTest {
    */
   @Test
   void returnToAFormerHostSignsNoSecondBlock() throws Exception {
-    byte[] formerMarker = Files.readAllBytes(fixture.getTipMarkerFile());
-    Path formerStore = restoreChainOnEmptyDisk();
     startLastNode(0);
+    List<SignedBlock> published = runOnAnotherHostAndReturn();
+
+    restartNodeWithoutBlocks();
+    fixture.launchChain();
+    requireWait("until all nodes of operators=[3]");
+    assertThat(readChainHeight()).isLessThan(published.size());
+
+    startLastNode(published.size());
+    lastNode.createContext(
+        "/v1/blocks",
+        exchange -> {
+          int height = Integer.parseInt(exchange.getRequestURI().getQuery().split("[=&]", -1)[1]);
+          List<SignedBlock> page = published.subList(height - 1, published.size());
+          byte[] body =
+              Encoding.encodeValue(BlockPage.class, new BlockPage(published.size(), page));
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    requireHistoryPrefix(published);
+  }
+
+  /** Only its signed answers connect the node of operator 3 to either host. */
+  @Test
+  void movedNodeTellsAFormerHostAboutTheOtherHost() throws Exception {
+    changeNodePort();
+    moveLastOperator();
+    startMockNode(fixture.apiPort, 0);
+    runOnAnotherHostAndReturn();
+
+    restartNodeWithoutBlocks();
+    fixture.launchChain();
+    requireWait("the chain has started on another host");
+  }
+
+  @Test
+  void forgedFencingTokenIsNeitherStoredNorBelieved() throws Exception {
+    FencingToken.Generation generation = new FencingToken.Generation(Long.MAX_VALUE);
+    String forged =
+        new FencingToken(generation, createSigner(3).signRecord(generation)).formatHex();
+    for (String token : List.of(forged, "00", "xyz")) {
+      assertThat(fixture.sendGet(fixture.apiPort, "/health?fencing_token=" + token).statusCode())
+          .isEqualTo(400);
+    }
+    lastNode = HttpServer.create(new InetSocketAddress("127.0.0.1", fixture.lastApiPort), 0);
+    lastNode.createContext(
+        "/health",
+        exchange -> {
+          exchange.getResponseHeaders().add(FencingToken.HEADER, forged);
+          exchange.sendResponseHeaders(503, -1);
+          exchange.close();
+        });
+    lastNode.start();
+
+    fixture.startChain();
+    requireOneGrowingHistory();
+  }
+
+  @Test
+  void damagedFencingTokenFileIsReplacedByTheNextRecovery() throws Exception {
+    Files.writeString(directory.resolve("data/chain-fencing-token"), "damaged");
+    List<SignedBlock> published = List.copyOf(blocks);
+    restartNodeWithoutBlocks();
+    blocks.addAll(published);
+    startLastNode(0);
+    runOnAnotherHostAndReturn();
+
+    restartNodeWithoutBlocks();
+    fixture.launchChain();
+    requireWait("until all nodes of operators=[3]");
+  }
+
+  /** Returns the published blocks. Stops lastNode, and installs the former store and marker. */
+  private List<SignedBlock> runOnAnotherHostAndReturn() throws Exception {
+    byte[] formerMarker = Files.readAllBytes(fixture.getTipMarkerFile());
+    // The store may end with blocks that the node has not received, which the checkpoint lacks.
+    copy = Files.move(data.resolve("store"), directory.resolve("former-store"));
+    copyCheckpoint(data.resolve("store"));
+    fixture.deleteTipMarker();
     LoopThread chain = fixture.startChain();
     long formerHeight = readChainHeight();
     waitUntil("the other host signs", () -> blocks.size() > formerHeight + 5);
     fixture.stopServer(chain);
     lastNode.stop(0);
     List<SignedBlock> published = List.copyOf(blocks);
-    copy = formerStore;
     replaceDirectory(true);
     Files.write(fixture.getTipMarkerFile(), formerMarker, StandardOpenOption.WRITE);
-
-    SignedBlock actual = awaitBlockAfterStart(published.size());
-    expectFailure(
-        "chain-returns-to-former-host", () -> assertThat(actual).isEqualTo(published.getLast()));
+    return published;
   }
 
   @Test
@@ -741,6 +815,25 @@ class ChainRecoveryTest {
           .isEqualTo(404);
       assertThat(readChallenge().chainHeight()).isGreaterThan(challenge.chainHeight());
     }
+    requireHistoryPrefix(published);
+  }
+
+  /** The chain does not query such a node, as for one that has resigned or is convicted. */
+  @Test
+  void runningNodeWithoutAStakeOrSeatSuppliesTheLostBlocks() throws Exception {
+    List<SignedBlock> published = List.copyOf(blocks);
+    replaceDirectory(true);
+    changeNodePort();
+    fixture.stopServer(nodeThread);
+    Files.delete(directory.resolve("node.key"));
+    KeyFiles.writeKeyFile(
+        directory.resolve("node.key"), ServerFixture.createOperatorSeed(99), null);
+    nodeThread = fixture.startNode();
+    blocks = fixture.node.blocks;
+    blocks.addAll(published);
+    Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
+
+    fixture.launchChain();
     requireHistoryPrefix(published);
   }
 

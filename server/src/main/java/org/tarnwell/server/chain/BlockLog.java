@@ -54,7 +54,11 @@ public final class BlockLog {
   private final OverviewIndex overviewIndex = new OverviewIndex();
   private final ParameterEdits parameterEdits;
   private final TipMarker tipMarker;
+  private final Signer signer;
   private boolean isCurrent;
+
+  /** The highest generation of a {@link FencingToken} that a node has shown. */
+  private long observedGeneration;
 
   /**
    * Whether an earlier release, which left no tip marker, wrote the store, and no restore is
@@ -72,6 +76,7 @@ public final class BlockLog {
     this.uptime = uptime;
     this.store = store;
     this.genesis = genesis;
+    this.signer = signer;
     this.chainKey = signer.getPublicKey();
     this.verifier = new Verifier(Ed25519.SCHEME, genesis.networkId());
     this.parameterEdits = new ParameterEdits(store, genesis.getEffectiveParameters());
@@ -146,6 +151,25 @@ public final class BlockLog {
   void markRestored() {
     markOutdated();
     parameterEdits.recordRestore(streamBlocks());
+  }
+
+  /** Marks the log as outdated if token shows a recovery after this host's last one. */
+  void observeFencingToken(@Nullable FencingToken token) {
+    if (token != null
+        && token.generation().value() > Math.max(observedGeneration, tipMarker.readGeneration())
+        && token.isSignedBy(chainKey, verifier)) {
+      observedGeneration = token.generation().value();
+      markOutdated();
+    }
+  }
+
+  /** The wall clock orders the token after those that no answering node holds any more. */
+  FencingToken issueFencingToken() {
+    long previous = Math.max(observedGeneration, tipMarker.readGeneration());
+    FencingToken.Generation generation =
+        new FencingToken.Generation(Math.max(previous + 1, System.currentTimeMillis()));
+    tipMarker.writeGeneration(generation.value());
+    return new FencingToken(generation, signer.signRecord(generation));
   }
 
   boolean isSignedByChain(SignedBlock signed) {

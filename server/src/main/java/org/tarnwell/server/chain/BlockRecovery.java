@@ -21,6 +21,7 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.HttpClientConnection;
 import org.tarnwell.server.http.HttpConnector;
@@ -75,6 +76,9 @@ final class BlockRecovery {
    * so they only extend the log after the live stores have supplied all their blocks.
    */
   private boolean includesQuarantinedStores;
+
+  /** Sent with every query about those stores, which each participant must answer. */
+  private @Nullable FencingToken fencingToken;
 
   /** The log's height when the chain last began to ask every node about those stores. */
   private long quarantineQueryHeight = -1;
@@ -172,7 +176,8 @@ final class BlockRecovery {
         nonce,
         log.getHeight(),
         includesQuarantinedStores ? log.getTipHash() : null,
-        log.getTipTimestampMs());
+        log.getTipTimestampMs(),
+        fencingToken);
   }
 
   /**
@@ -180,6 +185,7 @@ final class BlockRecovery {
    * ApiException} unless a participant has signed answer since this start.
    */
   void recordAnswer(RecoveryAnswer answer) {
+    log.observeFencingToken(answer.fencingToken());
     byte[] block = answer.nextBlock().getArray();
     if (block.length > 0) {
       applyBlocks(
@@ -232,6 +238,9 @@ final class BlockRecovery {
         includesQuarantinedStores
             ? "&" + createBlockQuery() + "&max_timestamp_ms=" + log.getTipTimestampMs()
             : "";
+    if (fencingToken != null) {
+      querySuffix += "&" + FencingToken.QUERY_PARAMETER + "=" + fencingToken.formatHex();
+    }
     pendingCount = queried.size() + 1;
     for (OperatorRecord operator : queried) {
       heights.remove(operator.id());
@@ -260,6 +269,7 @@ final class BlockRecovery {
       slowOperators.add(operator.id());
     }
     Liveness health = response.findValue(Liveness.class);
+    log.observeFencingToken(findFencingToken(response));
     // A node of release 0.3.0 answers for any key, and only for its live store.
     boolean isLegacy =
         health != null
@@ -281,6 +291,15 @@ final class BlockRecovery {
     finishQuery();
   }
 
+  private static @Nullable FencingToken findFencingToken(HttpClientConnection.Response response) {
+    String text = response.headers().get(FencingToken.HEADER);
+    try {
+      return text == null ? null : FencingToken.parseHex(text);
+    } catch (IllegalArgumentException | MalformedException _) {
+      return null;
+    }
+  }
+
   private String createBlockQuery() {
     return "from="
         + (log.getHeight() + 1)
@@ -291,6 +310,7 @@ final class BlockRecovery {
   private void includeQuarantinedStores() {
     quarantineQueryHeight = log.getHeight();
     includesQuarantinedStores = true;
+    fencingToken = log.issueFencingToken();
     nonce = UUID.randomUUID();
     signedHeights.clear();
     heights.clear();
@@ -414,7 +434,7 @@ final class BlockRecovery {
       recoverQuarantinedBlocks();
     } else if (!skipsNodes && !log.isCurrent() && !unsettled.isEmpty()) {
       waitForOperators(
-          "the host has rebooted, or the data directory is empty or older than the last block"
+          "the host has rebooted, the chain has started on another host, or the data directory is empty or older than the last block"
               + " that this host published",
           "all",
           unsettled);

@@ -11,8 +11,13 @@ import org.tarnwell.protocol.crypto.Hash;
  * @param chainHeight the newest block that the chain holds
  * @param parent that block's hash, once the stores that were moved aside count too
  * @param maxTimestampMs a node is ahead if such a store ends with a later block, of any branch
+ * @param fencingToken to be stored before the answer; present whenever parent is
  */
 public record RecoveryChallenge(
-    UUID nonce, long chainHeight, @Nullable Hash parent, long maxTimestampMs) {
+    UUID nonce,
+    long chainHeight,
+    @Nullable Hash parent,
+    long maxTimestampMs,
+    @Nullable FencingToken fencingToken) {
   public static final String PATH = "/v1/recovery";
 }

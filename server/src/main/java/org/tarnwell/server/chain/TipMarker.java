@@ -20,6 +20,7 @@ import org.tarnwell.server.runtime.Log;
 final class TipMarker {
   private static final Path DIRECTORY = Path.of("/dev/shm");
   private static final int HASH_BYTES = Hash.ZERO.getArray().length;
+  private static final int FILE_BYTES = HASH_BYTES + Long.BYTES;
 
   /** Mapped, so that a write needs no descriptor and cannot fail. */
   private final ByteBuffer content;
@@ -35,7 +36,7 @@ final class TipMarker {
           "tip_marker_unavailable",
           "cannot use file=%s (%s), so each start waits for every participant"
               .formatted(file, exception));
-      mapped = ByteBuffer.allocate(HASH_BYTES);
+      mapped = ByteBuffer.allocate(FILE_BYTES);
     }
     content = mapped;
   }
@@ -56,11 +57,11 @@ final class TipMarker {
       if (!Files.getOwner(file).equals(Files.getOwner(Path.of("/proc/self")))) {
         throw new IOException("another user owns it");
       }
-      if (channel.size() < HASH_BYTES) {
+      if (channel.size() < FILE_BYTES) {
         // Allocates the page, so that a full file system cannot fault a later access.
-        channel.write(ByteBuffer.allocate(HASH_BYTES), 0);
+        channel.write(ByteBuffer.allocate(FILE_BYTES), 0);
       }
-      return channel.map(FileChannel.MapMode.READ_WRITE, 0, HASH_BYTES);
+      return channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
     }
   }
 
@@ -73,5 +74,14 @@ final class TipMarker {
 
   void writeHash(Hash hash) {
     content.put(0, hash.getArray());
+  }
+
+  /** Returns the generation of this host's last {@link FencingToken}, or 0. */
+  long readGeneration() {
+    return content.getLong(HASH_BYTES);
+  }
+
+  void writeGeneration(long generation) {
+    content.putLong(HASH_BYTES, generation);
   }
 }

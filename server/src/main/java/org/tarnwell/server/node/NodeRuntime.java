@@ -33,6 +33,7 @@ import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.server.admin.AdminListeners;
 import org.tarnwell.server.chain.ChainApi;
+import org.tarnwell.server.chain.FencingToken;
 import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.http.ApiException;
@@ -73,6 +74,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   private final AccountReader accountReader;
   private final NodeEvents node;
   private final RecoveryBlocks recoveryBlocks;
+  private final FencingTokenFile fencingTokenFile;
   private final TipAnnouncer tipAnnouncer;
   private final ChainFollower follower;
   private final CallQueue calls;
@@ -118,7 +120,9 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     this.accountReader = new AccountReader(connector, settings);
     this.node = factory.createNode(settings, store, this);
     this.recoveryBlocks = new RecoveryBlocks(node, store);
-    this.tipAnnouncer = new TipAnnouncer(node, transport, settings.network().blockIntervalMs());
+    this.fencingTokenFile = new FencingTokenFile(dataDirectory, settings);
+    this.tipAnnouncer =
+        new TipAnnouncer(node, transport::sendMessage, settings.network().blockIntervalMs());
     this.follower =
         new ChainFollower(
             loop,
@@ -126,7 +130,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
             settings.network().chainUrl(),
             node,
             store,
-            new RecoveryResponder(loop, connector, settings, recoveryBlocks));
+            new RecoveryResponder(loop, connector, settings, recoveryBlocks, fencingTokenFile));
     transport.startListening(config.peerListen());
     SslContext tls = HttpListener.loadTls(configFile, config.apiTls());
     // Apart from those of the peers, whose messages must not wait for the encoding of answers.
@@ -264,6 +268,10 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
           ProblemCode.NOT_FOUND,
           "this is not the node with node_key=" + nodeKey + " in network_id=" + networkId);
     }
+    fencingTokenFile.storeToken(
+        exchange
+            .parseQueryParameter(FencingToken.QUERY_PARAMETER, FencingToken::parseHex)
+            .orElse(null));
     Hash parent = parseParent(exchange);
     long maxTimestampMs =
         exchange.parseQueryParameter("max_timestamp_ms", Long::parseLong).orElse(Long.MAX_VALUE);
@@ -275,6 +283,10 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
                 .tipHeight();
     if (nodeKey != null) {
       exchange.setHeader(Liveness.NODE_KEY_HEADER, nodeKey.toString());
+      FencingToken token = fencingTokenFile.findToken();
+      if (token != null) {
+        exchange.setHeader(FencingToken.HEADER, token.formatHex());
+      }
     }
     exchange.sendResponse(200, Liveness.class, new Liveness(height));
   }

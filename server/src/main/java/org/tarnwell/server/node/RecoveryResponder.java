@@ -10,6 +10,7 @@ import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.server.chain.RecoveryAnswer;
 import org.tarnwell.server.chain.RecoveryChallenge;
+import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.HttpClientConnection;
 import org.tarnwell.server.http.HttpConnector;
 import org.tarnwell.server.runtime.CoreLoop;
@@ -24,6 +25,7 @@ final class RecoveryResponder {
   private final CoreLoop loop;
   private final HttpClientConnection connection;
   private final RecoveryBlocks recoveryBlocks;
+  private final FencingTokenFile fencingTokenFile;
   private final Signer signer;
   private boolean isActive;
 
@@ -31,10 +33,12 @@ final class RecoveryResponder {
       CoreLoop loop,
       HttpConnector connector,
       NodeSettings settings,
-      RecoveryBlocks recoveryBlocks) {
+      RecoveryBlocks recoveryBlocks,
+      FencingTokenFile fencingTokenFile) {
     this.loop = loop;
     this.connection = connector.createConnection(settings.network().chainUrl(), MAX_RESPONSE_BYTES);
     this.recoveryBlocks = recoveryBlocks;
+    this.fencingTokenFile = fencingTokenFile;
     this.signer = settings.signer();
   }
 
@@ -61,6 +65,12 @@ final class RecoveryResponder {
   }
 
   private void answerChallenge(RecoveryChallenge challenge, boolean isFirstAnswer) {
+    try {
+      fencingTokenFile.storeToken(challenge.fencingToken());
+    } catch (ApiException _) {
+      pauseAnswers();
+      return;
+    }
     BlockPage page =
         recoveryBlocks.readPage(
             challenge.chainHeight() + 1, challenge.parent(), challenge.maxTimestampMs());
@@ -85,7 +95,9 @@ final class RecoveryResponder {
         HttpMethod.POST,
         RecoveryAnswer.PATH,
         Encoding.encodeValue(
-            RecoveryAnswer.class, new RecoveryAnswer(tip, signer.signRecord(tip), nextBlock)),
+            RecoveryAnswer.class,
+            new RecoveryAnswer(
+                tip, signer.signRecord(tip), nextBlock, fencingTokenFile.findToken())),
         nextBlock.equals(Bytes.EMPTY) ? TIMEOUT_MS : UPLOAD_TIMEOUT_MS,
         _ -> onResponse.run());
   }
