@@ -47,24 +47,123 @@ class ForkRunbookIT {
       forkChain(cluster, discarded, kept);
 
       followRunbook(cluster, discarded);
-      for (ManagedProcess member : discarded.subList(1, 4)) {
-        waitUntil(
-            "a wait of " + member.getName(), () -> hasLedgerEvent(member, "recovery_waiting"));
-        assertThat(hasLedgerEvent(member, "discarded_branch")).isTrue();
+      List<ManagedProcess> members = discarded.subList(1, 4);
+      // Members that accept the deposit serve at once, and must fail at the check of the balances.
+      waitUntil(
+          "a wait of the members, or a balance",
+          () -> members.stream().allMatch(ForkRunbookIT::isWaiting) || isServing(cluster, key));
+      boolean hasWaited = members.stream().allMatch(ForkRunbookIT::isWaiting);
+      for (ManagedProcess member : members) {
         waitUntil(
             "height=" + prefixHeight + " on " + member.getName(),
             () -> readHeight(member) >= prefixHeight);
       }
-      stopNodes(discarded);
-      for (ManagedProcess node : discarded) {
-        Files.move(getReplacedStore(node), node.getFiles().directory().resolve("discarded"));
-        node.startProcess();
-      }
+      removeReplacedStores(discarded);
 
       assertRecovered(cluster, key);
+      assertThat(hasWaited).isTrue();
       String payeeBalance = cluster.getBalance(payeeKey);
       expectFailure(
           "discarded-branch-loses-payments", () -> assertThat(payeeBalance).isEqualTo("30"));
+    }
+  }
+
+  /** Member 5 receives a certificate that the other four have formed on the discarded branch. */
+  @Test
+  void ledgerWithAMemberOnTheKeptBranchResumes() throws Exception {
+    try (TestCluster cluster = startCluster(9, 5)) {
+      List<ManagedProcess> discarded = listNodes(cluster, 0, 5);
+      List<ManagedProcess> kept = listNodes(cluster, 5, 9);
+      Path key = prepareWalletAndBackup(cluster);
+      stopNodes(kept);
+      cluster.runWallet("deposit", key, "--amount", 40).requireSuccess();
+      forkChain(cluster, discarded, kept);
+      waitUntil("a refused update", () -> hasLedgerEvent(kept.getFirst(), "invalid_update"));
+
+      followRunbook(cluster, discarded);
+
+      expectStall(cluster, discarded, key);
+    }
+  }
+
+  /** Ledger 1 credits a debit that follows the discarded deposit. */
+  @Test
+  void ledgerThatPaidAnotherOnTheDiscardedBranchResumes() throws Exception {
+    try (TestCluster cluster = startCluster(9)) {
+      List<ManagedProcess> discarded = listNodes(cluster, 0, 5);
+      List<ManagedProcess> kept = listNodes(cluster, 5, 9);
+      Path key = prepareWalletAndBackup(cluster);
+      String payee = cluster.createWallet(directory.resolve("payee.key"), 1);
+      stopNodes(kept);
+      cluster.runWallet("deposit", key, "--amount", 40).requireSuccess();
+      cluster.runWallet("pay", key, "--to", payee, "--amount", 930).requireSuccess();
+      forkChain(cluster, discarded, kept);
+
+      followRunbook(cluster, discarded);
+
+      expectStall(cluster, discarded, key);
+    }
+  }
+
+  /** Member 3 still runs on the discarded branch while the others recover. */
+  @Test
+  void ledgerWithALateRepairResumes() throws Exception {
+    try (TestCluster cluster = startCluster(9)) {
+      List<ManagedProcess> discarded = listNodes(cluster, 0, 4);
+      List<ManagedProcess> kept = listNodes(cluster, 4, 9);
+      Path key = prepareWalletAndBackup(cluster);
+      stopNodes(kept);
+      cluster.runWallet("deposit", key, "--amount", 40).requireSuccess();
+      forkChain(cluster, discarded, kept);
+
+      replaceStores(discarded.subList(0, 3));
+      for (ManagedProcess member : discarded.subList(1, 3)) {
+        waitUntil("a refused update", () -> hasLedgerEvent(member, "invalid_update"));
+      }
+      replaceStores(discarded.subList(3, 4));
+
+      expectStall(cluster, discarded, key);
+    }
+  }
+
+  /** Step 5, after which ledger 0 must serve. */
+  private static void expectStall(TestCluster cluster, List<ManagedProcess> discarded, Path key)
+      throws Exception {
+    for (ManagedProcess node : discarded.subList(0, 4)) {
+      waitUntil("step 5 on " + node.getName(), () -> hasLedgerEvent(node, "discarded_branch"));
+    }
+    waitForBlocks(discarded.getFirst(), 10);
+    removeReplacedStores(discarded);
+    waitUntil(
+        "a balance, or a base that no log reaches",
+        () ->
+            discarded.stream().anyMatch(node -> hasLedgerEvent(node, "base_waiting"))
+                || isServing(cluster, key));
+    waitForBlocks(discarded.getFirst(), 10);
+    boolean isServing = isServing(cluster, key);
+    expectFailure("discarded-branch-loses-payments", () -> assertThat(isServing).isTrue());
+  }
+
+  /** Ledger 0 pays above the kept branch's tip, and the branches do not differ for that ledger. */
+  @Test
+  void paymentOnALongerDiscardedBranchSurvives() throws Exception {
+    try (TestCluster cluster = startCluster(9)) {
+      List<ManagedProcess> discarded = listNodes(cluster, 0, 4);
+      List<ManagedProcess> kept = listNodes(cluster, 4, 9);
+      Path key = prepareWalletAndBackup(cluster);
+      Path payeeKey = directory.resolve("payee.key");
+      String payee = cluster.createWallet(payeeKey, 0);
+      stopNodes(kept);
+      waitForBlocks(discarded.getFirst(), 50);
+      cluster.runWallet("pay", key, "--to", payee, "--amount", 30).requireSuccess();
+      startKeptBranch(cluster, discarded, kept);
+      waitForBlocks(kept.getFirst(), 3);
+
+      followRunbook(cluster, discarded);
+
+      assertThat(waitForBalance(cluster, payeeKey)).isEqualTo("30");
+      assertThat(discarded).allMatch(node -> hasLedgerEvent(node, "branch_undecided"));
+      assertThat(discarded).noneMatch(node -> hasLedgerEvent(node, "discarded_branch"));
     }
   }
 
@@ -76,10 +175,7 @@ class ForkRunbookIT {
       List<ManagedProcess> kept = listNodes(cluster, 1, 4);
       Path key = prepareWalletAndBackup(cluster);
       stopNodes(kept);
-      double stopHeight = readMetric(discarded.getFirst(), "tarnwell_chain_height ");
-      waitUntil(
-          "3 more blocks",
-          () -> readMetric(discarded.getFirst(), "tarnwell_chain_height ") >= stopHeight + 3);
+      waitForBlocks(discarded.getFirst(), 3);
       forkChain(cluster, discarded, kept);
       for (ManagedProcess member : kept) {
         waitForForkAlert(member);
@@ -96,9 +192,15 @@ class ForkRunbookIT {
   }
 
   private TestCluster startCluster(int operatorCount) throws Exception {
+    return startCluster(operatorCount, 3);
+  }
+
+  private TestCluster startCluster(int operatorCount, int quorumSize) throws Exception {
     return TestCluster.startCluster(
         directory,
-        ClusterSpec.createSpec(operatorCount, 3).withBlockIntervalMs(1000).withSilenceBlocks(300));
+        ClusterSpec.createSpec(operatorCount, quorumSize)
+            .withBlockIntervalMs(1000)
+            .withSilenceBlocks(300));
   }
 
   private static List<ManagedProcess> listNodes(TestCluster cluster, int fromId, int toId) {
@@ -126,7 +228,7 @@ class ForkRunbookIT {
     }
   }
 
-  private void forkChain(
+  private void startKeptBranch(
       TestCluster cluster, List<ManagedProcess> discarded, List<ManagedProcess> kept)
       throws Exception {
     ManagedProcess chain = cluster.processes.getChain();
@@ -142,6 +244,13 @@ class ForkRunbookIT {
     waitUntil(awaited, () -> fetchText(chain, "/ready").contains(awaited));
     Files.createFile(chain.getFiles().getDataDirectory().resolve("skip-unreachable-nodes"));
     waitUntil("the chain's readiness", () -> fetchText(chain, "/ready").startsWith("200"));
+  }
+
+  /** Returns once the kept branch is the longer one. */
+  private void forkChain(
+      TestCluster cluster, List<ManagedProcess> discarded, List<ManagedProcess> kept)
+      throws Exception {
+    startKeptBranch(cluster, discarded, kept);
     for (ManagedProcess node : discarded) {
       node.startProcess();
     }
@@ -155,26 +264,56 @@ class ForkRunbookIT {
   /** Steps 1, 3 and 4. */
   private void followRunbook(TestCluster cluster, List<ManagedProcess> discarded) throws Exception {
     cluster.processes.getChain().stopProcess();
-    stopNodes(discarded);
-    for (ManagedProcess node : discarded) {
-      Files.move(node.getFiles().getDataDirectory().resolve("store"), getReplacedStore(node));
-      node.startProcess();
-    }
+    replaceStores(discarded);
     runChain(cluster, "restore", directory.resolve("chain.zip"));
     ManagedProcess chain = cluster.processes.getChain();
     chain.startProcess();
     waitUntil("the chain's readiness", () -> fetchText(chain, "/ready").startsWith("200"));
   }
 
+  private static void replaceStores(List<ManagedProcess> nodes) throws Exception {
+    stopNodes(nodes);
+    for (ManagedProcess node : nodes) {
+      Files.move(node.getFiles().getDataDirectory().resolve("store"), getReplacedStore(node));
+      node.startProcess();
+    }
+  }
+
+  private static void removeReplacedStores(List<ManagedProcess> nodes) throws Exception {
+    stopNodes(nodes);
+    for (ManagedProcess node : nodes) {
+      Files.move(getReplacedStore(node), node.getFiles().directory().resolve("discarded"));
+      node.startProcess();
+    }
+  }
+
+  private static boolean isWaiting(ManagedProcess member) {
+    return hasLedgerEvent(member, "discarded_branch") && hasLedgerEvent(member, "recovery_waiting");
+  }
+
+  private static boolean isServing(TestCluster cluster, Path key) throws Exception {
+    return cluster.runWallet("balance", key, "--timeout", "5s").exitCode() == 0;
+  }
+
   private static Path getReplacedStore(ManagedProcess node) {
     return node.getFiles().getDataDirectory().resolve("store-corrupt-1");
   }
 
+  private static void waitForBlocks(ManagedProcess node, int blockCount) throws Exception {
+    double startHeight = readMetric(node, "tarnwell_chain_height ");
+    waitUntil(
+        blockCount + " more blocks",
+        () -> readMetric(node, "tarnwell_chain_height ") >= startHeight + blockCount);
+  }
+
+  private static String waitForBalance(TestCluster cluster, Path key) throws Exception {
+    return TestCluster.waitUntil(
+            () -> cluster.runWallet("balance", key, "--timeout", "5s"), run -> run.exitCode() == 0)
+        .getString("balance");
+  }
+
   private static void assertRecovered(TestCluster cluster, Path key) throws Exception {
-    CommandRun balance =
-        TestCluster.waitUntil(
-            () -> cluster.runWallet("balance", key, "--timeout", "5s"), run -> run.exitCode() == 0);
-    assertThat(balance.getString("balance")).isEqualTo("900");
+    assertThat(waitForBalance(cluster, key)).isEqualTo("900");
     assertThat(cluster.runWallet("account", key).getString("balance")).isEqualTo("100");
     try (NetworkClient client = cluster.openClient()) {
       assertThat(TestCluster.listBlocks(client))
