@@ -18,4 +18,4 @@ The token is signed, so a node cannot invent one to make each restart wait. It i
 
 **Limit.** One answering node with the token suffices. None has it only if the whole answering half was [skipped](bug-skipped-node-holds-last-blocks.md) by the other host, has lost its disks since, or lies. The chain skips a node of 0.3.0 only at the administrator's request.
 
-**Tests.** `ChainRecoveryTest`: `returnToAFormerHostSignsNoSecondBlock`, `movedNodeTellsAFormerHostAboutTheOtherHost`, `forgedFencingTokenIsNeitherStoredNorBelieved` and `damagedFencingTokenFileIsReplacedByTheNextRecovery`.
+**Tests.** `ChainRecoveryTest`: `returnToAFormerHostSignsNoSecondBlock`, `movedNodeTellsAFormerHostAboutTheOtherHost`, `forgedFencingTokenIsNeitherStoredNorBelieved` and `damagedFencingTokenFileIsReplacedByTheNextRecovery`. On real processes, with a second `/dev/shm` as the other host, the chain signed a second block before the fix, and waited with it.

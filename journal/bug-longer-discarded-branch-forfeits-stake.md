@@ -15,6 +15,6 @@ Those logs' ends count as unknown, so a ledger goes on if intact members rule ou
 
 That attempt's unexplained error came from the test. Its replaced store was that of a second simulation, in which the same keys had certified other updates at the live heights, so the node's first heartbeats broke `NoConflictingCertificates`. The test now takes only that simulation's blocks.
 
-**Cost.** A ledger that committed above the kept tip still waits for the chain to reach that height, because no node can execute those updates earlier.
+**Cost.** A ledger that committed above the kept tip still waits for the chain to reach that height, because no node can execute those updates earlier. The second comparison reads the data directory as a restart does, so a store that was moved away by then no longer counts.
 
-**Tests.** `LongerReplacedStoreTest.longerDiscardedBranchDoesNotDelayTheNode` and `longerDiscardedBranchCostsNoLedgerSeatOrStake`. `ForkRunbookIT.paymentOnALongerDiscardedBranchSurvives` checks the second comparison on real processes.
+**Tests.** `LongerReplacedStoreTest.longerDiscardedBranchDoesNotDelayTheNode` and `longerDiscardedBranchCostsNoLedgerSeatOrStake`. `ForkRunbookIT.paymentOnALongerDiscardedBranchSurvives` checks the second comparison on real processes. The case with 100 blocks was rerun there: the stake was forfeited before the fix, and stake and ledger were kept in the runs with it. Those runs, on an overloaded machine, redrew seats, in the traced one also of other nodes; the simulator redraws none.

@@ -35,6 +35,8 @@ The batches of a wallet now also share one log, so [100 concurrent ones take 3 t
 | An upgraded, rebooted or restored chain beside a node of 0.3.0 | That node is upgraded or skipped | [Old nodes](bug-old-node-hides-replaced-blocks.md) |
 | A chain that has recovered the earlier of two branches from replaced stores | One branch's stores are removed | [Both branches](bug-replaced-stores-hold-both-branches.md) |
 | A rebooted or restored chain beside an unreadable replaced store | That store is repaired or moved away, or its node is skipped | [Unreadable stores](bug-unreadable-store-forks-chain.md) |
+| A restarted chain, if it has since begun to start on another host | Every participant answers, or the skip file exists | [Former hosts](bug-chain-returns-to-former-host.md) |
+| A ledger that committed above the kept tip of a repaired fork | The chain is as high as the discarded branch | [Longer branches](bug-longer-discarded-branch-forfeits-stake.md) |
 | A new operator | The chain's administrator admits it | [J9](bug-j9-open-registration.md) |
 | Requests, while no participant holds the whole history | One does; new plain payments for a day at most | [J5](bug-j5-repeated-id.md), [gaps](bug-history-gap-refuses-all-payments.md) |
 | A read with a wrong key | The ledger commits | [Lagging members](bug-lagging-members-deny-valid-key.md) |

@@ -42,6 +42,9 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | An expired prepared payment under the id of a payment request, or of its attempt 1 or 2, blocks or repeats that payment | In Java each request was then paid once, and its merchant saw `completed`. Under the request's own id, which only `signRequest` signs, the payer's status by id is a conflict. |
 | After a rotation, `sendRequest` of an expired request throws `UNAUTHORIZED` | It does, as in 0.3.0, unless the key that was loaded last can read the wallet. Otherwise 1 call of 12 did, when the refusal of the former key preceded the proof of the expiry. Both answers are true, and a request that had applied was `COMPLETED` in all 5 orders. Not changed. |
 | With a paused chain, `wallet token --timeout 2s` takes longer | 8.7 and 7.8 s, against 2.9 s with the chain, and it printed the tokens. The timeout applies to each call, and the stored route is used only after the chain's has passed. Not changed. |
+| `DiscardedBranches` truncates a replaced store that is over 8,640 blocks old | In the simulator, with the live store's blocks deleted up to that store's tip, also with that tip unreadable. Nothing was truncated, and the ledger resumed. |
+| `DiscardedBranches` with a replaced store of another network | In the simulator, with a shorter and a longer one, beside intact members. The node logged `discarded_branch`, started at once and kept its ledger. A recovery without intact members was not tried. A damaged store [was a bug](bug-damage-hides-discarded-deposit.md). |
+| A resigned or convicted node is the only holder of a restored chain's blocks | A running node without a stake or seat, which the chain treats alike, supplied them: `ChainRecoveryTest.runningNodeWithoutAStakeOrSeatSuppliesTheLostBlocks`. By the code, the chain does not wait for a stopped one, as for [a later newcomer](bug-skipped-node-holds-last-blocks.md); that was not run. |
 
 ## Only read
 
@@ -54,6 +57,6 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 
 ## Not tried
 
-- A resigned or convicted node as the only holder of a restored chain's blocks, and 16 MiB recovery answers from several nodes at once.
+- 16 MiB recovery answers from several nodes at once.
 - Several simultaneous vacancies among members that operate 8 ledgers.
 - A real `EIO` in a replaced store's log.
