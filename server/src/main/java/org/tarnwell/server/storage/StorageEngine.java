@@ -30,6 +30,9 @@ final class StorageEngine implements AutoCloseable {
   /** With this many segments unflushed, the writer waits for the flusher. */
   private static final int MAX_SEALED_SEGMENTS = 16;
 
+  /** A recovery reads each segment into one buffer on the heap. */
+  private static final long MAX_SEGMENT_BYTES = 64L << 20;
+
   private interface IoTask {
     void runTask() throws IOException;
   }
@@ -62,7 +65,7 @@ final class StorageEngine implements AutoCloseable {
   StorageEngine(Path directory, ResourceLimits limits, Consumer<Throwable> failureListener)
       throws IOException {
     this.failureListener = failureListener;
-    segmentBytes = limits.getMemtableMib() * (1L << 20) / 2;
+    segmentBytes = Math.min(limits.getMemtableMib() * (1L << 20) / 2, MAX_SEGMENT_BYTES);
     database = Database.openWritable(directory, limits);
     log = new WriteAheadLog(directory);
     try {
