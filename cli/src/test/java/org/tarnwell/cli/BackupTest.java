@@ -5,6 +5,7 @@ import static org.tarnwell.cli.CommandRun.runMain;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -142,6 +144,23 @@ class BackupTest {
     assertThat(requests).isEmpty();
     assertThat(operator.resolve("key.json")).exists();
     assertThat(operator.resolve("second.zip")).exists();
+  }
+
+  @Test
+  void nodeThatStartsDuringTheBackupOfItsStoppedStoreCancelsTheBackup() throws Exception {
+    // The backup blocks in its copy of this pipe until the test closes the other end.
+    Path pipe = operator.resolve("data/store/pipe");
+    CommandRun.runProcess(new ProcessBuilder("mkfifo", pipe.toString())).requireSuccess();
+    Path second = directory.resolve("second.zip");
+    CompletableFuture<CommandRun> backup =
+        CompletableFuture.supplyAsync(
+            () -> runMain("operator", "backup", "--dir", operator, "--output", second));
+    try (OutputStream _ = Files.newOutputStream(pipe);
+        DirectoryLock _ = new DirectoryLock(operator.resolve("data"))) {
+      Files.writeString(storeFile, "next content");
+    }
+    backup.join().requireFailure("changed during the backup");
+    assertThat(second).doesNotExist();
   }
 
   @Test

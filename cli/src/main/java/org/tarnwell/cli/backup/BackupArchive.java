@@ -46,9 +46,14 @@ final class BackupArchive {
    * Writes a new archive with mode 0600. It appears complete and durable, or not at all.
    *
    * @param sources files, by their name in the archive
+   * @param checkSources runs after the copy, and throws to cancel the archive
    */
   static void writeArchive(
-      Path archive, TemporaryFiles.LockedFile partial, Manifest manifest, Map<String, Path> sources)
+      Path archive,
+      TemporaryFiles.LockedFile partial,
+      Manifest manifest,
+      Map<String, Path> sources,
+      Runnable checkSources)
       throws IOException {
     try (ZipOutputStream zip =
         new ZipOutputStream(
@@ -61,6 +66,7 @@ final class BackupArchive {
         zip.putNextEntry(new ZipEntry(source.getKey()));
         Files.copy(source.getValue(), zip);
       }
+      checkSources.run();
       zip.finish();
       zip.flush();
       partial.channel().force(true);

@@ -96,14 +96,19 @@ public final class Backups {
         }
       }
       AdminClient admin = AdminClient.findClient(content.dataDirectory());
-      // The lock proves that the process is stopped, and keeps it stopped during the copy.
-      try (DirectoryLock _ = admin == null ? new DirectoryLock(content.dataDirectory()) : null) {
+      Runnable checkSources =
+          admin == null ? new StoppedData(content.dataDirectory())::requireUnchanged : () -> {};
+      try {
         sources.putAll(
             admin == null
                 ? listStoppedData(content)
                 : listStore(temporary.createCheckpoint(admin, content.dataDirectory())));
         BackupArchive.writeArchive(
-            archive, temporary.createPartialFile(outputDirectory), manifest, sources);
+            archive, temporary.createPartialFile(outputDirectory), manifest, sources, checkSources);
+      } catch (IOException | RuntimeException failure) {
+        // A store that changes while it is read can look damaged.
+        checkSources.run();
+        throw failure;
       }
     } catch (CorruptStoreException damage) {
       throw new CommandException(

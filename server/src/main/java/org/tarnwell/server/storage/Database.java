@@ -100,7 +100,7 @@ final class Database implements AutoCloseable {
 
   private static Database openDatabase(Path directory, ResourceLimits limits, Mode mode)
       throws IOException {
-    SyncMarker marker = new SyncMarker(directory);
+    SyncMarker marker = new SyncMarker(directory, mode != Mode.READ_ONLY);
     try {
       if (marker.getSequence() > 0 || StoreFiles.hasDataFiles(directory)) {
         StoreFiles.requireManifest(directory);

@@ -39,13 +39,19 @@ final class SyncMarker implements AutoCloseable {
 
   /** Locks the file until {@link #close}: see {@link DirectoryLock}. */
   SyncMarker(Path directory) throws IOException {
+    this(directory, true);
+  }
+
+  SyncMarker(Path directory, boolean isExclusive) throws IOException {
     file = directory.resolve(FILE_NAME);
     if (Files.notExists(file)) {
       throw new CorruptStoreException(directory, "file=" + FILE_NAME + " is missing", null);
     }
     content = readContent(directory, file);
     channel = FileChannel.open(file, StandardOpenOption.WRITE);
-    DirectoryLock.requireLock(channel, directory);
+    if (isExclusive) {
+      DirectoryLock.requireLock(channel, directory);
+    }
   }
 
   private static ByteBuffer readContent(Path directory, Path file) throws IOException {

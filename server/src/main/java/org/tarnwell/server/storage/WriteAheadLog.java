@@ -1,6 +1,5 @@
 package org.tarnwell.server.storage;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -105,7 +104,7 @@ final class WriteAheadLog implements AutoCloseable {
   }
 
   private LogSegment.File openFile(Path path) throws IOException {
-    files.add(new LogSegment.File(path, FileChannel.open(path, CREATE, READ, WRITE)));
+    files.add(new LogSegment.File(path, FileChannel.open(path, READ, WRITE)));
     return files.getLast();
   }
 
@@ -113,7 +112,7 @@ final class WriteAheadLog implements AutoCloseable {
     for (int number = 1; ; number++) {
       Path path = directory.resolve("%06d%s".formatted(number, FILE_SUFFIX));
       if (Files.notExists(path)) {
-        LogSegment.File file = openFile(path);
+        LogSegment.File file = openFile(Files.createFile(path));
         DurableFiles.syncPath(directory);
         return file;
       }

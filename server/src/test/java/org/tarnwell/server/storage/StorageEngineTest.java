@@ -36,8 +36,13 @@ class StorageEngineTest {
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
   private StorageEngine openEngine() throws IOException {
+    return openEngine(1);
+  }
+
+  private StorageEngine openEngine(int memtableMib) throws IOException {
     ResourceLimits limits =
-        Json.readValue(ResourceLimits.class, "{\"memtable_mib\":1}".getBytes(UTF_8));
+        Json.readValue(
+            ResourceLimits.class, ("{\"memtable_mib\":" + memtableMib + "}").getBytes(UTF_8));
     return new StorageEngine(root.resolve("store"), limits, failure::complete);
   }
 
@@ -51,6 +56,26 @@ class StorageEngineTest {
     byte[] value = new byte[length];
     random.nextBytes(value);
     return value;
+  }
+
+  @Test
+  void reopensWithAWriteBufferOfFourGibibytes() throws IOException {
+    byte[] key = createKey();
+    byte[] value = createValue(100);
+    try (StorageEngine engine = openEngine(4096)) {
+      engine.writeBatch(Map.of(key, value), false).join();
+    }
+    try (StorageEngine engine = openEngine(4096)) {
+      assertThat(engine.readValue(key)).isEqualTo(value);
+    }
+  }
+
+  @Test
+  void readOnlyDatabaseDoesNotExcludeAProcess() throws IOException {
+    openEngine().close();
+    try (Database _ = Database.openReadOnly(root.resolve("store"), ResourceLimits.DEFAULTS)) {
+      assertThat(DirectoryLock.isLocked(root)).isFalse();
+    }
   }
 
   @Test
