@@ -21,7 +21,7 @@ No message or stored format changed.
 **Failed attempts.** At first a former member omitted only its answer to the request for its newest certificate. The members still reported, because an empty answer to an ordinary fetch counts too.
 
 **Cost.** The ledger waits until the administrators repair that store or move it out of `data/`, also if it hides nothing, or is left over from an earlier recovery.
-The node repairs no `CURRENT` or manifest itself. A replaced store of format 1 or 2 counts as unreadable.
+The node repairs no `CURRENT` or manifest itself. A replaced store of format 1 or 2 [at first counted as unreadable](bug-old-replaced-store-blocks-upgrade.md).
 
 **Test.** `QuarantinedStoreTest`, and `ledgerWaitsForAStoreWithAnUnknownHead`, `intactMembersRuleOutAnUnknownHead` and `storeOutsideTheEpochHoldsTheLastCopy` of `QuarantinedStoreRecoveryTest`.
 Each case of `ledgerWaitsForAStoreWithAnUnknownHead` failed with the check of its row removed, and two cases of `intactMembersRuleOutAnUnknownHead` failed with an unconditional wait.

@@ -93,7 +93,7 @@ final class Database implements AutoCloseable {
     return openDatabase(directory, limits, Mode.READ_ONLY);
   }
 
-  /** Opens a store of the current format read-only, although it lacks batches or archive files. */
+  /** Opens a store of any format read-only, although it lacks batches or archive files. */
   static Database openDamaged(Path directory, ResourceLimits limits) throws IOException {
     return openDatabase(directory, limits, Mode.DAMAGED);
   }
@@ -126,7 +126,7 @@ final class Database implements AutoCloseable {
     pointerOptions =
         createFamilyOptions(memtableBytes / 4).setCompressionType(CompressionType.LZ4_COMPRESSION);
     boolean isReadOnly = mode != Mode.WRITABLE;
-    boolean hasPointerFamily = !(mode == Mode.READ_ONLY && marker.isOldVersion());
+    boolean hasPointerFamily = !(isReadOnly && marker.isOldVersion());
     if (isReadOnly) {
       options.setMaxOpenFiles(READ_ONLY_OPEN_FILES);
     }
@@ -272,6 +272,10 @@ final class Database implements AutoCloseable {
 
   /** Returns the sequence number of the last log record that the database holds. */
   long readAppliedSequence() {
+    if (marker.isOldVersion()) {
+      // The constructor has checked RocksDB's own log, which is the only one of those formats.
+      return marker.getSequence();
+    }
     try {
       byte[] value = rocks.get(families.get(1), APPLIED_SEQUENCE_KEY);
       return value == null ? 0 : ByteBuffer.wrap(value).getLong();
@@ -282,6 +286,9 @@ final class Database implements AutoCloseable {
 
   /** Throws {@link CorruptStoreException} if a column family lacks a batch. */
   void requireAllBatches() {
+    if (marker.isOldVersion()) {
+      return;
+    }
     try {
       var _ = new BatchCounter(directory, rocks, families);
     } catch (RocksDBException exception) {
@@ -345,6 +352,12 @@ final class Database implements AutoCloseable {
   }
 
   private ColumnFamilyHandle getFamily(byte[] key) {
+    if (marker.isOldVersion()) {
+      boolean isArchived =
+          Table.isArchiveKey(key)
+              && (key[0] == Table.BODY.ordinal() || key[0] == Table.RESULT_BLOCK.ordinal());
+      return isArchived ? families.getLast() : families.getFirst();
+    }
     return families.get(Table.isArchiveKey(key) ? 1 : 0);
   }
 
@@ -375,7 +388,7 @@ final class Database implements AutoCloseable {
 
   private byte[] resolveValue(byte[] key, byte[] stored) {
     try {
-      return Table.isArchiveKey(key) ? archive.readValue(stored) : stored;
+      return Table.isArchiveKey(key) && !marker.isOldVersion() ? archive.readValue(stored) : stored;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 import org.tarnwell.replication.storage.Table;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.runtime.CoreLoop;
@@ -100,6 +106,42 @@ class QuarantinedStoreTest {
       assertThat(stores.listStores())
           .map(store -> store.mayHaveLostWrite(STATE_KEY))
           .containsExactly(false);
+    }
+  }
+
+  /** Writes three rows as releases 0.1.0 and 0.2 did, and marks syncedCount rows as synced. */
+  private Path createOldStore(int syncedCount) throws IOException, RocksDBException {
+    Path old = root.resolve("old");
+    try (Options options = new Options().setCreateIfMissing(true);
+        RocksDB rocks = RocksDB.open(options, old.toString());
+        ColumnFamilyHandle archive =
+            rocks.createColumnFamily(new ColumnFamilyDescriptor("archive".getBytes(ISO_8859_1)))) {
+      rocks.put(Table.HEADER.createKey(7, 1), createValue(1));
+      rocks.put(archive, createKey(1), createValue(2));
+      rocks.put(STATE_KEY, createValue(3));
+    }
+    Files.write(
+        old.resolve(SyncMarker.FILE_NAME),
+        ByteBuffer.allocate(16).putInt(1).putInt(~1).putLong(syncedCount).array());
+    return old;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void readsAStoreOfAnEarlierFormat(int syncedCount) throws IOException, RocksDBException {
+    try (QuarantinedStore store = new QuarantinedStore(createOldStore(syncedCount))) {
+      assertThat(store.mayHaveLostWrite(STATE_KEY)).isFalse();
+      assertThat(store.getValue(createKey(1))).isEqualTo(createValue(2));
+      assertThat(store.scanRange(STATE_KEY, createKey(2), 10))
+          .map(row -> row.value().getArray())
+          .containsExactly(createValue(3), createValue(1), createValue(2));
+    }
+  }
+
+  @Test
+  void reportsALostRecordOfAnEarlierFormat() throws IOException, RocksDBException {
+    try (QuarantinedStore store = new QuarantinedStore(createOldStore(4))) {
+      assertThat(store.mayHaveLostWrite(STATE_KEY)).isTrue();
     }
   }
 
