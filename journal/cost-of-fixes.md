@@ -37,6 +37,7 @@ The batches of a wallet now also share one log, so [100 concurrent ones take 3 t
 | A rebooted or restored chain beside an unreadable replaced store | That store is repaired or moved away, or its node is skipped | [Unreadable stores](bug-unreadable-store-forks-chain.md) |
 | A restarted chain, if it has since begun to start on another host | Every participant answers, or the skip file exists | [Former hosts](bug-chain-returns-to-former-host.md) |
 | A ledger that committed above the kept tip of a repaired fork | The chain is as high as the discarded branch | [Longer branches](bug-longer-discarded-branch-forfeits-stake.md) |
+| A frozen ledger beside a newcomer's or former participant's unreadable replaced store | That store has been absent for 3 to 4 minutes, or the node restarts after its repair or removal | [Deleted stores](bug-deleted-store-stalls-ledger.md) |
 | A new operator | The chain's administrator admits it | [J9](bug-j9-open-registration.md) |
 | Requests, while no participant holds the whole history | One does; new plain payments for a day at most | [J5](bug-j5-repeated-id.md), [gaps](bug-history-gap-refuses-all-payments.md) |
 | A read with a wrong key | The ledger commits | [Lagging members](bug-lagging-members-deny-valid-key.md) |

@@ -2,6 +2,7 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -407,6 +408,35 @@ class QuarantinedStoreRecoveryTest {
     scenario.simulation.runUntil(
         "a commit of a new epoch", 60, () -> scenario.getCommittedHead().epoch() > 1);
     completePayments(scenario, 1);
+  }
+
+  /** Member 1 has recovered from its unreadable store, which holds nothing of the next epoch. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unreadableStoreOfAnEarlierEpochCausesNoWait(boolean isStoreKept) {
+    Scenario scenario = new Scenario(3, 1);
+    completePayments(scenario, 5);
+    killNodes(scenario);
+    var _ = damageRow(scenario, 1, Table.LOG_STATE.createKey(0));
+    replaceStore(scenario, 1, new SimulatedDisk());
+    startNodes(scenario);
+    scenario.simulation.runUntil("a new epoch", 45, () -> scenario.getCommittedHead().epoch() > 1);
+    scenario.simulation.runBlocks(5);
+    int epoch = completePayments(scenario, 1).epoch();
+    assertThat(scenario.listMembers()).containsExactly(1, 2, 3);
+    if (!isStoreKept) {
+      getDisk(scenario, 1).moveQuarantinedStores(new SimulatedDisk());
+    }
+    restoreNodes(scenario, captureBackups(scenario).subList(1, 4));
+    scenario.simulation.runBlocks(20);
+
+    int finalEpoch = scenario.getCommittedHead().epoch();
+    if (isStoreKept) {
+      expectFailure(
+          "old-damaged-store-stalls-recovery", () -> assertThat(finalEpoch).isGreaterThan(epoch));
+    } else {
+      assertThat(finalEpoch).isGreaterThan(epoch);
+    }
   }
 
   /** Every vote threshold includes one of the members that stay intact. */
