@@ -17,9 +17,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import javax.imageio.ImageIO;
 import org.apache.commons.csv.CSVRecord;
@@ -217,6 +221,24 @@ class BusinessIT {
     payBatch(Files.writeString(file, header + payeeAddress + ",5,salary\n"), "a")
         .requireFailure("--allow-similar");
     assertThat(cluster.getBalance(payee)).isEqualTo("5");
+  }
+
+  @Test
+  void concurrentBatchWithTheSameResultFileIsRefusedBeforeItPays() throws Exception {
+    Path resultFile = directory.resolve("results.csv");
+    List<Future<CommandRun>> runs = new ArrayList<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int amount : List.of(5, 7)) {
+        Path file = directory.resolve(amount + ".csv");
+        Files.writeString(file, "address,amount\n" + payeeAddress + "," + amount + "\n");
+        runs.add(executor.submit(() -> payBatch(file, "batch " + amount, "--results", resultFile)));
+      }
+    }
+    String paidAmount = CommandRun.parseCsv(Files.readString(resultFile)).getFirst().get("amount");
+    assertThat(cluster.getBalance(payee)).isEqualTo(paidAmount);
+    int paidIndex = paidAmount.equals("5") ? 0 : 1;
+    runs.get(paidIndex).get().requireSuccess();
+    runs.get(1 - paidIndex).get().requireFailure("holds the results of another batch");
   }
 
   private CommandRun payBatch(Path file, String id, Object... options) throws Exception {

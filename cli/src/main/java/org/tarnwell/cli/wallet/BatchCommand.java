@@ -186,7 +186,13 @@ final class BatchCommand extends WalletSubcommand {
           .sendBatch(
               batchId,
               batch.listPayments(),
-              review -> checkSimilarRows(new BatchFindings(file, batch, review)),
+              review -> {
+                checkSimilarRows(new BatchFindings(file, batch, review));
+                // Otherwise sendBatch refuses the batch, which must leave no file.
+                if (review.hasSufficientBalance()) {
+                  reserveResultFile(output);
+                }
+              },
               (_, result) -> {
                 if (writes.isEmpty()) {
                   writes.add(CompletableFuture.runAsync(output::writeUnknownResults, writers));
@@ -204,6 +210,17 @@ final class BatchCommand extends WalletSubcommand {
       throw new CommandException(
           "the batch stopped early (%s). Repeat the command with the same --id."
               .formatted(Errors.describeError(failure)),
+          failure);
+    }
+  }
+
+  private void reserveResultFile(BatchResults output) {
+    try {
+      output.reserveFile();
+    } catch (IOException failure) {
+      throw new CommandException(
+          "nothing was sent: %s cannot be created (%s). Choose another file with --results."
+              .formatted(getResultFile(), Errors.describeError(failure)),
           failure);
     }
   }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -72,6 +74,32 @@ final class BatchResults {
     ResultFilePayer.requirePayer(file, text, batchUuid, batch, payer);
   }
 
+  /**
+   * Creates the file with unknown results unless it exists, so that a concurrent batch is refused
+   * before it pays. Throws like {@link #requireOwnFile}.
+   */
+  void reserveFile() throws IOException {
+    if (Files.exists(file)) {
+      requireOwnFile();
+      return;
+    }
+    Path partial = createPartialFile();
+    try {
+      writeRows(partial, null);
+      try {
+        // Unlike a move, a link fails atomically if the file exists.
+        Files.createLink(file, partial);
+      } catch (FileSystemException | UnsupportedOperationException _) {
+        // The file exists, or the file system has no hard links.
+        Files.move(partial, file);
+      }
+    } catch (FileAlreadyExistsException _) {
+      requireOwnFile();
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+  }
+
   /** Replaces an earlier run's results, which an interruption would leave outdated. */
   void writeUnknownResults() {
     try {
@@ -83,34 +111,41 @@ final class BatchResults {
 
   /** Atomically replaces the file. Without results, every row's status is unknown. */
   void writeResults(@Nullable List<RequestResult> results) throws IOException {
-    Path partial =
-        Files.createTempFile(file.toAbsolutePath().resolveSibling("."), "results", ".partial");
+    Path partial = createPartialFile();
     try {
-      try (Writer writer = Files.newBufferedWriter(partial)) {
-        writer.write(HEADER + "\n");
-        for (int index = 0; index < batch.rows().size(); index++) {
-          BatchFile.Row row = batch.rows().get(index);
-          Payment payment = row.payment();
-          List<Object> resultCells =
-              results == null || results.get(index).status() == RequestResult.Status.UNKNOWN
-                  ? UNKNOWN_CELLS
-                  : listResultCells(results.get(index));
-          writer.write(
-              String.join(
-                  ",",
-                  CSVFormat.RFC4180.format(
-                      batchUuid, row.line(), payment.recipient(), payment.amount()),
-                  CsvText.formatCell(payment.memo()),
-                  CSVFormat.RFC4180.format(resultCells.toArray()),
-                  payer + "\n"));
-        }
-      }
-      DurableFiles.syncPath(partial);
+      writeRows(partial, results);
       Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
       DurableFiles.syncParent(file);
     } finally {
       Files.deleteIfExists(partial);
     }
+  }
+
+  private Path createPartialFile() throws IOException {
+    return Files.createTempFile(file.toAbsolutePath().resolveSibling("."), "results", ".partial");
+  }
+
+  private void writeRows(Path partial, @Nullable List<RequestResult> results) throws IOException {
+    try (Writer writer = Files.newBufferedWriter(partial)) {
+      writer.write(HEADER + "\n");
+      for (int index = 0; index < batch.rows().size(); index++) {
+        BatchFile.Row row = batch.rows().get(index);
+        Payment payment = row.payment();
+        List<Object> resultCells =
+            results == null || results.get(index).status() == RequestResult.Status.UNKNOWN
+                ? UNKNOWN_CELLS
+                : listResultCells(results.get(index));
+        writer.write(
+            String.join(
+                ",",
+                CSVFormat.RFC4180.format(
+                    batchUuid, row.line(), payment.recipient(), payment.amount()),
+                CsvText.formatCell(payment.memo()),
+                CSVFormat.RFC4180.format(resultCells.toArray()),
+                payer + "\n"));
+      }
+    }
+    DurableFiles.syncPath(partial);
   }
 
   /** A repeat of the batch writes every receipt again, so they are not synced. */

@@ -1,5 +1,6 @@
 package org.tarnwell.cli.wallet;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -118,6 +119,20 @@ class BatchResultsTest {
       Files.writeString(file, variant);
       assertThatCode(createResults(file, payer)::requireOwnFile).doesNotThrowAnyException();
     }
+  }
+
+  @Test
+  void reservationRefusesAnotherPayerAndKeepsAnExistingFile() throws Exception {
+    Path file = directory.resolve("results.csv");
+    createResults(file, payer).reserveFile();
+    String text = Files.readString(file).replace("unknown", "completed");
+    Files.writeString(file, text);
+
+    createResults(file, payer).reserveFile();
+    assertThatThrownBy(createResults(file, createAddress())::reserveFile)
+        .hasMessageContaining("holds the results of the wallet " + payer);
+    assertThat(file).hasContent(text);
+    assertThat(directory.toFile().list()).containsExactly("results.csv");
   }
 
   private static String selectColumns(String text, int... indexes) {
