@@ -20,7 +20,7 @@ export interface SimilarPayment {
   debit: WalletEntry;
   /**
    * It may be this row's payment, by an earlier release or at most 5 days before the batch's first
-   * run, or later. See allowsSimilarRows.
+   * run, or later, or after the batch's reviewedSequence. See allowsSimilarRows.
    */
   needsConfirmation: boolean;
 }
@@ -54,13 +54,14 @@ export class BatchHistory {
   readonly debitCounts = new Map<string, number>();
   /** The chain height of each of those debits, by id. */
   readonly debitHeights = new Map<string, bigint>();
+  readonly refundedIds = new Set<string>();
   readonly #debitsByKey = new Map<string, WalletEntry[]>();
-  readonly #refundedIds = new Set<string>();
   #startTimeMillis?: bigint;
 
   constructor(
     private readonly batchUuid: string,
     rows: RowFields[],
+    private readonly reviewedSequence?: bigint,
   ) {
     for (const key of rows.flatMap(listKeys)) this.#debitsByKey.set(key, []);
   }
@@ -73,7 +74,7 @@ export class BatchHistory {
 
   /** Takes the wallet's entries, oldest first. */
   addEntry(entry: WalletEntry): void {
-    if (entry.type === "refund") this.#refundedIds.add(entry.id);
+    if (entry.type === "refund") this.refundedIds.add(entry.id);
     if (entry.type !== "debit") return;
     const fields = getFields(entry);
     if (canBeRowId(this.batchUuid, entry.id)) {
@@ -86,7 +87,7 @@ export class BatchHistory {
   /** Keeps for each key only the newest debit that was not refunded and is not the batch's own. */
   excludeOwnDebits(ownIds: Set<string>): void {
     for (const [key, debits] of this.#debitsByKey) {
-      const others = debits.filter(({ id }) => !ownIds.has(id) && !this.#refundedIds.has(id));
+      const others = debits.filter(({ id }) => !ownIds.has(id) && !this.refundedIds.has(id));
       this.#debitsByKey.set(key, others.slice(-1));
     }
   }
@@ -117,6 +118,7 @@ export class BatchHistory {
         !isRefundMemo(debit.memo));
     const mayReplaceRow = row.recipient === debit.counterparty && row.amount === debit.amount;
     const isRecent = (debit.timeMillis ?? 0n) >= (this.#startTimeMillis ?? 0n) - LOOKBACK_MILLIS;
-    return mayBeOfEarlierRelease || (mayReplaceRow && isRecent);
+    const isAfterReview = debit.sequence > (this.reviewedSequence ?? debit.sequence);
+    return mayBeOfEarlierRelease || (mayReplaceRow && (isRecent || isAfterReview));
   }
 }

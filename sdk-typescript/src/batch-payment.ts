@@ -41,7 +41,10 @@ export interface PaymentBatch {
   rows: readonly BatchPayment[];
   /** Also pays the rows whose similarPayment needs confirmation. */
   allowsSimilarRows?: boolean;
-  /** Limits allowsSimilarRows to the payments that a review has seen: pass its `sequence`. */
+  /**
+   * Pass a review's `sequence`. A later debit with a row's recipient and amount then refuses the
+   * batch at any age, also with allowsSimilarRows.
+   */
   reviewedSequence?: bigint;
   /** Retries only the failures that a review has seen: pass its `height`. A later one is the row's result. */
   reviewedHeight?: bigint;
@@ -180,7 +183,7 @@ export class BatchPayer {
     this.#batchUuid = batchUuid;
     this.#trees = [...trees.values()];
     this.#claims = new BatchClaims(context, createBatchLog(batchUuid, this.#transfers), options);
-    this.#history = new BatchHistory(batchUuid, this.#transfers);
+    this.#history = new BatchHistory(batchUuid, this.#transfers, batch.reviewedSequence);
   }
 
   async reviewRows(): Promise<BatchReview> {
@@ -227,12 +230,28 @@ export class BatchPayer {
     }
     // The history may hold a concurrent run's debits, which must be recognized as the batch's own.
     await this.#readTrees([...absentSlots, ...this.#addRemovedRecipients(history)]);
+    for (const tree of this.#trees) tree.excludeRefundedSlots(history.refundedIds);
     this.#refuseReplacedRows();
     if (this.#hasOpenRows) refuseRecoveryId(this.#batchUuid, keys);
     if (remainingBlocks > 0n && this.#hasOpenRows) throw new BatchInUseError(remainingBlocks);
     history.excludeOwnDebits(new Set(this.#trees.flatMap((tree) => tree.listUsedIds())));
     if (this.#hasOpenRows) await this.#readRowClaims(chainHeight);
-    return { ...this.#createReview(history), balance, sequence, height };
+    const review = { ...this.#createReview(history), balance, sequence, height };
+    if (review.requiredAmount > balance) review.balance = await this.#readMaxBalance(review);
+    return review;
+  }
+
+  /**
+   * Returns the highest balance since the entry `sequence`. The first read lacks the refunds that the
+   * slots' reads have awaited, and the current balance may lack a concurrent run's debits of open rows.
+   */
+  async #readMaxBalance({ balance, sequence }: BatchReview): Promise<bigint> {
+    const options = { ...this.options, after: sequence, limit: MAX_PAGE_ENTRIES };
+    const page = await this.context.wallet.getHistory(options);
+    return [page, ...page.entries].reduce(
+      (maximum, later) => (later.balance > maximum ? later.balance : maximum),
+      balance,
+    );
   }
 
   async #openRowLog(): Promise<BatchClaims> {
@@ -273,7 +292,9 @@ export class BatchPayer {
 
   async sendRows(): Promise<RequestResult[]> {
     const { options } = this;
-    const { rows, requiredAmount, balance } = await this.#readBatch();
+    const { rows, balance } = await this.#readBatch();
+    this.#finishUnreviewedFailures();
+    const requiredAmount = this.#computeRequiredAmount();
     try {
       this.#refuseSimilarRows(rows);
       if (requiredAmount > balance) throw new InsufficientFundsError(requiredAmount, balance);
@@ -288,8 +309,7 @@ export class BatchPayer {
     this.#isSending = true;
     for (const [rowIndex, result] of this.#results) this.#reportResult(rowIndex, result);
     while (this.#hasOpenRows) {
-      if (this.batch.reviewedHeight !== undefined)
-        for (const tree of this.#trees) tree.finishFailedRows(this.#reviewedSlotIds);
+      this.#finishUnreviewedFailures();
       const attempts = this.#trees.flatMap((tree) => tree.planAttempts());
       await runInGroups(attempts, (group) => {
         const sendGroup = (signal: AbortSignal) => {
@@ -312,6 +332,11 @@ export class BatchPayer {
     if (results.every(({ status }) => status === "completed"))
       await this.#releaseOtherRuns().catch(() => {});
     return results;
+  }
+
+  #finishUnreviewedFailures(): void {
+    if (this.batch.reviewedHeight === undefined) return;
+    for (const tree of this.#trees) tree.finishFailedRows(this.#reviewedSlotIds);
   }
 
   /**

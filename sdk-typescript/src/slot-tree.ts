@@ -61,6 +61,8 @@ export class SlotTree {
   readonly #slots = new Map<bigint, Slot>();
   readonly #slotIds = new Set<string>();
   readonly #groups = new Map<string, Group>();
+  /** The content of each completed or unknown slot, by id. */
+  readonly #payments = new Map<string, Content>();
   #unexpandedSlots: Slot[] = [];
   #openRowCount = 0;
   #unknownId?: string;
@@ -126,7 +128,8 @@ export class SlotTree {
     const group = this.#groups.get(getKey(content));
     if (result.status === "completed" || result.status === "unknown") {
       if (result.status === "completed") slot.paidGroup = group;
-      if (!group || ++group.paidCount > group.rowIndexes.length) this.#unmatchedPayment = content;
+      this.#payments.set(slot.id, content);
+      this.#countPayment(content);
     } else if (result.isRepeat) {
       group?.earlierFailures.push({ slot, result });
       return;
@@ -134,6 +137,20 @@ export class SlotTree {
       slot.failedGroup = group;
     }
     if (group) this.#finishRow(group, result);
+  }
+
+  #countPayment(content: Content): void {
+    const group = this.#groups.get(getKey(content));
+    if (!group || ++group.paidCount > group.rowIndexes.length) this.#unmatchedPayment = content;
+  }
+
+  /** Stops counting the unknown slots among refundedIds as payments. They still block this tree. */
+  excludeRefundedSlots(refundedIds: ReadonlySet<string>): void {
+    if (!this.#unknownId) return;
+    this.#unmatchedPayment = undefined;
+    for (const group of this.#groups.values()) group.paidCount = 0;
+    for (const [id, content] of this.#payments)
+      if (!refundedIds.has(id)) this.#countPayment(content);
   }
 
   /**

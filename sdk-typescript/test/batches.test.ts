@@ -3,7 +3,9 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
+import { sha256 } from "@noble/hashes/sha2.js";
 import fc from "fast-check";
+import { formatAddress } from "../src/address.js";
 import { BatchClaims, createBatchLog, createRowLog } from "../src/batch-claims.js";
 import { BatchHistory } from "../src/batch-history.js";
 import { type BatchContext, BatchPayer } from "../src/batch-payment.js";
@@ -25,12 +27,16 @@ import {
   type Request,
   type RequestResult,
   SimilarRowError,
+  TimeoutError,
   type WalletEntry,
 } from "../src/index.js";
 import { createKey, getKeyAddress } from "../src/keys.js";
 import { RequestSender } from "../src/request-sender.js";
 import { listFingerprintRecordIds } from "../src/row-fingerprints.js";
+import { derivePublicKey } from "../src/signatures.js";
 import { type Attempt, type Content, SlotTree } from "../src/slot-tree.js";
+import { addAbortCallback } from "../src/timeouts.js";
+import { expectFailure } from "./expected-failure.js";
 
 const vectors = JSON.parse(
   readFileSync(new URL("../../test-vectors/batches.json", import.meta.url), "utf8"),
@@ -599,6 +605,135 @@ test("an approval with reviewedSequence covers no later payment, also one of the
   };
   await assert.rejects(createPayer(sequence).sendRows(), /as id=second/);
   assert.equal((await createPayer(sequence + 1n).sendRows())[0]?.status, "completed");
+});
+
+for (const allowsSimilarRows of [false, true]) {
+  test(`a payment after reviewedSequence is refused at any age, with allowsSimilarRows=${allowsSimilarRows}`, async () => {
+    const ledger = new MemoryLedger();
+    const rows = [{ ...SALARY, to: recipient }];
+    const sendRows = (reviewedSequence: bigint) => {
+      const batch = { id: batchId, rows, allowsSimilarRows, reviewedSequence };
+      return new BatchPayer(ledger.createContext(), batch, {}).sendRows();
+    };
+    const { sequence } = await ledger.createPayer([SALARY]).reviewRows();
+    ledger.payOutsideBatch(recipient, SALARY.amount, "other memo", "later");
+    ledger.timeMillis += 30n * DAY_MILLIS;
+    await assert.rejects(sendRows(sequence), /as id=later/);
+    assert.equal(ledger.slots.size, 0);
+    assert.equal((await sendRows(sequence + 1n))[0]?.status, "completed");
+  });
+}
+
+/** The balance is 0 until a slot's refund is read. laterBalances are those of the entries from then on. */
+async function createRefundingContext(laterBalances: bigint[]): Promise<BatchContext> {
+  const ledger = new MemoryLedger(async () => "refunded");
+  await ledger.createPayer([SALARY]).sendRows();
+  ledger.decideStatus = async () => "completed";
+  const context = ledger.createContext();
+  const { getHistory } = context.wallet;
+  const { findResult } = context.outcomes;
+  let entries: WalletEntry[] = [];
+  context.outcomes.findResult = (id, bound, signal) => {
+    entries = laterBalances.map((balance) => ({ balance, sequence: 0n }) as WalletEntry);
+    return findResult(id, bound, signal);
+  };
+  context.wallet.getHistory = async (options) => ({
+    ...(await getHistory(options)),
+    entries: options?.after === undefined ? [] : entries,
+    balance: entries.at(-1)?.balance ?? 0n,
+  });
+  return context;
+}
+
+test("the balance includes a refund that arrives while the slots are read", async () => {
+  const batch = { id: batchId, rows: [{ ...SALARY, to: recipient }] };
+  const createPayer = async (laterBalances: bigint[]) =>
+    new BatchPayer(await createRefundingContext(laterBalances), batch, {});
+  assert.equal((await (await createPayer([6n])).sendRows())[0]?.status, "completed");
+  // A concurrent run has spent the refund on the row, after the read of its slot.
+  const { requiredAmount, balance } = await (await createPayer([6n, 0n])).reviewRows();
+  assert.deepEqual([requiredAmount, balance], [6n, 6n]);
+  await assert.rejects((await createPayer([5n])).sendRows(), { requiredAmount: 6n, balance: 5n });
+});
+
+test("with reviewedHeight, the balance need not cover a row that is not retried", async () => {
+  const ledger = new MemoryLedger(async () => "refunded");
+  const largeRow = { amount: 999n, memo: "" };
+  await ledger.createPayer([largeRow]).sendRows();
+  ledger.decideStatus = async () => "completed";
+  const sendRows = (reviewedHeight: bigint) =>
+    sendReviewedRows(ledger.createContext(), reviewedHeight, [largeRow, BONUS]);
+  await assert.rejects(sendRows(1n), { requiredAmount: 1008n });
+  assert.deepEqual(await sendRows(0n), ["refunded", "completed"]);
+});
+
+test("a refunded attempt is no edit while the recipient's ledger is silent", async () => {
+  const statuses: Status[] = ["refunded"];
+  const ledger = new MemoryLedger(async () => statuses.pop() ?? "completed");
+  const [refunded] = await ledger.createPayer([SALARY]).sendRows();
+  await ledger.createPayer([SALARY]).sendRows();
+  const context = ledger.createContext();
+  const { findResult } = context.outcomes;
+  context.outcomes.findResult = async (id, bound, signal) => {
+    const saved = await findResult(id, bound, signal);
+    return saved && { ...saved, result: { id, status: "unknown", cause: new TimeoutError("") } };
+  };
+  const sendRows = (contents: Content[]) => {
+    const rows = contents.map((row) => ({ ...row, to: recipient }));
+    rows.push({ ...BONUS, to: otherRecipient });
+    return new BatchPayer(context, { id: batchId, rows }, {}).sendRows();
+  };
+  const isEdit = ({ cause }: InvalidRowError) => cause instanceof ChangedRowError;
+  await assert.rejects(sendRows([SALARY]), isEdit);
+  ledger.outsideDebits.push({ type: "refund", id: refunded?.id, sequence: 1n } as WalletEntry);
+  await assert.rejects(sendRows([BONUS]), isEdit);
+  assert.deepEqual(
+    (await sendRows([SALARY, BONUS])).map(({ status }) => status),
+    ["unknown", "unknown", "completed"],
+  );
+});
+
+test("a repeat pays an appended row while a slow link answers its lookups steadily", async (context) => {
+  const rows = Array.from({ length: 301 }, (_, index) => ({
+    to: formatAddress({
+      ledger: 0,
+      key: derivePublicKey(sha256(Uint8Array.of(index >> 8, index))),
+    }),
+    amount: 1n,
+  }));
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const repeatBatch = async (answerIntervalMs: number) => {
+    const ledger = new MemoryLedger();
+    const batchContext = ledger.createContext();
+    const recipients = new Map(
+      rows.map(({ to }) => [computeRowId(computeBatchUuid(batchId), to, 0n), to]),
+    );
+    for (const id of [...recipients.keys()].slice(0, -1))
+      ledger.slots.set(id, { amount: 1n, memo: "", status: "completed" });
+    const queuedAnswers: (() => void)[] = [];
+    batchContext.outcomes.findResult = async (id, bound, signal) => {
+      await new Promise<void>((resolve, reject) => {
+        queuedAnswers.push(resolve);
+        addAbortCallback(signal, () => reject(signal.reason));
+      });
+      return ledger.createContext(recipients.get(id)).outcomes.findResult(id, bound, signal);
+    };
+    let status: string | undefined;
+    new BatchPayer(batchContext, { id: batchId, rows }, {}).sendRows().then(
+      (results) => (status = results.at(-1)?.status),
+      (error) => (status = error.name),
+    );
+    while (!status) {
+      await setImmediate();
+      queuedAnswers.shift()?.();
+      context.mock.timers.tick(answerIntervalMs);
+    }
+    return status;
+  };
+  assert.equal(await repeatBatch(25), "completed");
+  const status = await repeatBatch(250);
+  assert.match(status, /^(completed|TimeoutError)$/);
+  await expectFailure("batch-repeat-livelock", () => assert.equal(status, "completed"));
 });
 
 function sendReviewedRows(context: BatchContext, reviewedHeight: bigint, contents = [SALARY]) {

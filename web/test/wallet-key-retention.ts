@@ -114,6 +114,26 @@ test("key retention: a recovery whose answer is lost keeps the new key", async (
   await page.context().close();
 });
 
+test("a recovery needs no page of the history", async () => {
+  const [wallet, page] = await Promise.all([createSdkWallet(), openWalletPage()]);
+  const recoveryKey = createKeyForWallet(wallet.address, "recovery");
+  await wallet.setRecoveryKey(recoveryKey);
+  let isSubmitted = false;
+  let pageReadCount = 0;
+  await page.route("**/v1/batch", (route) => {
+    const body = route.request().postData() ?? "";
+    isSubmitted ||= body.includes("set_signing_key");
+    if (!isSubmitted && /"limit":[1-9]/.test(body)) pageReadCount++;
+    return route.continue();
+  });
+  await chooseKeyFile(page, writeFile("recovery.json", formatKeyFile(recoveryKey)));
+  await fillNewPassphrase(page.locator("#import"));
+  await clickButton(page, "Recover wallet");
+  await waitForBalance(page, "0");
+  assert.deepEqual({ isSubmitted, pageReadCount }, { isSubmitted: true, pageReadCount: 0 });
+  await page.context().close();
+});
+
 test("key retention: the page asks the browser not to evict its storage", async () => {
   const page = await openWalletPage();
   await page.evaluate(`{

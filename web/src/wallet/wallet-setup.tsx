@@ -88,7 +88,8 @@ function ImportedKeyForm(props: Omit<Props, "ledgers"> & { keyFile: string }) {
             storeUnsavedKey(storage, newKey.keyFile);
             await storage.flushWrites();
             const recovery = new Wallet(client, recoveryKey);
-            requireCompleted(await recovery.rotateKey(newKey.key));
+            // Each submission generates a key, so a repeat never reinstalls an earlier one.
+            requireCompleted(await recovery.rotateKey(newKey.key, { isNewKey: true }));
             // The user may have removed the unsaved keys in another tab.
             storeUnsavedKey(storage, newKey.keyFile);
             await removeReplacedKey(storage, recovery, newKey.keyFile);

@@ -81,6 +81,10 @@ final class BatchHistory {
     return debitCounts;
   }
 
+  boolean isRefunded(UUID id) {
+    return refundedIds.contains(id);
+  }
+
   /** Keeps for each key only the newest debit that was not refunded and is not the batch's own. */
   void excludeOwnDebits(Set<UUID> ownIds) {
     debitsByKey.replaceAll(

@@ -161,6 +161,7 @@ final class BatchSender {
         .forEach((recipient, count) -> absentSlots.addAll(addRemovedRecipient(recipient, count)));
     // The history may hold a concurrent run's debits, which must be recognized as the batch's own.
     readTrees(absentSlots, new ArrayList<>());
+    trees.values().forEach(tree -> tree.excludeRefundedSlots(history::isRefunded));
     refuseReplacedRows();
     if (remainingBlocks > 0 && hasOpenRows()) {
       throw new ClientException(
@@ -173,7 +174,33 @@ final class BatchSender {
     if (hasOpenRows()) {
       readRowClaims(view.header().chainHeight());
     }
-    return createReview(view.getBalance());
+    BatchReview review = createReview(view.getBalance());
+    return review.hasSufficientBalance()
+        ? review
+        : new BatchReview(review.rows(), review.requiredAmount(), readMaxBalance(view));
+  }
+
+  /**
+   * Returns the highest balance since firstView. That view lacks the refunds that the slots' reads
+   * have awaited, and the current balance may lack a concurrent run's debits of open rows.
+   */
+  private long readMaxBalance(WalletView firstView) throws InterruptedException {
+    WalletView page = readEntriesAfter(firstView.state().sequence());
+    return page.entries().stream()
+        .mapToLong(Result.WalletEntry::balance)
+        .reduce(Math.max(firstView.getBalance(), page.getBalance()), Math::max);
+  }
+
+  private WalletView readEntriesAfter(long sequence) throws InterruptedException {
+    return Scheduler.awaitResult(
+        client
+            .getHistoryReader()
+            .readPage(
+                wallet,
+                true,
+                sequence,
+                Limits.MAX_HISTORY_PAGE_ENTRIES,
+                client.computeDeadlineNs()));
   }
 
   private BatchClaims openRowLog() throws InterruptedException {
@@ -575,16 +602,7 @@ final class BatchSender {
   /** Shows the trees what the wallet has paid since the last read. */
   private void readLaterDebits() throws InterruptedException {
     for (long endSequence = Long.MAX_VALUE; historyCursor < endSequence; ) {
-      WalletView page =
-          Scheduler.awaitResult(
-              client
-                  .getHistoryReader()
-                  .readPage(
-                      wallet,
-                      true,
-                      historyCursor,
-                      Limits.MAX_HISTORY_PAGE_ENTRIES,
-                      client.computeDeadlineNs()));
+      WalletView page = readEntriesAfter(historyCursor);
       for (Result.WalletEntry entry : page.entries()) {
         SlotTree tree = trees.get(entry.counterparty());
         if (tree != null && entry.type() == EntryType.DEBIT) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
@@ -119,6 +120,10 @@ final class SlotTree {
   private final Set<UUID> slotIds = new HashSet<>();
   private final Map<Content, Group> groups = new LinkedHashMap<>();
   private final List<Slot> unexpandedSlots = new ArrayList<>();
+
+  /** The content of each completed or unknown slot, by id. */
+  private final Map<UUID, Content> payments = new LinkedHashMap<>();
+
   private int firstSlotCount;
   private int openRowCount;
   private @Nullable RequestResult unknownResult;
@@ -194,13 +199,37 @@ final class SlotTree {
     }
     Group group = groups.get(content);
     boolean hasFailed = result.status() != Status.COMPLETED && result.status() != Status.UNKNOWN;
-    if (content != null && !hasFailed && (group == null || ++group.paidCount > group.rowCount)) {
-      unmatchedPayment = content;
-    } else if (group != null && hasFailed && slot.deadlineNs == null) {
+    if (content != null && !hasFailed) {
+      payments.put(slot.id, content);
+      countPayment(content);
+    }
+    if (group != null && hasFailed && slot.deadlineNs == null) {
       group.earlierFailures.add(result);
     } else if (group != null && !group.openRowIndexes.isEmpty()) {
       finishRow(group, result);
     }
+  }
+
+  private void countPayment(Content content) {
+    Group group = groups.get(content);
+    if (group == null || ++group.paidCount > group.rowCount) {
+      unmatchedPayment = content;
+    }
+  }
+
+  /** Stops counting the unknown slots with a refund as payments. They still block this tree. */
+  void excludeRefundedSlots(Predicate<UUID> isRefunded) {
+    if (unknownResult == null) {
+      return;
+    }
+    unmatchedPayment = null;
+    groups.values().forEach(group -> group.paidCount = 0);
+    payments.forEach(
+        (id, content) -> {
+          if (!isRefunded.test(id)) {
+            countPayment(content);
+          }
+        });
   }
 
   /**

@@ -292,6 +292,28 @@ class BatchEditTest extends NetworkFixture {
   }
 
   @Test
+  void refundedAttemptIsNoEditWhileTheRecipientsLedgerIsSilent() {
+    network.ledgers.get(1).isRefusing = true;
+    sendRows("March", SALARY);
+    network.ledgers.get(1).isRefusing = false;
+    sendRows("March", SALARY);
+    for (int node = 0; node < 6; node++) {
+      int index = node;
+      network.behaviors.put(
+          node,
+          call -> call.call() instanceof Call.GetCredit ? null : network.answerByRole(index, call));
+    }
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(3)));
+    Payment local = new Payment(new Address(0, RECIPIENT.key()), 9, "");
+
+    assertThatThrownBy(() -> sendRows("March", local))
+        .hasMessageContaining("no row has that payment");
+    assertThat(sendRows("March", SALARY, BONUS, local))
+        .extracting(RequestResult::status)
+        .containsExactly(Status.UNKNOWN, Status.UNKNOWN, Status.COMPLETED);
+  }
+
+  @Test
   void removedRowIsNoSimilarPaymentOfAnUnknownRow() {
     sendRows("March", SALARY, new Payment(RECIPIENT, SALARY.amount(), "removed"));
     for (int node = 0; node < 6; node++) {

@@ -8,15 +8,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 class BatchTest extends NetworkFixture {
@@ -187,6 +192,38 @@ class BatchTest extends NetworkFixture {
           .extracting(RequestResult::status)
           .containsOnly(Status.COMPLETED);
     }
+    assertThat(source.getState(SENDER.getPublicKey()).balance()).isZero();
+  }
+
+  @Test
+  void balanceIncludesARefundThatArrivesWhileTheSlotsAreRead() {
+    Payment row = new Payment(RECIPIENT, FakeLedger.OPENING_BALANCE - 1, "");
+    UUID slotId = RequestIds.deriveRowId(ID, RECIPIENT, BigInteger.ZERO);
+    Function<EntryType, Result> createEntry =
+        type ->
+            source.createEntry(SENDER.getPublicKey(), type, row.amount(), slotId, RECIPIENT, 1, "");
+    source.saveOutcome(slotId, createEntry.apply(EntryType.DEBIT));
+    FakeLedger destination = network.ledgers.get(1);
+    Result refusal = new Result.Refusal(0, 1, Reason.UNKNOWN_RECIPIENT);
+    for (int node : List.of(1, 2, 3, 4)) {
+      network.behaviors.put(
+          node,
+          call -> {
+            if (call.call() instanceof Call.GetCredit) {
+              destination.decisions.computeIfAbsent(
+                  1L,
+                  _ -> {
+                    source.saveResults(createEntry.apply(EntryType.REFUND));
+                    return new Answer.Outcome(destination.saveResults(refusal).getFirst(), null);
+                  });
+            }
+            return network.answerByRole(node, call);
+          });
+    }
+
+    assertThat(wallet.sendBatch(ID, List.of(row), (_, _) -> {}).join())
+        .extracting(RequestResult::status)
+        .containsExactly(Status.COMPLETED);
     assertThat(source.getState(SENDER.getPublicKey()).balance()).isZero();
   }
 

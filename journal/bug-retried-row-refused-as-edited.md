@@ -1,0 +1,17 @@
+# A row that was refunded and then paid counted as edited while its recipient's ledger was down
+
+**Status:** fixed.
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** A row was refunded, and a repeat paid it. During an outage of the recipient's ledger, a repeat with appended rows exited with 1 and "no row has that payment". Other recipients were not paid.
+
+**Cause.** Both debits were `unknown`, and `SlotTree` counts an unknown slot as a payment. The second one had no row left.
+
+**Fix.** In both SDKs, a slot whose refund is in the payer's history counts as no payment. It stays `unknown`, so that recipient gets nothing more in this run. An unknown slot without a refund still refuses an edit.
+
+**Tests.** `BatchEditTest.refundedAttemptIsNoEditWhileTheRecipientsLedgerIsSilent`, and "a refunded attempt is no edit while the recipient's ledger is silent" in `sdk-typescript/test/batches.test.ts`, failed before the fix.
+
+**Not tried.** By the source, the refusal remains if the refund and a concurrent run's retry both come after this run's read of the history, and before its last read of the slots.
+
+**Cost.** None.
