@@ -2,7 +2,7 @@
 
 **Status:** open. Nothing is lost.
 
-**Found by** an independent tester of recorded histories.
+**Found by** an independent tester of recorded histories, and by one of the core.
 
 **How it showed.** A member recovered from a store whose end was unreadable, and nobody deleted that `store-corrupt-*`. In a later epoch all three members were restored from fresh backups.
 They logged `recovery_waiting` for that member until the store was moved out and the node restarted.
@@ -14,6 +14,7 @@ They logged `recovery_waiting` for that member until the store was moved out and
 - A row in the live store cannot name the store that it covers, because replaced stores have no identity. After the old store's deletion it would excuse a newly damaged one.
 - A file in the replaced store stays valid when an administrator copies a later store over it.
 
-Either mistake voids a payment, whereas the wait ends by the runbook.
+Either mistake voids a payment, whereas the wait ends by the runbook. A row that names the store by a fingerprint of its files might avoid both, and was not tried for lack of time.
+`operator status` now says when the replaced stores can be removed. That is no fix.
 
 **Test.** `QuarantinedStoreRecoveryTest.unreadableStoreOfAnEarlierEpochCausesNoWait`, an expected failure. Its other case passes without that store.

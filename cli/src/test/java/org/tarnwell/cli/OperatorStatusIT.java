@@ -71,9 +71,14 @@ class OperatorStatusIT {
       CommandRun status = waitForProblem(node, "may hold the last copy of ledger=0");
       assertThat(status.getString("node", "replicas", 0, "role")).isEqualTo("former");
       assertThat(status.getString("node", "replicas", 0, "backfill_height")).isNotEqualTo("0");
+      assertThat(status.errors()).doesNotContain("no longer needs");
 
       cluster.runCluster("up").requireSuccess();
       waitUntilNoReplica(node);
+      assertThat(
+              TestCluster.waitUntil(() -> runOperator(node, "status"), run -> run.exitCode() == 0)
+                  .errors())
+          .contains("no longer needs store-corrupt-*");
     }
   }
 

@@ -19,6 +19,7 @@ import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
@@ -417,6 +418,45 @@ class ChainRecoveryTest {
     startLastNode(0);
     fixture.launchChain();
     requireOneGrowingHistory();
+  }
+
+  /** The node has followed the chain beside its unreadable store, and then restarts with it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldUnreadableStoreOfANodeCausesNoWaitAfterAReboot(boolean isStoreKept) throws Exception {
+    Path replaced = directory.resolve("data/store-corrupt-1");
+    createUnreadableStore(replaced);
+    int height = blocks.size();
+    restartNodeWithoutBlocks();
+    LoopThread chain = fixture.startChain();
+    waitUntil("the node has caught up", () -> blocks.size() > height);
+    requireOneGrowingHistory();
+    fixture.stopServer(chain);
+    if (!isStoreKept) {
+      Files.move(replaced, directory.resolve("damaged"));
+    }
+    List<SignedBlock> published = List.copyOf(blocks);
+    restartNodeWithoutBlocks();
+    blocks.addAll(published);
+    fixture.deleteTipMarker();
+    startLastNode(0);
+    fixture.launchChain();
+
+    List<String> responses = new ArrayList<>();
+    waitUntil(
+        "the chain is ready, or waits for the node's replaced store",
+        () -> {
+          responses.add(ServerFixture.readPath(fixture.chainPort, "/ready"));
+          return responses.getLast().contains(" 200 OK")
+              || responses.getLast().contains("[0, 1, 2] report later blocks");
+        });
+    if (isStoreKept) {
+      expectFailure(
+          "old-damaged-store-blocks-reboot",
+          () -> assertThat(responses.getLast()).contains(" 200 OK"));
+    } else {
+      assertThat(responses.getLast()).contains(" 200 OK");
+    }
   }
 
   /** The chain cannot tell a node that was restored at this height from one that saw its tip. */

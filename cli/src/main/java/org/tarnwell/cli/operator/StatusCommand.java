@@ -79,6 +79,11 @@ final class StatusCommand extends NetworkSubcommand {
     problems.addAll(listChainProblems(status));
     printResult(status, formatText(status));
     problems.forEach(problem -> printDiagnostic("tarnwell: " + problem));
+    if (problems.isEmpty() && hasQuarantinedStore(operator)) {
+      printDiagnostic(
+          "The node no longer needs store-corrupt-* and before-restore-*. Move them out of its data"
+              + " directory: an unreadable one makes a ledger's recovery or a rebooted chain wait.");
+    }
     return problems.isEmpty() ? EXIT_SUCCESS : EXIT_FAILURE;
   }
 
@@ -136,7 +141,7 @@ final class StatusCommand extends NetworkSubcommand {
     for (NodeStatus.ReplicaStatus replica : node.replicas()) {
       if (replica.health() == Health.STALLED) {
         problems.add(
-            "ledger=%d is stalled with %d voting members; start its participants, and any operators that the log event recovery_waiting or base_waiting names"
+            "ledger=%d is stalled with %d voting members; start its participants, and any operators that the log event recovery_waiting or base_waiting names; if they all run, follow the runbook TarnwellLedgerStalled"
                 .formatted(replica.ledger(), replica.votingMemberCount()));
       }
       if (replica.phase() == NodeStatus.Phase.AMNESIA) {
