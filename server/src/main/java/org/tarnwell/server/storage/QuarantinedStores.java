@@ -64,20 +64,17 @@ public final class QuarantinedStores implements AutoCloseable {
     try (DirectoryStream<Path> damaged = Files.newDirectoryStream(parent, name + NAME_INFIX + "*");
         DirectoryStream<Path> replaced = Files.newDirectoryStream(parent, RESTORE_PREFIX + "*")) {
       for (Path directory : damaged) {
-        if (!Files.isRegularFile(directory)) {
-          // mv puts the store there if its target exists.
-          boolean hasNestedStore = Files.isDirectory(directory.resolve(name));
-          if (!hasNestedStore || hasOtherEntries(directory, name)) {
-            directories.add(directory);
-          }
-          if (hasNestedStore) {
-            directories.add(directory.resolve(name));
-          }
-        }
+        addDamagedStore(directories, directory, name);
       }
       for (Path directory : replaced) {
         if (!Files.isRegularFile(directory)) {
           directories.add(directory.resolve(name));
+          // A restore by 0.3.0 or an earlier release moved the damaged stores there too.
+          String[] entries =
+              directory.toFile().list((_, entry) -> entry.startsWith(name + NAME_INFIX));
+          for (String entry : entries == null ? new String[0] : entries) {
+            addDamagedStore(directories, directory.resolve(entry), name);
+          }
         }
       }
     } catch (IOException exception) {
@@ -85,6 +82,19 @@ public final class QuarantinedStores implements AutoCloseable {
     }
     directories.removeIf(QuarantinedStores::isAbsentOrEmpty);
     return directories;
+  }
+
+  private static void addDamagedStore(List<Path> directories, Path directory, String storeName) {
+    if (!Files.isRegularFile(directory)) {
+      // mv puts the store there if its target exists.
+      boolean hasNestedStore = Files.isDirectory(directory.resolve(storeName));
+      if (!hasNestedStore || hasOtherEntries(directory, storeName)) {
+        directories.add(directory);
+      }
+      if (hasNestedStore) {
+        directories.add(directory.resolve(storeName));
+      }
+    }
   }
 
   /** The root of a file system has lost+found. A directory that cannot be listed may have any. */

@@ -77,6 +77,20 @@ class DamagedRowsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"store-corrupt-1", "store-corrupt-1/store"})
+  void damagedStoreThatAnEarlierRestoreMovedStaysReadable(String name) throws IOException {
+    Path previous = root.resolve("before-restore-1");
+    Files.createDirectories(previous.resolve(name).getParent());
+    Files.move(directory, previous.resolve(name));
+    Files.writeString(previous.resolve("store-corrupt-2.tar"), "archive");
+    Files.writeString(Files.createDirectory(previous.resolve("tls")).resolve("key.pem"), "key");
+    try (CoreLoop loop = new CoreLoop();
+        RocksStore store = new RocksStore(directory, ResourceLimits.DEFAULTS, loop)) {
+      assertThat(store.listQuarantinedStores()).hasSize(1).allSatisfy(this::requireIntactRows);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void quarantinedStoreServesItsWriteAheadLog(boolean hasManifest) throws IOException {
     try (StorageEngine engine = new StorageEngine(directory, ResourceLimits.DEFAULTS, _ -> {})) {
