@@ -15,6 +15,7 @@ import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.Errors;
 import org.tarnwell.cli.common.RequestReport;
 import org.tarnwell.cli.common.Terminal;
+import org.tarnwell.cli.common.TextArgument;
 import org.tarnwell.client.ClientException;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.PaymentRequest;
@@ -48,6 +49,8 @@ final class CheckoutCommands {
     @Option(
         names = "--reference",
         paramLabel = "TEXT",
+        preprocessor = TextArgument.class,
+        converter = TextArgument.class,
         description = "The payment's memo, such as an order number.")
     private String reference = "";
 
@@ -167,6 +170,8 @@ final class CheckoutCommands {
     @Option(
         names = "--refund-id",
         paramLabel = "TEXT",
+        preprocessor = TextArgument.class,
+        converter = TextArgument.class,
         description =
             "Names this refund among those of the payment, such as a return's number. Required for a part.")
     private @Nullable String refundId;

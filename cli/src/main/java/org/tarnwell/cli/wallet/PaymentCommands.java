@@ -10,6 +10,7 @@ import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.IdOption;
 import org.tarnwell.cli.common.RequestReport;
+import org.tarnwell.cli.common.TextArgument;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Payment;
 import org.tarnwell.client.PaymentRequest;
@@ -43,6 +44,8 @@ final class PaymentCommands {
     @Option(
         names = "--memo",
         paramLabel = "TEXT",
+        preprocessor = TextArgument.class,
+        converter = TextArgument.class,
         description = "Up to 128 bytes of UTF-8, shown to the recipient and in the receipt.")
     private String memo = "";
 
