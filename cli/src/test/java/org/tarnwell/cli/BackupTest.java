@@ -164,6 +164,16 @@ class BackupTest {
   }
 
   @Test
+  void backupOfAStartingNodeAdvisesARepeat() throws IOException {
+    Path second = directory.resolve("second.zip");
+    try (DirectoryLock _ = new DirectoryLock(operator.resolve("data"))) {
+      CommandRun run = runMain("operator", "backup", "--dir", operator, "--output", second);
+      assertThat(run.requireFailure("Repeat the command").errors()).doesNotContain("stop that");
+    }
+    assertThat(second).doesNotExist();
+  }
+
+  @Test
   void backupDeletesNothingThatIsNotACheckpoint() throws IOException {
     List<String> requests = new CopyOnWriteArrayList<>();
     HttpServer mock = startAdminMock(requests);

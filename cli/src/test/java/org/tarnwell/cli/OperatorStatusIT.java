@@ -141,7 +141,8 @@ class OperatorStatusIT {
       String expectedText = "can leave only after another operator joins";
 
       assertThat(runOperator(node, "resign").requireSuccess().errors()).contains(expectedText);
-      runOperator(node, "status").requireFailure(expectedText);
+      assertThat(runOperator(node, "status").requireFailure(expectedText).errors())
+          .contains("to stay, run `tarnwell operator join`");
       assertThat(runOperator(cluster.processes.getNode(1), "status").errors())
           .doesNotContain(expectedText);
     }

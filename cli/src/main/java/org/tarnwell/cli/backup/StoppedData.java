@@ -12,6 +12,7 @@ import org.tarnwell.cli.cluster.FileTrees;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.server.GenesisFiles;
 import org.tarnwell.server.storage.DirectoryLock;
+import org.tarnwell.server.storage.StoreRefusedException;
 
 /**
  * Detects a change of a stopped process's data during its backup. Holding the lock instead would
@@ -26,6 +27,11 @@ final class StoppedData {
     this.dataDirectory = dataDirectory;
     try (DirectoryLock _ = new DirectoryLock(dataDirectory)) {
       attributes = readAttributes();
+    } catch (StoreRefusedException inUse) {
+      throw new CommandException(
+          "data_directory=%s is locked, as while its process starts or stops, so no backup was written. Repeat the command."
+              .formatted(dataDirectory),
+          inUse);
     }
   }
 

@@ -57,6 +57,18 @@ final class RegistryCommands {
         description = "Where wallets reach the node.")
     private @Nullable String apiUrl;
 
+    /** A repeat must not apply its addresses, because that could undo a later change. */
+    void requireRegistered(ChainClient chain, Signer signer) {
+      OperatorRecord row =
+          Objects.requireNonNull(chain.getAccount(signer.getPublicKey()).join().operator());
+      if ((peerAddress != null && !peerAddress.equals(row.peerAddress()))
+          || (apiUrl != null && !apiUrl.equals(row.apiUrl()))) {
+        throw new CommandException(
+            "the operator has joined with peer_address=%s and api_url=%s. Change them with operator address, or omit the options. Nothing was changed."
+                .formatted(row.peerAddress(), row.apiUrl()));
+      }
+    }
+
     /** Makes the chain show the addresses, and returns the registry row. */
     OperatorRecord registerAddresses(
         OperatorDirectory operator,
@@ -286,6 +298,7 @@ final class RegistryCommands {
             .join();
         ledgers = listOperatedLedgers(client, signer);
       } else {
+        addresses.requireRegistered(client.getChain(), signer);
         printDiagnostic(
             "This operator runs ledgers " + ledgers + " already, so nothing is posted.");
       }

@@ -37,7 +37,7 @@ final class RetainedSeats {
     return ledgers.isEmpty()
         ? List.of()
         : List.of(
-            "no staked operator can replace this one in the quorums of ledgers=%s; the node can leave only after another operator joins"
+            "this operator has no stake, and no staked operator can replace it in the quorums of ledgers=%s; to stay, run `tarnwell operator join`; the node can leave only after another operator joins"
                 .formatted(ledgers));
   }
 }

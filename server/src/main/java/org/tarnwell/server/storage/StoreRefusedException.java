@@ -3,7 +3,7 @@ package org.tarnwell.server.storage;
 import java.io.IOException;
 
 /** The store belongs to another process or another release. The disk has not failed. */
-final class StoreRefusedException extends IOException {
+public final class StoreRefusedException extends IOException {
   StoreRefusedException(String message) {
     super(message);
   }
