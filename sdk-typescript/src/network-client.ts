@@ -127,6 +127,8 @@ export class NetworkClient {
         }),
       );
     await this.chain.retryQuery(fetchEpochs, options).catch((error) => {
+      if (hasProblemCode(error, "not_found"))
+        throw new VerificationError(`receipt names an unknown ledger or epoch: ${error.message}`);
       // The caller takes these two types for a defect of the receipt.
       if (!(error instanceof FormatError || error instanceof VerificationError)) throw error;
       throw new ProblemError("unavailable", `the chain gave no valid answer: ${error.message}`);
