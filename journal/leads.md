@@ -45,6 +45,7 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | `DiscardedBranches` truncates a replaced store that is over 8,640 blocks old | In the simulator, with the live store's blocks deleted up to that store's tip, also with that tip unreadable. Nothing was truncated, and the ledger resumed. |
 | `DiscardedBranches` with a replaced store of another network | In the simulator, with a shorter and a longer one, beside intact members. The node logged `discarded_branch`, started at once and kept its ledger. A recovery without intact members was not tried. A damaged store [was a bug](bug-damage-hides-discarded-deposit.md). |
 | A resigned or convicted node is the only holder of a restored chain's blocks | A running node without a stake or seat, which the chain treats alike, supplied them: `ChainRecoveryTest.runningNodeWithoutAStakeOrSeatSuppliesTheLostBlocks`. By the code, the chain does not wait for a stopped one, as for [a later newcomer](bug-skipped-node-holds-last-blocks.md); that was not run. |
+| `audit` exits with 1 after one timeout of the chain | It passed a pause of 3 s. In a longer one it exited with 1 after about 6 s, named the chain's timeout and printed no verdict. That answer is true, and the command can be repeated. Not changed. |
 
 ## Only read
 
@@ -54,6 +55,7 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | A second snapshot during a backfill loses history | It fetches again: `LedgerLogTest.findsEveryResultAfterTwoSnapshotsAndABackfill`. |
 | A lagging member forwards a repeated id to a backfilling leader | It forwards only expiries within 60 blocks of its own head, and the leader's state remembers 63. |
 | TLS certificates cannot be reissued (J45) | The authority lasts 10 years, and a host's certificate may be replaced by a public one. No promise covers it, nor Safari. |
+| An audit without a key skips the check between ledgers if a ledger opens between two readings | By `Auditor.auditTotals` it does, and passes. A wrong verdict also needs value that was really created or destroyed, which the next audit reports. Not run, and not changed. |
 
 ## Not tried
 

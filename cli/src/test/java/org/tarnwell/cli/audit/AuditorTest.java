@@ -2,8 +2,10 @@ package org.tarnwell.cli.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -299,6 +301,37 @@ final class AuditorTest {
     assertThat(report.findings()).isEmpty();
     assertThat(report.ledgers()).hasSize(4);
     assertThat(AuditCommand.formatReport(report)).contains("not replayed");
+  }
+
+  @Test
+  void passesCertifiedTotalsWhileAnAmountMovesBackAndForth() throws IOException {
+    replays = false;
+    network.transferAmount(1, 0, 100);
+    List<Map<Integer, Answer>> readings = new ArrayList<>();
+    int[] callCounts = new int[MemoryNetwork.LEDGER_COUNT];
+
+    // Each reading has ledger 1 before a debit, and ledger 0 after its credit.
+    AuditReport report =
+        runAudit(
+            (node, ledger, call) -> {
+              synchronized (network) {
+                int readingIndex = callCounts[ledger]++ / MemoryNetwork.LEDGER_COUNT;
+                if (readingIndex == readings.size()) {
+                  network.transferAmount(0, 1, 100);
+                  Answer sourceHead = network.callNode(node, 1, call);
+                  network.transferAmount(1, 0, 100);
+                  readings.add(Map.of(1, sourceHead));
+                }
+                return readings
+                    .get(readingIndex)
+                    .getOrDefault(ledger, network.callNode(node, ledger, call));
+              }
+            });
+
+    assertThat(runAudit().findings()).isEmpty();
+    assertThat(report.findings()).allMatch(finding -> finding.check() == Check.CONSERVATION);
+    expectFailure(
+        "keyless-audit-false-conservation", () -> assertThat(report.findings()).isEmpty());
   }
 
   @Test
