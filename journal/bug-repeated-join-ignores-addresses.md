@@ -12,4 +12,4 @@
 
 **Cost.** A script that repeats `join` after a change of address must update or omit these options.
 
-**Test.** `OperatorJoinRepeatIT.repeatRefusesOtherAddresses`.
+**Test.** `OperatorJoinRepeatIT.repeatRefusesOtherAddresses` failed before the fix.
