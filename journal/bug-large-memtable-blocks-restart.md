@@ -1,6 +1,6 @@
 # With `memtable_mib` of 4096 or more, a process never restarted
 
-**Status:** fixed for new stores.
+**Status:** fixed.
 
 **Found by** an independent tester of the core and storage, on real processes.
 
@@ -10,8 +10,9 @@
 
 **Fix.** A file of the log has at most 64 MiB. Refusing large values instead would have stopped configurations that work.
 
-**What it does not repair.** A store that already has such a file. The release that wrote it cannot open it either, since 0.3.0 has the same read. Restore an earlier backup, or move the store out of the data directory and let the process recover from its peers.
+An independent tester of that fix showed that a store which 0.3.0 had written with such files still did not open. The recovery now maps their first 2 GiB.
+If synced records lie beyond that, the store counts as damaged, and the process recovers from its peers; that case was not run.
 
 **Cost.** A write buffer above 128 MiB no longer makes flushes rarer.
 
-**Test.** `StorageEngineTest.reopensWithAWriteBufferOfFourGibibytes` failed before the fix.
+**Tests.** `StorageEngineTest.reopensWithAWriteBufferOfFourGibibytes` and `opensLogFilesOfTwoGibibytesThatAnEarlierReleasePrepared` failed before their fixes.

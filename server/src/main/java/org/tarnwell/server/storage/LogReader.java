@@ -2,6 +2,7 @@ package org.tarnwell.server.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,12 @@ final class LogReader {
   }
 
   private static ByteBuffer readContent(LogSegment segment) throws IOException {
-    ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(segment.file.channel().size()));
+    long size = segment.file.channel().size();
+    if (size > Integer.MAX_VALUE) {
+      // Release 0.3.0 prepared such files. Synced records beyond the mapping count as lost.
+      return segment.file.channel().map(FileChannel.MapMode.READ_ONLY, 0, Integer.MAX_VALUE);
+    }
+    ByteBuffer content = ByteBuffer.allocate((int) size);
     LogSegment.readFully(segment.file.channel(), segment.file.path(), content, 0);
     return content;
   }

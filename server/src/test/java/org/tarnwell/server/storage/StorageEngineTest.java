@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -66,6 +68,25 @@ class StorageEngineTest {
       engine.writeBatch(Map.of(key, value), false).join();
     }
     try (StorageEngine engine = openEngine(4096)) {
+      assertThat(engine.readValue(key)).isEqualTo(value);
+    }
+  }
+
+  @Test
+  void opensLogFilesOfTwoGibibytesThatAnEarlierReleasePrepared() throws IOException {
+    byte[] key = createKey();
+    byte[] value = createValue(100);
+    try (StorageEngine engine = openEngine()) {
+      engine.writeBatch(Map.of(key, value), false).join();
+    }
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(root.resolve("store"), "*.wal")) {
+      for (Path path : paths) {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+          file.setLength(2L << 30);
+        }
+      }
+    }
+    try (StorageEngine engine = openEngine()) {
       assertThat(engine.readValue(key)).isEqualTo(value);
     }
   }
