@@ -1,11 +1,14 @@
 package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,6 +28,8 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.server.runtime.ConfigFiles;
 
 /**
@@ -38,6 +43,11 @@ class OperatorRepeatIT {
 
   private static TestCluster startCluster(Path parent) throws Exception {
     return TestCluster.startCluster(parent, ClusterSpec.createSpec(4, 3).withBlockIntervalMs(2000));
+  }
+
+  /** With 5 operators, a quorum of 3 remains after a resignation. */
+  private static TestCluster startLargerCluster(Path parent) throws Exception {
+    return TestCluster.startCluster(parent, ClusterSpec.createSpec(5, 3).withBlockIntervalMs(2000));
   }
 
   @BeforeAll
@@ -56,10 +66,15 @@ class OperatorRepeatIT {
 
   private static CommandRun runOperator(int operator, String command, Object... options)
       throws Exception {
+    return runOperator(cluster, operator, command, options);
+  }
+
+  private static CommandRun runOperator(
+      TestCluster target, int operator, String command, Object... options) throws Exception {
     List<Object> arguments = new ArrayList<>(List.of(("operator " + command).split(" ")));
     arguments.addAll(
-        List.of("--json", "--dir", cluster.processes.getNode(operator).getFiles().directory()));
-    return cluster.runJoined(arguments, options);
+        List.of("--json", "--dir", target.processes.getNode(operator).getFiles().directory()));
+    return target.runJoined(arguments, options);
   }
 
   private static String getAccountBalance(Path keyFile) throws Exception {
@@ -90,6 +105,85 @@ class OperatorRepeatIT {
     runOperator(0, "liquidity release", "--amount", 1, "--id", new UUID(1, 2));
     assertThat(cluster.getBalance(getNodeKey(0))).isEqualTo(walletBalance);
     runOperator(0, "join", "--liquidity", 1).requireSuccess();
+  }
+
+  @Test
+  void liquidityIdsApplyOnceAcrossAChangeOfTheLedger(@TempDir Path parent) throws Exception {
+    try (TestCluster resigned = startLargerCluster(parent)) {
+      Path key = resigned.processes.getNode(1).getFiles().getKeyFile();
+      Object[] options = {"--amount", 700, "--id", new UUID(2, 1)};
+      Object firstHeight =
+          runOperator(resigned, 1, "liquidity add", options)
+              .requireSuccess()
+              .getValue("chain_height");
+      runOperator(resigned, 1, "liquidity release", options).requireSuccess();
+      runOperator(resigned, 1, "resign").requireSuccess();
+
+      runOperator(resigned, 1, "liquidity add", options).requireSuccess();
+      runOperator(resigned, 1, "liquidity release", options).requireSuccess();
+      runOperator(resigned, 1, "liquidity add --ledger 1", options).requireSuccess();
+      runOperator(resigned, 1, "liquidity add --ledger 2", options)
+          .requireFailure("a different order");
+      runOperator(resigned, 1, "liquidity add --ledger 1", "--amount", 1, "--id", new UUID(2, 2))
+          .requireFailure("not by this one");
+
+      runOperator(resigned, 1, "join", "--liquidity", 5_000_000, "--quorum-size", 3)
+          .requireSuccess();
+      assertThat(
+              runOperator(resigned, 1, "liquidity add", options)
+                  .requireSuccess()
+                  .getValue("chain_height"))
+          .isEqualTo(firstHeight);
+      runOperator(resigned, 1, "liquidity release", options).requireSuccess();
+      runOperator(resigned, 1, "liquidity release", "--amount", 1, "--id", new UUID(2, 1))
+          .requireFailure("different");
+      // An unused id goes to the new ledger.
+      runOperator(resigned, 1, "liquidity release", "--amount", 30, "--id", new UUID(2, 3))
+          .requireSuccess();
+      assertThat(resigned.runWallet("balance", key, "--ledger", 5).getString("balance"))
+          .isEqualTo("30");
+
+      // The node's key can no longer read the outcomes on ledger 1.
+      resigned
+          .runWallet("rotate-key", key, "--ledger", 1, "--output", parent.resolve("rotated.key"))
+          .requireSuccess();
+      runOperator(resigned, 1, "liquidity release", options).requireFailure("--ledger");
+      runOperator(
+              resigned, 1, "liquidity release --ledger 5", "--amount", 1, "--id", new UUID(2, 4))
+          .requireSuccess();
+      assertThat(resigned.runWallet("balance", key, "--ledger", 5).getString("balance"))
+          .isEqualTo("31");
+    }
+  }
+
+  /** A ledger stores at most 32,768 rejections at once, so a file of more such rows cannot end. */
+  @Test
+  void successorSkipsAnImportedRowWithoutARejection(@TempDir Path parent) throws Exception {
+    try (TestCluster resigned = startLargerCluster(parent);
+        NetworkClient client = resigned.openClient()) {
+      Address customer = KeyFile.generateKey(1).getAddress();
+      Path file =
+          Files.writeString(parent.resolve("rows.csv"), "address,balance\n" + customer + ",30\n");
+      runOperator(resigned, 1, "import", file).requireSuccess();
+      int successor =
+          (Integer) runOperator(resigned, 1, "resign").requireSuccess().getValue("operator");
+      Path key = resigned.processes.getNode(successor).getFiles().getKeyFile();
+      resigned.runWallet("deposit", key, "--ledger", 1, "--amount", 100).requireSuccess();
+
+      assertThat(
+              runOperator(resigned, successor, "import", file, "--ledger", 1)
+                  .requireSuccess()
+                  .getValue("already_imported"))
+          .isEqualTo(1);
+
+      Signer signer = ConfigFiles.readSigner(key, client.getNetwork().networkId());
+      UUID id =
+          UUID.nameUUIDFromBytes(
+              ("enroll/" + customer.key() + "/0").getBytes(StandardCharsets.UTF_8));
+      Optional<Result> outcome =
+          client.findConfirmedOutcome(client.getWallet(1, signer).getAddress(), id).join();
+      expectFailure("successor-import-is-rationed", () -> assertThat(outcome).isEmpty());
+    }
   }
 
   @Test

@@ -428,6 +428,15 @@ public final class NetworkClient implements AutoCloseable {
         .thenApply(outcome -> outcome.map(found -> found.proof().result()));
   }
 
+  /** As {@link #findOutcome}, but a majority of the members confirms an empty answer. */
+  public CompletableFuture<Optional<Result>> findConfirmedOutcome(Address wallet, UUID id) {
+    WalletReader reader = getReader(wallet);
+    long deadlineNs = computeDeadlineNs();
+    return scheduler
+        .runBlocking(() -> requests.findConfirmedOutcome(reader, id, deadlineNs))
+        .thenApply(outcome -> outcome.map(found -> found.proof().result()));
+  }
+
   /** Reads linearizably. Fails with NOT_FOUND if the wallet is not open. */
   public CompletableFuture<WalletView> getBalance(Address wallet) {
     return readBalance(getReader(wallet));

@@ -1,9 +1,13 @@
 package org.tarnwell.cli.operator;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.ChainQueries;
 import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.client.ChainClient;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Signer;
@@ -11,11 +15,35 @@ import picocli.CommandLine.Option;
 
 /** Selects one of an operator's ledgers. */
 final class LedgerOption {
+  private static final int CONCURRENT_QUERIES = 16;
+
   @Option(
       names = "--ledger",
       paramLabel = "ID",
       description = "The ledger. Default: the only one that the operator runs.")
   private @Nullable Integer ledger;
+
+  boolean isChosen() {
+    return ledger != null;
+  }
+
+  /** Returns the ledgers that signer's operator ran in an earlier epoch, and no longer runs. */
+  static List<Integer> listFormerLedgers(ChainClient chain, Signer signer) {
+    return ChainQueries.listRoutes(chain).stream()
+        .map(ChainQueries::getCurrentEpoch)
+        .filter(current -> !current.operatorKey().equals(signer.getPublicKey()))
+        .gather(
+            Gatherers.mapConcurrent(
+                CONCURRENT_QUERIES,
+                current ->
+                    IntStream.range(1, current.epoch())
+                        .mapToObj(epoch -> chain.getEpoch(current.ledger(), epoch).join().epoch())
+                        .filter(epoch -> epoch.operatorKey().equals(signer.getPublicKey()))
+                        .findFirst()))
+        .flatMap(Optional::stream)
+        .map(EpochRecord::ledger)
+        .toList();
+  }
 
   /** Returns the chosen ledger, which may be one that the operator no longer runs. */
   int selectLedger(NetworkClient client, Signer signer) {

@@ -3,8 +3,11 @@ package org.tarnwell.cli.operator;
 import java.io.IOException;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AmountOption;
 import org.tarnwell.cli.common.ChainQueries;
+import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.Errors;
 import org.tarnwell.cli.common.IdOption;
 import org.tarnwell.cli.common.Subcommands;
 import org.tarnwell.client.NetworkClient;
@@ -39,23 +42,25 @@ final class LiquidityCommand {
     @Override
     int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
         throws IOException {
-      int ledger = ledgerOption.selectOperatedLedger(client, signer);
       // An id applies once per account, and before separate-key the account was the node's key.
-      boolean wasAppliedByNode =
-          id.isChosen()
-              && client
-                      .getChain()
-                      .getOrderStatus(signer.getPublicKey(), id.getId())
-                      .join()
-                      .appliedAt()
-                  > 0;
+      Signer account =
+          findAppliedOrder(client, signer) != null
+              ? signer
+              : accountKey.loadSigner(operator, client, signer);
+      // A repeat reports the first outcome, whichever ledger the operator runs now.
+      int ledger =
+          findAppliedOrder(client, account) instanceof AccountOrder.AddLiquidity applied
+              ? ledgerOption.isChosen()
+                  ? ledgerOption.selectLedger(client, signer)
+                  : applied.ledger()
+              : ledgerOption.selectOperatedLedger(client, signer);
       return printOrderResult(
           id.getId(),
           client
               .getChain()
               .sendOrder(
                   id.getId(),
-                  wasAppliedByNode ? signer : accountKey.loadSigner(operator, client, signer),
+                  account,
                   new AccountOrder.AddLiquidity(ledger, amount.getAmount()),
                   timeout),
           chainHeight ->
@@ -68,6 +73,17 @@ final class LiquidityCommand {
                       new JsonNumber(chainHeight)),
                   "Block %d added %d to the vault of ledger %d."
                       .formatted(chainHeight, amount.getAmount(), ledger)));
+    }
+
+    private AccountOrder.@Nullable Instruction findAppliedOrder(
+        NetworkClient client, Signer account) {
+      return id.isChosen()
+          ? client
+              .getChain()
+              .getOrderStatus(account.getPublicKey(), id.getId())
+              .join()
+              .instruction()
+          : null;
     }
   }
 
@@ -85,9 +101,12 @@ final class LiquidityCommand {
     @Override
     int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
         throws IOException {
-      int ledger = ledgerOption.selectLedger(client, signer);
-      Wallet wallet =
-          selectWallet(client, signer, accountKey.loadWallet(operator, client, signer, ledger));
+      Wallet wallet = findFormerWallet(operator, client, signer);
+      if (wallet == null) {
+        int ledger = ledgerOption.selectLedger(client, signer);
+        wallet =
+            selectWallet(client, signer, accountKey.loadWallet(operator, client, signer, ledger));
+      }
       RequestResult result;
       try {
         result =
@@ -102,6 +121,32 @@ final class LiquidityCommand {
             "A ledger keeps the headroom that its traffic needs, so only the surplus can be released.");
       }
       return printRequestResult(result);
+    }
+
+    /**
+     * Returns the wallet that has used the id on a ledger that was the default earlier, or null. An
+     * id applies once per wallet, so the present default ledger would apply it again.
+     */
+    private @Nullable Wallet findFormerWallet(
+        OperatorDirectory operator, NetworkClient client, Signer node) throws IOException {
+      if (!id.isChosen() || ledgerOption.isChosen()) {
+        return null;
+      }
+      for (int ledger : LedgerOption.listFormerLedgers(client.getChain(), node)) {
+        try {
+          Wallet wallet =
+              selectWallet(client, node, accountKey.loadWallet(operator, client, node, ledger));
+          if (client.findConfirmedOutcome(wallet.getAddress(), id.getId()).join().isPresent()) {
+            return wallet;
+          }
+        } catch (CompletionException | CommandException failure) {
+          throw new CommandException(
+              "nothing was sent: the lookup of id=%s on the former ledger=%d failed (%s). Choose the ledger with --ledger; for a repeat, that of the first run."
+                  .formatted(id.getId(), ledger, Errors.describeError(failure)),
+              failure);
+        }
+      }
+      return null;
     }
 
     /** An id applies once per wallet, and before separate-key the wallet was the node key's. */
