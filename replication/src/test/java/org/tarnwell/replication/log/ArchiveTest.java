@@ -1,21 +1,27 @@
 package org.tarnwell.replication.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.ledger.GenesisUpdates;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.replication.chain.ChainFixture;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
@@ -74,10 +80,15 @@ class ArchiveTest {
   }
 
   private static void appendUpdate(LedgerLog log, long height, int resultCount) {
-    List<Result> results =
+    appendUpdate(
+        log,
+        height,
         IntStream.range(0, resultCount)
             .<Result>mapToObj(index -> new Result.ChannelHead(index, 1, Hash.ZERO))
-            .toList();
+            .toList());
+  }
+
+  private static void appendUpdate(LedgerLog log, long height, List<Result> results) {
     MerkleTree tree = ResultStore.createTree(results);
     Totals totals = new Totals(0, 0, 0, 0, 0, 0, 0);
     Header header =
@@ -99,6 +110,46 @@ class ArchiveTest {
     PeerMessage.History page =
         Archive.listHistoryPages(store, new PeerMessage.FetchHistory(0, 2)).getFirst();
     assertThat(page.updates().size()).isEqualTo(1);
+  }
+
+  /** An update books every deposit since its parent's chain height, and has one result for each. */
+  @Test
+  void historyOfAnUpdateWithManyDepositsFitsPeerFrames() {
+    PublicKey wallet = PublicKey.wrapArray(new byte[PublicKey.LENGTH]);
+    Address depositor = new Address(0, wallet);
+    Store store = new MemoryStore();
+    appendUpdate(
+        new LedgerLog(store, 0),
+        1,
+        IntStream.rangeClosed(1, 190_000)
+            .<Result>mapToObj(
+                sequence ->
+                    new Result.WalletEntry(
+                        wallet,
+                        sequence,
+                        Hash.ZERO,
+                        1,
+                        EntryType.DEPOSIT,
+                        1,
+                        0,
+                        sequence,
+                        new UUID(1, sequence),
+                        depositor,
+                        0,
+                        "",
+                        1,
+                        new UUID(2, sequence)))
+            .toList());
+
+    int maxPageBytes =
+        Archive.listHistoryPages(store, FETCH).stream()
+            .mapToInt(page -> Encoding.encodeValue(PeerMessage.class, page).length)
+            .max()
+            .orElseThrow();
+
+    expectFailure(
+        "oversized-update-blocks-backfill",
+        () -> assertThat(maxPageBytes).isLessThanOrEqualTo(Limits.MAX_PEER_FRAME_BYTES));
   }
 
   /** The import has no secret index seed, and a stored run would fix the seed for ever. */
