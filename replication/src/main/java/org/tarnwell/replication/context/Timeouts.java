@@ -19,8 +19,10 @@ public record Timeouts(long blockMicros, long failoverMicros) {
     return blockMicros / NodeContext.TICKS_PER_BLOCK;
   }
 
+  /** A leader sends its beacons at polls, and its members may use the default timeout. */
   public long getPollMicros() {
-    return failoverMicros / NodeContext.POLLS_PER_TIMEOUT;
+    return Math.min(failoverMicros, NodeSettings.DEFAULT_FAILOVER_TIMEOUT_MICROS)
+        / NodeContext.POLLS_PER_TIMEOUT;
   }
 
   /** Returns the longest delay that load and a view change together may cause. */

@@ -58,6 +58,7 @@ public final class SimulatedNode {
   private int startCount;
   private int pauseCount;
   private long extraSyncMicros;
+  private long failoverTimeoutMicros;
   private long diskBytesPerBlock = Long.MAX_VALUE;
   private long clockOffsetMicros;
   private long wallOffsetMillis;
@@ -74,6 +75,7 @@ public final class SimulatedNode {
     verifier =
         new Verifier(new FakeSignatureScheme(this::chargeSignatureCheck), signer.getNetworkId());
     disk = new SimulatedDisk(world.getRowPool());
+    failoverTimeoutMicros = world.getTopology().failoverTimeoutMicros();
   }
 
   public int getId() {
@@ -99,6 +101,11 @@ public final class SimulatedNode {
   /** Sets the count that the node reports. Its speed follows only from its costs. */
   public void setCoreCount(int count) {
     coreCount = count;
+  }
+
+  /** Sets {@link NodeSettings#failoverTimeoutMicros} for the next start. */
+  public void setFailoverTimeout(long timeoutMicros) {
+    failoverTimeoutMicros = timeoutMicros;
   }
 
   /** Sets {@link NodeSettings#lostOperators} for the next start. */
@@ -394,7 +401,7 @@ public final class SimulatedNode {
               restoreMarkerPresent,
               world.getTopology().tuning(),
               world.getTopology().getUpdatePeriodMicros(),
-              world.getTopology().failoverTimeoutMicros(),
+              failoverTimeoutMicros,
               lostOperators);
       node = new ByzantineNode(settings, disk, this, () -> exitRequested = true);
     }
