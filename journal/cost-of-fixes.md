@@ -46,6 +46,7 @@ The batches of a wallet now also share one log, so [100 concurrent ones take 3 t
 | A ledger whose other participants restart beside a dead member | That member returns, or about 35 s pass | [Rollbacks](bug-undetected-rollback.md) |
 | A freeze that redraws most seats | Most newcomers prove their presence: at least 1 block | [Redraws](bug-redraw-seats-dead-majority.md) |
 | Payments between two ledgers, after a freeze of either that outlasted its first block, and after each later start of the node | A majority of the other ledger's members has compared the channel: a round trip or a tick | [Diverged channels](bug-debit-before-divergence-notice.md) |
+| `liquidity release --id` without `--ledger` | The operator's former ledgers commit | [Handovers](bug-liquidity-repeat-after-handover.md) |
 | A rotation to an existing key | The wallet's whole history is read | [Rotations back](bug-gap-blocks-rotation-to-existing-key.md) |
 | A batch that shares a row with an unfinished one; it is refused | That one ends, or 30 blocks pass | [J1](bug-j1-concurrent-batch-row.md) |
 | A batch of over 224 distinct rows, during a flood of rejections | The flood ends | [J1](bug-j1-concurrent-batch-row.md) |

@@ -35,7 +35,7 @@ public record Topology(
   public static final int DEFAULT_SILENCE_BLOCKS =
       NetworkParameters.createDefaults(0).silenceBlocks();
 
-  /** Leaders send no beacons between an idle ledger's updates, which makes a run cheaper. */
+  /** Five times the default timeout. Leaders still send beacons at the default rate. */
   public static final long LONG_FAILOVER_TIMEOUT_MICROS = 4_000_000;
 
   /** Returns a network with three spare operators, a fast network and ample liquidity. */
