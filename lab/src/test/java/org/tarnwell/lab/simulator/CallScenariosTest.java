@@ -343,6 +343,30 @@ class CallScenariosTest {
   }
 
   @Test
+  void refusalOfAnExpiredCopyDoesNotAnswerAnUnexpiredOne() {
+    scenario.simulation.runBlocks(5);
+    Request fresh = createRequest(new UUID(16, 1), new Action.Cancel());
+    Request expired = new Request(wallet, fresh.id(), 1, fresh.action());
+    List<Answer> expiredAnswers = new ArrayList<>();
+    List<Answer> freshAnswers = new ArrayList<>();
+    Call freshCall = new Call.Submit(SignedRequest.signRequest(owner, fresh));
+    Call expiredCall = new Call.Submit(SignedRequest.signRequest(owner, expired));
+    scenario
+        .world
+        .getNode(0)
+        .postInput(
+            events -> {
+              events.onCall(new LedgerCall(0, false, expiredCall), expiredAnswers::add);
+              events.onCall(new LedgerCall(0, false, freshCall), freshAnswers::add);
+            });
+    scenario.simulation.runUntil(
+        "both answers", 2, () -> !expiredAnswers.isEmpty() && !freshAnswers.isEmpty());
+    assertProblem(expiredAnswers.getFirst(), ProblemCode.EXPIRED);
+    assertProblem(freshAnswers.getFirst(), ProblemCode.UNAVAILABLE);
+    assertThat(callNode(0, freshCall)).isInstanceOf(Answer.Outcome.class);
+  }
+
+  @Test
   void thiefCannotBlockARecoveryByInstallingItsKey() {
     SignedRequest recovery = signRecoveryToStranger();
     submitRequest(owner, new UUID(15, 2), new Action.SetSigningKey(stranger.getPublicKey()));

@@ -439,7 +439,7 @@ public final class CallHandler {
       }
       escalations.addRequest(signed);
     }
-    pendingCalls.awaitRequest(key, submission.reply());
+    pendingCalls.awaitSubmission(signed.request(), submission.reply());
     if (location == null && leadership.isLeading()) {
       queue.addRequest(signed);
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +77,10 @@ public final class PendingCalls {
 
   private final NodeContext context;
   private final LedgerHead log;
-  private final Waiters<RequestKey, RequestKey> requests = new Waiters<>();
+
+  /** The value is the request that a call has submitted, and is absent for a lookup. */
+  private final Waiters<RequestKey, Optional<Request>> requests = new Waiters<>();
+
   private final Waiters<CreditKey, CreditKey> credits = new Waiters<>();
   private final Waiters<ReadNonce, Call.Read> nonces = new Waiters<>();
   private final Waiters<PublicKey, Call.Watch> watches = new Waiters<>();
@@ -119,7 +123,11 @@ public final class PendingCalls {
   }
 
   public void awaitRequest(RequestKey key, Consumer<Answer> reply) {
-    requests.addWaiter(key, createWaiter(key, reply));
+    requests.addWaiter(key, createWaiter(Optional.empty(), reply));
+  }
+
+  void awaitSubmission(Request request, Consumer<Answer> reply) {
+    requests.addWaiter(RequestKey.createKey(request), createWaiter(Optional.of(request), reply));
   }
 
   public void awaitCredit(CreditKey key, Consumer<Answer> reply) {
@@ -351,9 +359,11 @@ public final class PendingCalls {
   }
 
   private void failRequest(Request request, Answer.Problem problem) {
-    requests
-        .takeWaiters(RequestKey.createKey(request))
-        .forEach(waiter -> waiter.reply().accept(problem));
+    for (Waiter<Optional<Request>> waiter : requests.takeWaiters(RequestKey.createKey(request))) {
+      // Another request with this id, such as one with a later expiry, may still apply.
+      boolean isRefused = waiter.value().orElse(request).equals(request);
+      waiter.reply().accept(isRefused ? problem : createProblem(request, Admission.DUPLICATE));
+    }
   }
 
   Answer.Problem createOverloaded() {
