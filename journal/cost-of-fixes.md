@@ -2,7 +2,7 @@
 
 ## Speed
 
-`3faaf69` and `1f3a69d7` ran alternately, three times each, on an otherwise idle 32-core AMD EPYC machine. The figures are in the order of the runs. Later fixes were not timed.
+`3faaf69` and `c210b60c` ran alternately, three times each, on an otherwise idle 32-core AMD EPYC machine. The figures are in the order of the runs. The few later fixes were not timed.
 
 ```sh
 benchmarks/ramp workloads/efficiency.json 5000:4 15000:10 20000:16 70000:4 70000:8 >ramp.json
@@ -12,19 +12,18 @@ benchmarks/commands.sh
 
 | case | `3faaf69` | with the fixes |
 | --- | --- | --- |
-| p50 at 20,000/s | 53; 52; 44 ms | 82; 61; 63 ms |
-| p99 at 20,000/s | 111; 94; 87 ms | 171; 120; 123 ms |
-| p99 of the first 4 s, at 5,000/s | 1.5; 1.2; 1.2 s | 2.4; 3.7; 3.1 s |
-| Saturated rate, last phase | 49,192; 44,184; 47,134/s | 39,044; 45,077; 43,917/s |
-| `wallet pay`, median | 314; 328; 323 ms | 326; 323; 345 ms |
-| A batch of 20,000 rows | 3.8 to 4.5 s | 6.0 to 7.5 s |
-| Its repeat | 3.0 to 3.5 s | 4.1 to 5.2 s |
-| 10 rows after 60,000 entries | 1.1 to 1.3 s | 1.9 to 2.3 s |
+| p50 at 20,000/s | 63; 68; 65 ms | 60; 61; 62 ms |
+| p99 at 20,000/s | 135; 138; 126 ms | 123; 126; 118 ms |
+| p99 of the first 4 s, at 5,000/s | 1.3; 1.7; 2.3 s | 4.3; 3.0; 1.7 s |
+| Saturated rate, last phase | 42,538; 42,860; 45,019/s | 46,300; 44,315; 43,537/s |
+| `wallet pay`, median | 354; 329; 317 ms | 328; 317; 336 ms |
+| A batch of 20,000 rows | 3.9 to 4.3 s | 5.9 to 7.2 s |
+| Its repeat | 2.9 to 4.1 s | 3.7 to 4.7 s |
+| 10 rows after 60,000 entries | 1.1 to 1.3 s | 1.8 to 2.6 s |
 
-Latency was higher in all three pairs; the cause was not traced. The first run with the fixes waited 10 s for the host's processors, the others under 2 s.
-An earlier comparison, of `0edd5d6c`, showed no difference beyond the noise. Each batch of writes takes a second sync, so on a disk with slow syncs a commit waits for twice as many.
-Batches take about 1.7 times as long, for the reads and commits that detect a concurrent payment of a row.
-The batches of a wallet now also share one log, so [100 concurrent ones take 3 to 18 times as long](bug-j1-concurrent-batch-row.md).
+Steady latency and capacity show no cost in this comparison, nor in one of `0edd5d6c`. One of `1f3a69d7` had a median that was about 10 ms higher and a capacity that was 7% lower; the cause was not traced.
+The first seconds after a start were slower in five of the six pairs with `1f3a69d7` and `c210b60c`. Each batch of writes takes a second sync, so on a disk with slow syncs a commit waits for twice as many.
+Batches take about 1.6 times as long, for the reads and commits that detect a concurrent payment of a row. [Many concurrent batches](bug-j1-concurrent-batch-row.md) of one wallet take 3 to 18 times as long.
 
 ## Availability
 
