@@ -61,7 +61,7 @@ A reader that wrote none of them went through every test, checker and simulator 
 | `HonestNodeSafety` allows 3 blocks between a conviction and a captured ledger's outcome, not 0. | Later, and otherwise narrower. | It now needs that ledger's reports in the block, and a challenged newcomer until the outcome. With 0 blocks `DishonestMajorityTest` fails, on a ledger that no promise covers. |
 | `FaultModel`, `Invariants`, `Atomicity`, `Progress` | Stricter, but for one case. | A terminated member that is Byzantine only on another ledger now also ends the faults of a report window. That occurred in none of 200 seeds, and was left. |
 | `FaultInjector` restarts after 100 ms. `WorkloadIT`'s fraud workloads last 32 s, not 10 s. | Changed timing, same assertions. | The [crash loop](bug-simulated-crash-loop.md) was the simulator's, and the attack had not been delivered. `WorkloadIT` no longer implies an early takeover. |
-| `ReadAuthorizationTest` expects 201 checks, not 200. | As exact. | The stranger's check is a [recorded cost](bug-lagging-members-deny-valid-key.md), and is asserted alone. A second check of it fails the test. On a busy host calls expired in the node's queue, so the test now resends them. |
+| `ReadAuthorizationTest` expects 201 checks, not 200. | As exact. | The stranger's check is a [recorded cost](bug-lagging-members-deny-valid-key.md), and is asserted alone. A second check of it fails the test. At a load average of 280 on 32 cores, calls expired in the node's queue and the test failed. Resending them was reverted as less strict. |
 | `BatchEditTest`, `batches.test.ts` | As strict. | They expect exactly the record that dates a refused batch. Both fail if the 5 days are 1 ms shorter. |
 | `statements.test.ts` | Stricter. | Its test of shared signatures fails without either condition of `signAlone`. |
 | `key-sequences.test.ts` | **Tightened.** | The key check had stayed, but that of the refusal's text was gone. It is back, and fails with another text. Each sequence now also ends with a key check. Without the refusal only the dedicated test fails, and none of the 24 sequences. |

@@ -176,13 +176,7 @@ class ReadAuthorizationTest {
           new LedgerCall(LEDGER, false, new Call.Read(signer.getPublicKey(), null, -1, 0), reader));
     }
     for (int round = 0; round < 3; round++) {
-      List<Answer> answers = new ArrayList<>(sendBatch(calls));
-      for (int index = 0; index < calls.size(); index++) {
-        // On a busy host a call expires in the node's queue, before its signature check.
-        while (findCode(answers.get(index)) == ProblemCode.OVERLOADED) {
-          answers.set(index, sendBatch(List.of(calls.get(index))).getFirst());
-        }
-      }
+      List<Answer> answers = sendBatch(calls);
       for (int id = 10; id < 310; id++) {
         assertThat(findCode(answers.get(id - 10)))
             .isEqualTo(id % 3 == 0 ? ProblemCode.UNAUTHORIZED : null);
