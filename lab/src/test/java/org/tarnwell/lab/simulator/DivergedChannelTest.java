@@ -190,7 +190,7 @@ class DivergedChannelTest {
           scenario.injectMessage(
               sender,
               recipient,
-              new PeerMessage.ChannelComparison(0, 4, resumedAt, 0, Hash.ZERO, isMatch));
+              new PeerMessage.ChannelComparison(0, 4, resumedAt, 0, 0, Hash.ZERO, isMatch));
         }
       }
     }
@@ -235,6 +235,22 @@ class DivergedChannelTest {
     scenario.simulation.runBlocks(1.5);
     assertCredited(0, 4);
     assertThat(scenario.getReplica(awaitLeader(0)).divergedLedgers()).isNull();
+  }
+
+  /** The injected answers are to requests from before the credit, as after a partition. */
+  @Test
+  void mismatchesOfOutdatedRequestsCloseNoChannel() {
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    dropAnswers();
+    scenario.freezeLedger(0);
+    scenario.awaitOutcome();
+    scenario.simulation.runBlocks(1);
+    completePayment(4, 0);
+    scenario.simulation.runBlocks(1);
+    injectAnswers(6, false);
+
+    assertThat(events).doesNotContain("channel_diverged");
+    completePayment(0, 4);
   }
 
   @Test
@@ -286,6 +302,55 @@ class DivergedChannelTest {
     scenario.simulation.runBlocks(3);
 
     assertThat(getBalance(4)).isEqualTo(legacyCount == 2 ? balance + 100 : balance);
+  }
+
+  /** The answers are dropped while the members run 0.3.0, which sends none. */
+  @ParameterizedTest
+  @CsvSource({"4,false", "4,true", "0,false"})
+  void legacyMatchEndsWithTheUpgrade(int destination, boolean dropsAnswersAfterUpgrade) {
+    List<DiskImage> images = captureDisks();
+    completePayment(0, destination);
+    scenario.world.getNodes().forEach(node -> node.setLegacyPeers(Set.of(5, 6, 7)));
+    dropAnswers();
+    voidUpdatesAfter(images);
+
+    scenario.world.getNodes().forEach(node -> node.setLegacyPeers(Set.of()));
+    if (!dropsAnswersAfterUpgrade) {
+      scenario.world.getNetwork().getDropFilters().clear();
+      scenario.simulation.runBlocks(2);
+      assertThat(scenario.getReplica(awaitLeader(0)).divergedLedgers())
+          .isEqualTo(destination == 4 ? List.of(4) : null);
+    }
+    if (destination == 4) {
+      assertNoDebit();
+    } else {
+      assertCredited(0, 4);
+    }
+  }
+
+  /** The chain's height does not show that the operator's state is old. */
+  @Test
+  void laggingReplicaReportsNoDivergenceDuringAChainOutage() {
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    scenario.freezeLedger(0);
+    scenario.awaitOutcome();
+    scenario.simulation.runBlocks(3);
+    completePayment(0, 4);
+    int operator = scenario.getEpoch().operator();
+    scenario.faults.crashChain(30);
+    scenario.simulation.getModel().markImpaired(operator);
+    scenario.world.getNode(operator).killNode();
+    scenario.simulation.runBlocks(2);
+    assertCredited(0, 4);
+    scenario.dropMessages(
+        (_, recipient, message) ->
+            recipient == operator && !(message instanceof PeerMessage.ChannelComparison));
+    scenario.world.getNode(operator).startNode();
+    scenario.simulation.runBlocks(4);
+
+    assertThat(scenario.getReplica(operator).certifiedHeight())
+        .isLessThan(scenario.getCommittedHead().height());
+    assertThat(events).doesNotContain("channel_diverged");
   }
 
   /** The members of ledger 4 accept the escalation before ledger 0 freezes. */

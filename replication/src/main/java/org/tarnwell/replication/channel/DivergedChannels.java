@@ -33,7 +33,10 @@ public final class DivergedChannels {
 
   /** The answers of one peer ledger's members since the freeze that ended at resumedAt. */
   private record Comparison(
-      long resumedAt, Set<Integer> matchingMembers, Map<Integer, Integer> mismatchCounts) {}
+      long resumedAt,
+      Set<Integer> matchingMembers,
+      Set<Integer> legacyMembers,
+      Map<Integer, Integer> mismatchCounts) {}
 
   private final NodeContext context;
   private final LedgerHead log;
@@ -59,7 +62,7 @@ public final class DivergedChannels {
     return peer != null
         && (peer.takeover() != null
             || divergedLedgers.contains(peer.id())
-            || !isConfirmed(peer, Freeze::uncertainResumedAt));
+            || !(isConfirmed(peer, Freeze::uncertainResumedAt) || isPresumedIntact(peer)));
   }
 
   public List<Integer> listDivergedLedgers() {
@@ -92,7 +95,7 @@ public final class DivergedChannels {
     long resumedAt = getResumedAt(peer, Freeze::resumedAt);
     Comparison comparison = findComparison(peer);
     if (comparison == null) {
-      comparison = new Comparison(resumedAt, new HashSet<>(), new HashMap<>());
+      comparison = new Comparison(resumedAt, new HashSet<>(), new HashSet<>(), new HashMap<>());
       comparisons.put(peer.id(), comparison);
     }
     PeerMessage request =
@@ -105,7 +108,9 @@ public final class DivergedChannels {
     for (int member : listMembers(peer)) {
       if (!comparison.matchingMembers().contains(member)) {
         context.sendMessage(member, request);
-        context.sendMessage(member, new PeerMessage.FetchCertificate(peer.id()));
+        if (!isLegacyMatch(comparison, member) || tickCount % NodeContext.TICKS_PER_BLOCK == 0) {
+          context.sendMessage(member, new PeerMessage.FetchCertificate(peer.id()));
+        }
       }
     }
   }
@@ -126,6 +131,7 @@ public final class DivergedChannels {
             peer.id(),
             log.getLedgerId(),
             request.resumedAt(),
+            request.inboundSequence(),
             ledger.getInboundSequence(peer.id()),
             ledger.getInboundHead(peer.id()),
             isMatch)
@@ -146,7 +152,9 @@ public final class DivergedChannels {
     if (answer.isMatch()
         && ledger.hasOutboundHead(peer.id(), answer.inboundSequence(), answer.inboundHead())) {
       recordMatch(peer, comparison, sender);
-    } else if (isStateRecent()) {
+    } else if (isStateRecent()
+        && answer.requestedSequence() == ledger.getInboundSequence(peer.id())) {
+      // A delayed request or answer can mismatch because a later message acknowledged its head.
       Map<Integer, Integer> counts = comparison.mismatchCounts();
       counts.merge(sender, 1, Integer::sum);
       if (hasMajority(peer, member -> counts.getOrDefault(member, 0) >= MIN_MISMATCH_COUNT)
@@ -157,15 +165,29 @@ public final class DivergedChannels {
   }
 
   /**
-   * Counts a member of release 0.3.0 as a match, so that an upgrade refuses no payment. That
-   * release answers only the {@link PeerMessage.FetchCertificate} beside a request.
+   * Counts a member of release 0.3.0 as a match until its upgrade, so that an upgrade refuses no
+   * payment. That release answers only the {@link PeerMessage.FetchCertificate} beside a request.
    */
   public void onLegacyCertificate(int sender, int peerLedger) {
     LedgerRecord peer = findPeerLedger(peerLedger);
     Comparison comparison = peer == null ? null : findComparison(peer);
     if (peer != null && comparison != null && listMembers(peer).contains(sender)) {
-      recordMatch(peer, comparison, sender);
+      comparison.legacyMembers().add(sender);
     }
+  }
+
+  private boolean isLegacyMatch(Comparison comparison, int member) {
+    return comparison.legacyMembers().contains(member) && context.host().isLegacyPeer(member);
+  }
+
+  /** Returns whether a majority of the members of peer has matched or still runs release 0.3.0. */
+  private boolean isPresumedIntact(LedgerRecord peer) {
+    Comparison comparison = findComparison(peer);
+    return comparison != null
+        && hasMajority(
+            peer,
+            member ->
+                comparison.matchingMembers().contains(member) || isLegacyMatch(comparison, member));
   }
 
   private void recordMatch(LedgerRecord peer, Comparison comparison, int member) {
@@ -235,8 +257,11 @@ public final class DivergedChannels {
         : null;
   }
 
+  /** During a chain outage, the chain height alone does not show that a replica lags. */
   private boolean isStateRecent() {
-    return getCertifiedChainHeight() >= context.chain().getHeight() - 1;
+    return getCertifiedChainHeight() >= context.chain().getHeight() - 1
+        && log.isCommitting(log.getId().epoch())
+        && log.getHeight() >= log.getProvenHeight();
   }
 
   private long getCertifiedChainHeight() {

@@ -161,12 +161,17 @@ public sealed interface PeerMessage {
       int ledger, int peerLedger, long resumedAt, long inboundSequence, Hash inboundHead)
       implements PeerMessage {}
 
-  /** Answers {@link CompareChannel} by isMatch, and gives the inbound head of peerLedger. */
+  /**
+   * Answers {@link CompareChannel} by isMatch, and gives the inbound head of peerLedger.
+   *
+   * @param requestedSequence the inboundSequence of the request
+   */
   @Tag(74)
   record ChannelComparison(
       int ledger,
       int peerLedger,
       long resumedAt,
+      long requestedSequence,
       long inboundSequence,
       Hash inboundHead,
       boolean isMatch)

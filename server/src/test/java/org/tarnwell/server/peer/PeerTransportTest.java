@@ -238,7 +238,7 @@ class PeerTransportTest {
             createMessage(1),
             new PeerMessage.SilenceCount(0, 1, 5),
             new PeerMessage.CompareChannel(0, 1, 5, 0, Hash.ZERO),
-            new PeerMessage.ChannelComparison(1, 0, 5, 0, Hash.ZERO, true),
+            new PeerMessage.ChannelComparison(1, 0, 5, 0, 0, Hash.ZERO, true),
             new PeerMessage.RelayRedemption(
                 0,
                 new Transaction.Redeem(
