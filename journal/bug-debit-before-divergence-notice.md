@@ -19,7 +19,7 @@
 
 **Not covered.**
 
-- A member of 0.3.0 counts as a match, so that an upgrade refuses no payment. If such members and dishonest ones are a majority, the channel stays open, as in that release.
+- A member of 0.3.0 counts as a match [until its upgrade](bug-legacy-match-outlasts-upgrade.md), so that an upgrade refuses no payment. If such members and dishonest ones are a majority, the channel stays open, as in that release.
 - A leader or member of the source that is dishonest or runs 0.3.0 can have the debit committed. A validity rule would have needed a new ledger format.
 - A debit that is committed before its ledger has read the freeze's block is in flight when the message is lost. That is part of [the loss itself](bug-lost-debit-stalls-ledger.md).
 
