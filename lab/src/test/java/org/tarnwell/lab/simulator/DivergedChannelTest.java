@@ -162,6 +162,7 @@ class DivergedChannelTest {
     assertNoDebit();
   }
 
+  /** The first update after the freeze repeats it, so the channel is closed without a mismatch. */
   @Test
   void channelReopensIfTheSourceRepeatsTheVoidedAcknowledgement() {
     completePayment(4, 0);
@@ -174,8 +175,20 @@ class DivergedChannelTest {
       scenario.simulation.runBlocks(0.1);
     }
     assertThat(isAcknowledged(4, 0)).isTrue();
+    dropAnswers();
+    scenario
+        .world
+        .getNetwork()
+        .getDropFilters()
+        .add(
+            (_, _, message) ->
+                message instanceof PeerMessage.ChannelComparison answer
+                    && answer.ledger() == 4
+                    && answer.peerLedger() == 0);
     voidUpdatesAfter(images);
+    assertNoDebit();
 
+    scenario.world.getNetwork().getDropFilters().clear();
     scenario.simulation.runBlocks(30);
     assertCredited(0, 4);
     assertCredited(4, 0);
