@@ -8,7 +8,7 @@
 
 **Cause.** The node took the outer directory for an unreadable store.
 
-**Fix.** It skips a directory that holds only the nested store, and at most a `lost+found`, as a mount point does. A directory with only a `lost+found` still counts as unreadable, because `fsck` may have moved a store there.
+**Fix.** It skips a directory that holds only the nested store, and at most a `lost+found`, as a mount point does. A directory with only a `lost+found` counts as unreadable unless [that is empty](bug-emptied-mount-point-blocks-chain.md), because `fsck` may have moved a store there.
 
 **Failed attempts.** None.
 

@@ -103,10 +103,15 @@ public final class QuarantinedStores implements AutoCloseable {
     return names == null || !List.of(storeName, "lost+found").containsAll(Arrays.asList(names));
   }
 
-  /** A directory that cannot be listed may hold a store. */
+  /** A directory that cannot be listed may hold a store, as may a lost+found with entries. */
   private static boolean isAbsentOrEmpty(Path directory) {
     String[] names = directory.toFile().list();
-    return names == null ? Files.notExists(directory) : names.length == 0;
+    if (names == null) {
+      return Files.notExists(directory);
+    }
+    return names.length == 0
+        || (Arrays.equals(names, new String[] {"lost+found"})
+            && isAbsentOrEmpty(directory.resolve(names[0])));
   }
 
   /** Never throws, because an operator may delete directory at any time. */

@@ -146,6 +146,27 @@ class QuarantinedStoreTest {
   }
 
   @Test
+  void omitsAnEmptyMountPoint() throws IOException {
+    Files.createDirectories(root.resolve("store-corrupt-1/lost+found"));
+    try (CoreLoop loop = new CoreLoop();
+        QuarantinedStores stores = new QuarantinedStores(directory, loop)) {
+      assertThat(stores.listStores()).isEmpty();
+    }
+  }
+
+  @Test
+  void filesInLostAndFoundCountAsAnUnreadableStore() throws IOException {
+    Path mountPoint = root.resolve("store-corrupt-1");
+    Files.createFile(Files.createDirectories(mountPoint.resolve("lost+found")).resolve("#12"));
+    try (CoreLoop loop = new CoreLoop();
+        QuarantinedStores stores = new QuarantinedStores(directory, loop)) {
+      assertThat(stores.listStores())
+          .map(store -> store.mayHaveLostWrite(STATE_KEY))
+          .containsExactly(true);
+    }
+  }
+
+  @Test
   void readsTheRecordsAfterZeroedSectors() throws IOException {
     zeroSectorOfRecord(20);
     zeroSectorOfRecord(60);
