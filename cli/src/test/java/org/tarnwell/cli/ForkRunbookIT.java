@@ -167,6 +167,64 @@ class ForkRunbookIT {
     }
   }
 
+  /** Operators 0 to 3 take a snapshot at least every 110 updates, so each one's is hidden. */
+  @Test
+  void ledgerWithASnapshotOnTheDiscardedBranchResumes() throws Exception {
+    try (TestCluster cluster = startCluster(9)) {
+      List<ManagedProcess> discarded = listNodes(cluster, 0, 4);
+      List<ManagedProcess> kept = listNodes(cluster, 4, 9);
+      Path key = prepareWalletAndBackup(cluster);
+      double prefixHeight = readHeight(discarded.get(1));
+      stopNodes(kept);
+      cluster.runWallet("deposit", key, "--amount", 40).requireSuccess();
+      double depositHeight = readHeight(discarded.get(1));
+      waitUntil("120 more updates", () -> readHeight(discarded.get(1)) >= depositHeight + 120);
+      forkChain(cluster, discarded, kept);
+
+      followRunbook(cluster, discarded);
+      for (ManagedProcess member : discarded.subList(1, 4)) {
+        waitUntil("a wait of " + member.getName(), () -> isWaiting(member));
+        waitUntil(
+            "height=" + prefixHeight + " on " + member.getName(),
+            () -> readHeight(member) >= prefixHeight);
+      }
+      removeReplacedStores(discarded);
+
+      assertRecovered(cluster, key);
+    }
+  }
+
+  /** The kept branch gets a vault event of ledger 0 below the block that its payment names. */
+  @Test
+  void paymentOnALongerDiscardedBranchSurvivesAVaultEvent() throws Exception {
+    try (TestCluster cluster = startCluster(9)) {
+      List<ManagedProcess> discarded = listNodes(cluster, 0, 4);
+      List<ManagedProcess> kept = listNodes(cluster, 4, 9);
+      Path key = prepareWalletAndBackup(cluster);
+      Path payeeKey = directory.resolve("payee.key");
+      String payee = cluster.createWallet(payeeKey, 0);
+      stopNodes(kept);
+      waitForBlocks(discarded.getFirst(), 50);
+      cluster.runWallet("pay", key, "--to", payee, "--amount", 30).requireSuccess();
+      startKeptBranch(cluster, discarded, kept);
+      waitForBlocks(kept.getFirst(), 3);
+      followRunbook(cluster, discarded);
+
+      Path operator = discarded.getFirst().getFiles().directory();
+      cluster
+          .runJoined(List.of("operator", "liquidity", "add", "--dir", operator), "--amount", 1)
+          .requireSuccess();
+
+      ManagedProcess member = discarded.get(1);
+      waitUntil(
+          "a truncated log, or a balance",
+          () -> hasLedgerEvent(member, "discarded_branch") || isServing(cluster, payeeKey));
+      expectFailure(
+          "vault-event-during-branch-wait",
+          () -> assertThat(hasLedgerEvent(member, "discarded_branch")).isFalse());
+    }
+  }
+
   /** Only the operator of ledger 0 is on the discarded branch. */
   @Test
   void keptBranchReportsTheForkUntilItIsRepaired() throws Exception {

@@ -275,6 +275,9 @@ public final class Node implements NodeEvents {
                   chain.getHeight(),
                   this::onPeerMessage,
                   lostStateHeight);
+          for (int ledger : discardedBranches.listTruncatedLedgers()) {
+            Archive.recoverGenesis(context, ledger);
+          }
           redemptionRelay = new RedemptionRelay(context);
           silenceCounts = new SilenceCountSender(context);
           readQuarantinedStores(context);

@@ -82,6 +82,11 @@ public final class DiscardedBranches {
     };
   }
 
+  /** Returns the ledgers whose logs the filtered store truncates, in ascending order. */
+  public List<Integer> listTruncatedLedgers() {
+    return maxHeights.keySet().stream().map(LogId::ledger).distinct().sorted().toList();
+  }
+
   /** Returns whether the chain has reached the tip of a store that was longer when compared. */
   public boolean isComparisonDue() {
     return chain.getHeight() >= nextComparisonHeight;
