@@ -16,6 +16,6 @@ The token is signed, so a node cannot invent one to make each restart wait. It i
 
 **Cost.** Two syncs on each node's core thread per such start. A node that cannot write the file does not answer. A start on another host that was aborted makes the next restart on the first wait for every participant.
 
-**Limit.** One answering node with the token suffices. None has it only if the whole answering half was [skipped](bug-skipped-node-holds-last-blocks.md) by the other host, has lost its disks since, or lies. The chain skips a node of 0.3.0 only at the administrator's request.
+**Limit.** One answering node with the token suffices. None has it only if the whole answering half was [skipped](bug-skipped-nodes-lack-fencing-token.md) by the other host, had its disks rolled back without a restore, or lies. A [restored node](bug-restored-node-lacks-fencing-token.md) without a token does not count. The chain skips a node of 0.3.0 only at the administrator's request.
 
 **Tests.** `ChainRecoveryTest`: `returnToAFormerHostSignsNoSecondBlock`, `movedNodeTellsAFormerHostAboutTheOtherHost`, `forgedFencingTokenIsNeitherStoredNorBelieved` and `damagedFencingTokenFileIsReplacedByTheNextRecovery`. On real processes, with a second `/dev/shm` as the other host, the chain signed a second block before the fix, and waited with it.

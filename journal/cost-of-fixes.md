@@ -35,6 +35,7 @@ Batches take about 1.6 times as long, for the reads and commits that detect a co
 | A chain that has recovered the earlier of two branches from replaced stores | One branch's stores are removed | [Both branches](bug-replaced-stores-hold-both-branches.md) |
 | A rebooted or restored chain beside an unreadable replaced store | That store is repaired or moved away, or its node is skipped | [Unreadable stores](bug-unreadable-store-forks-chain.md) |
 | A restarted chain, if it has since begun to start on another host | Every participant answers, or the skip file exists | [Former hosts](bug-chain-returns-to-former-host.md) |
+| A restarted chain beside nodes that have lost their fencing tokens | Half of the participants answer without them, or all answer, or the skip file exists | [Lost tokens](bug-restored-node-lacks-fencing-token.md) |
 | A ledger that committed above the kept tip of a repaired fork | The chain is as high as the discarded branch | [Longer branches](bug-longer-discarded-branch-forfeits-stake.md) |
 | A frozen ledger beside a newcomer's or former participant's unreadable replaced store | That store has been absent for 3 to 4 minutes, or the node restarts after its repair or removal | [Deleted stores](bug-deleted-store-stalls-ledger.md) |
 | A new operator | The chain's administrator admits it | [J9](bug-j9-open-registration.md) |

@@ -691,6 +691,82 @@ class ChainRecoveryTest {
     requireWait("until all nodes of operators=[3]");
   }
 
+  /** With hasMoved, the node is that of operator 3, and its signed answer reports the loss. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoredNodeWithoutAFencingTokenDoesNotCountTowardHalf(boolean hasMoved) throws Exception {
+    if (hasMoved) {
+      changeNodePort();
+      moveLastOperator();
+      startMockNode(fixture.apiPort, 0);
+    } else {
+      startLastNode(0);
+    }
+    runOnAnotherHostAndReturn();
+    Files.delete(directory.resolve("data/chain-fencing-token"));
+    restartNodeWithoutBlocks();
+    fixture.node.isReadingChain = true;
+
+    fixture.launchChain();
+    requireWait(
+        hasMoved
+            ? "[3] have lost their fencing tokens"
+            : "[0, 1, 2] have lost their fencing tokens");
+  }
+
+  @Test
+  void nodeWithADamagedFencingTokenCountsOnceEveryParticipantAnswers() throws Exception {
+    Files.writeString(directory.resolve("data/chain-fencing-token"), "damaged");
+    List<SignedBlock> published = List.copyOf(blocks);
+    restartNodeWithoutBlocks();
+    blocks.addAll(published);
+    fixture.launchChain();
+    requireWait("[0, 1, 2] have lost their fencing tokens");
+
+    startLastNode(0);
+    requireOneGrowingHistory();
+  }
+
+  /** The other host skips operators 0 to 2, who alone answer after the return. */
+  @Test
+  void returnBesideOnlySkippedNodesSignsNoSecondBlock() throws Exception {
+    fixture.stopServer(nodeThread);
+    byte[] formerMarker = Files.readAllBytes(fixture.getTipMarkerFile());
+    copy = Files.move(data.resolve("store"), directory.resolve("former-store"));
+    copyCheckpoint(data.resolve("store"));
+    fixture.deleteTipMarker();
+    startLastNode(0);
+    LoopThread chain = fixture.launchChain();
+    waitForOperators("operators=[0, 1, 2]");
+    int height = Math.toIntExact(readChainHeight() + 1);
+    Files.createFile(data.resolve(ChainRuntime.SKIP_FILE));
+    waitUntil(
+        "the other host is ready",
+        () -> ServerFixture.readPath(fixture.chainPort, "/ready").contains(" 200 OK"));
+    SignedBlock published = waitForChainBlock(height);
+    fixture.stopServer(chain);
+    lastNode.stop(0);
+    replaceDirectory(true);
+    Files.write(fixture.getTipMarkerFile(), formerMarker, StandardOpenOption.WRITE);
+
+    fixture.startNode();
+    fixture.startChain();
+
+    SignedBlock actual = waitForChainBlock(height);
+    expectFailure(
+        "skipped-nodes-lack-fencing-token", () -> assertThat(actual).isEqualTo(published));
+  }
+
+  private SignedBlock waitForChainBlock(int height) throws Exception {
+    waitUntil(
+        "the chain reaches height=" + height,
+        () ->
+            ServerFixture.readPath(fixture.chainPort, "/v1/blocks?from=" + height)
+                .contains("signature"));
+    byte[] body = fixture.sendGet(fixture.chainPort, "/v1/blocks?from=" + height).body();
+    return Json.readValue(BlockPage.class, body).blocks().getFirst();
+  }
+
   /** Returns the published blocks. Stops lastNode, and installs the former store and marker. */
   private List<SignedBlock> runOnAnotherHostAndReturn() throws Exception {
     byte[] formerMarker = Files.readAllBytes(fixture.getTipMarkerFile());

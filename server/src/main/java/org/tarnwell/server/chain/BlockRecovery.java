@@ -86,6 +86,9 @@ final class BlockRecovery {
   /** The operators that must show those stores, and whose nodes cannot. */
   private final Set<Integer> legacyOperators = new TreeSet<>();
 
+  /** The operators that cannot tell whether the chain has started on another host. */
+  private final Set<Integer> lostTokenOperators = new TreeSet<>();
+
   /** The operators that have signed an answer since this start. */
   private final Set<Integer> signedOperators = new TreeSet<>();
 
@@ -210,6 +213,9 @@ final class BlockRecovery {
           "operator=" + operator.id() + " has not signed the tip with nonce=" + nonce);
     }
     signedOperators.add(operator.id());
+    if (FencingToken.LOST.equals(answer.fencingToken())) {
+      lostTokenOperators.add(operator.id());
+    }
     SignedHeight previous = signedHeights.getOrDefault(operator.id(), new SignedHeight(0, 0, 0));
     // Removing a quarantined store lowers a node's height. A delayed or replayed answer must not.
     boolean canLowerHeight = includesQuarantinedStores && tip.timeMs() > previous.latestTimeMs();
@@ -269,7 +275,11 @@ final class BlockRecovery {
       slowOperators.add(operator.id());
     }
     Liveness health = response.findValue(Liveness.class);
-    log.observeFencingToken(findFencingToken(response));
+    FencingToken token = findFencingToken(response);
+    log.observeFencingToken(token);
+    if (FencingToken.LOST.equals(token)) {
+      lostTokenOperators.add(operator.id());
+    }
     // A node of release 0.3.0 answers for any key, and only for its live store.
     boolean isLegacy =
         health != null
@@ -438,8 +448,16 @@ final class BlockRecovery {
               + " that this host published",
           "all",
           unsettled);
-    } else if (!skipsNodes && 2 * heights.size() < listWitnesses().size()) {
-      waitForOperators("under half of the participants have answered", "enough", unsettled);
+    } else if (!skipsNodes
+        && !unsettled.isEmpty()
+        && 2 * countAnswersWithoutLostToken() < listWitnesses().size()) {
+      waitForOperators(
+          lostTokenOperators.isEmpty()
+              ? "under half of the participants have answered"
+              : lostTokenOperators
+                  + " have lost their fencing tokens, and do not count toward half",
+          "enough",
+          unsettled);
     } else if (!log.isCurrent() && quarantineQueryHeight != log.getHeight()) {
       includeQuarantinedStores();
     } else if (includesQuarantinedStores && log.mayHaveLaterQuarantinedBlock()) {
@@ -470,6 +488,10 @@ final class BlockRecovery {
     } else {
       onRecovered.run();
     }
+  }
+
+  private long countAnswersWithoutLostToken() {
+    return heights.keySet().stream().filter(id -> !lostTokenOperators.contains(id)).count();
   }
 
   /**

@@ -22,6 +22,10 @@ public record FencingToken(Generation generation, Signature signature) {
   /** In the response of a node's /health, it holds the node's newest token. */
   public static final String HEADER = "tarnwell-fencing-token";
 
+  /** A node shows this unsigned value if it may have stored a token and lost it. */
+  public static final FencingToken LOST =
+      new FencingToken(new Generation(0), Signature.wrapArray(new byte[Signature.LENGTH]));
+
   /** Increases with each recovery. */
   @Domain(124)
   public record Generation(long value) {}

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.encoding.MalformedException;
@@ -19,11 +20,13 @@ final class FencingTokenFile {
 
   private final Path file;
   private final NodeSettings settings;
+  private final BooleanSupplier isReadingChain;
   private @Nullable FencingToken token;
 
-  FencingTokenFile(Path dataDirectory, NodeSettings settings) {
+  FencingTokenFile(Path dataDirectory, NodeSettings settings, BooleanSupplier isReadingChain) {
     this.file = dataDirectory.resolve(FILE_NAME);
     this.settings = settings;
+    this.isReadingChain = isReadingChain;
     if (Files.notExists(file)) {
       return;
     }
@@ -35,11 +38,13 @@ final class FencingTokenFile {
       token = stored;
     } catch (IOException | IllegalArgumentException | MalformedException exception) {
       Log.logWarning("fencing_token_unreadable", "file=" + file + " is ignored: " + exception);
+      token = FencingToken.LOST;
     }
   }
 
+  /** A restored node that has since reached the chain's tip shows another host by its blocks. */
   @Nullable FencingToken findToken() {
-    return token;
+    return token == null && isReadingChain.getAsBoolean() ? FencingToken.LOST : token;
   }
 
   /** Returns once offered or a newer token is durable, and otherwise throws ApiException. */

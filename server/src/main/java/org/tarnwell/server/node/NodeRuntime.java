@@ -120,7 +120,8 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     this.accountReader = new AccountReader(connector, settings);
     this.node = factory.createNode(settings, store, this);
     this.recoveryBlocks = new RecoveryBlocks(node, store);
-    this.fencingTokenFile = new FencingTokenFile(dataDirectory, settings);
+    this.fencingTokenFile =
+        new FencingTokenFile(dataDirectory, settings, () -> node.getStatus().isReadingChain());
     this.tipAnnouncer =
         new TipAnnouncer(node, transport::sendMessage, settings.network().blockIntervalMs());
     this.follower =
