@@ -5,7 +5,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { RowFields } from "./batch-history.js";
 import { computeMarkerId } from "./derived-ids.js";
-import { BatchInUseError, ConflictError } from "./errors.js";
+import { BatchInUseError, ConflictError, TimeoutError } from "./errors.js";
 import { BATCH_NAMESPACE, deriveId } from "./ids.js";
 import type { OutcomeReader } from "./outcome-reader.js";
 import type { RequestSender } from "./request-sender.js";
@@ -93,12 +93,13 @@ export function createBatchLog(batchUuid: string, rows: RowFields[]): ClaimLog {
 
 /**
  * Returns the log of all batches of the wallet, in which runs conflict that have another batchUuid, and
- * the recipient and amount of one of `rows`.
+ * the recipient and amount of one of openRows, the rows that this run may still sign.
  */
-export function createRowLog(batchUuid: string, rows: RowFields[]): ClaimLog {
-  const fingerprints = new RowFingerprints(rows);
+export function createRowLog(batchUuid: string, rows: RowFields[], openRows = rows): ClaimLog {
+  const fingerprints = new RowFingerprints(openRows);
   const digest =
-    hashText(batchUuid).slice(0, BATCH_DIGITS) + hashText(fingerprints.text).slice(0, BATCH_DIGITS);
+    hashText(batchUuid).slice(0, BATCH_DIGITS) +
+    hashText(new RowFingerprints(rows).text).slice(0, BATCH_DIGITS);
   const uuid = deriveId(BATCH_NAMESPACE, "rows");
   return { uuid, rowCount: fingerprints.count, hashFirstRows: () => digest, fingerprints };
 }
@@ -106,11 +107,11 @@ export function createRowLog(batchUuid: string, rows: RowFields[]): ClaimLog {
 export class BatchClaims {
   /** The ledger time of the log's first record. */
   firstTimeMillis?: bigint;
-  readonly #nonce = bytesToHex(randomBytes(NONCE_BYTES));
+  readonly #nonce: string;
   readonly #digestsByRowCount = new Map<number, string>();
   /** By nonce, the unreleased claims that conflict with this run. */
   readonly #conflictingExpiries = new Map<string, bigint>();
-  /** By nonce, the other unreleased claims of other runs; in the row log only with this digest. */
+  /** By nonce, the other unreleased claims of runs that have no row beyond this run's. */
   readonly #compatibleExpiries = new Map<string, bigint>();
   /** By nonce, the unreleased claims of all runs. */
   readonly #openClaims = new Map<string, { index: number; expiry: bigint }>();
@@ -128,7 +129,11 @@ export class BatchClaims {
     private readonly context: ClaimContext,
     private readonly log: ClaimLog,
     private readonly options: CallOptions,
-  ) {}
+    /** In the row log, this run's view of its batch's log, where it has the same nonce. */
+    private readonly batchLog?: BatchClaims,
+  ) {
+    this.#nonce = batchLog ? batchLog.#nonce : bytesToHex(randomBytes(NONCE_BYTES));
+  }
 
   /**
    * Finds the row log's last record by an exponential search, and reads the log from the index that it
@@ -157,12 +162,33 @@ export class BatchClaims {
 
   /** Reads the log. Returns the chain height from which no signature of other rows can apply. */
   async readClaims(): Promise<bigint> {
-    for (let outcome = await this.#findRecord(); outcome; outcome = await this.#findRecord())
-      await this.#recordOutcome(outcome);
+    let isAtEnd = false;
+    await this.#repeatStep(
+      () => !isAtEnd,
+      async () => {
+        const outcome = await this.#findRecord();
+        if (outcome) await this.#recordOutcome(outcome);
+        else isAtEnd = true;
+      },
+    );
     return [...this.#conflictingExpiries.values()].reduce(
       (height, expiry) => (expiry < height ? height : expiry + 1n),
       0n,
     );
+  }
+
+  /** Has a timeout in the row log, to which other batches can append faster than this run reads. */
+  #repeatStep(isPending: () => boolean, runStep: () => Promise<unknown>): Promise<void> {
+    return runWithOptions(this.options, async (signal) => {
+      while (isPending()) {
+        this.options.signal?.throwIfAborted();
+        if (this.log.fingerprints && signal.aborted)
+          throw new TimeoutError(
+            `timed out at index=${this.#nextIndex} of the wallet's row log, to which its other batches keep appending`,
+          );
+        await runStep();
+      }
+    });
   }
 
   /** Commits a claim, unless this run has one that expires at minExpiry or later. Returns its expiry. */
@@ -183,11 +209,17 @@ export class BatchClaims {
       );
       this.#hasStoredFingerprints = true;
     }
-    while (this.#ownExpiry === undefined)
-      if (await this.#appendRecord("claim"))
-        throw new BatchInUseError(undefined, fingerprints !== undefined);
-    this.#committedExpiry = this.#ownExpiry;
-    return this.#ownExpiry;
+    let expiry = 0n;
+    await this.#repeatStep(
+      () => this.#ownExpiry === undefined,
+      async () => {
+        if (await this.#appendRecord("claim"))
+          throw new BatchInUseError(undefined, fingerprints !== undefined);
+        expiry = this.#ownExpiry ?? 0n;
+      },
+    );
+    this.#committedExpiry = expiry;
+    return expiry;
   }
 
   /** Returns the expiry for a row's signature, at most `expiry`, after any claim that it needs. */
@@ -199,7 +231,10 @@ export class BatchClaims {
   /** Call it only if no signature of this run can still apply. */
   async releaseClaim(): Promise<void> {
     try {
-      while (this.#ownExpiry !== undefined) await this.#appendRecord("release");
+      await this.#repeatStep(
+        () => this.#ownExpiry !== undefined,
+        () => this.#appendRecord("release"),
+      );
     } catch {
       // The rows' results stand, and the claim expires.
     }
@@ -215,7 +250,10 @@ export class BatchClaims {
   /** Call it only if the runs with these nonces can pay nothing more. */
   async releaseOtherClaims(nonces: string[]): Promise<void> {
     for (const nonce of nonces)
-      while (this.#compatibleExpiries.has(nonce)) await this.#appendRecord("release", nonce);
+      await this.#repeatStep(
+        () => this.#compatibleExpiries.has(nonce),
+        () => this.#appendRecord("release", nonce),
+      );
   }
 
   /** Gives an empty log a record, so that its time is that of a run that pays nothing. */
@@ -280,10 +318,11 @@ export class BatchClaims {
   /** Takes the outcome at the next index. Returns whether it is a conflicting claim. */
   async #recordOutcome(outcome: Answer_Outcome): Promise<boolean> {
     const record = parseRecord(outcome);
-    // If this throws, the next index must still name the record.
-    const isConflict = record?.isClaim === true && (await this.#isConflictingClaim(record));
-    const index = this.#nextIndex++;
     const { timeMillis, chainHeight } = getProvenHeader(outcome.proof.header);
+    // If this throws, the next index must still name the record.
+    const isConflict =
+      record?.isClaim === true && (await this.#isConflictingClaim(record, chainHeight));
+    const index = this.#nextIndex++;
     this.firstTimeMillis ??= timeMillis ?? 0n;
     if (chainHeight > this.#ledgerChainHeight) this.#ledgerChainHeight = chainHeight;
     if (!record) return false;
@@ -299,17 +338,27 @@ export class BatchClaims {
     } else if (isConflict) {
       const earlier = this.#conflictingExpiries.get(nonce) ?? 0n;
       this.#conflictingExpiries.set(nonce, expiry > earlier ? expiry : earlier);
-    } else if (!this.log.fingerprints || digest === this.#computeDigest(this.log.rowCount)) {
+    } else if (
+      !this.log.fingerprints ||
+      this.batchLog?.listCompatibleNonces(0n).includes(nonce) ||
+      digest === this.#computeDigest(this.log.rowCount)
+    ) {
       this.#compatibleExpiries.set(nonce, expiry);
     }
     return isConflict;
   }
 
-  async #isConflictingClaim({ nonce, count, digest, inlineText }: ClaimRecord): Promise<boolean> {
+  async #isConflictingClaim(
+    { nonce, count, digest, inlineText }: ClaimRecord,
+    commitChainHeight: bigint,
+  ): Promise<boolean> {
     const { rowCount, fingerprints } = this.log;
     if (!fingerprints) return count > rowCount || this.#computeDigest(count) !== digest;
     if (digest.startsWith(this.#computeDigest(rowCount).slice(0, BATCH_DIGITS))) return false;
-    if (count > MAX_STORED_COUNT || fingerprints.hasSharedFingerprint(inlineText)) return true;
+    // That run has compared its rows with each claim that was in force when it committed its own.
+    if (count > MAX_STORED_COUNT)
+      return (this.#openClaims.get(this.#nonce)?.expiry ?? -1n) < commitChainHeight;
+    if (fingerprints.hasSharedFingerprint(inlineText)) return true;
     const outcomes = await mapInGroups(listFingerprintRecordIds(nonce, count), (id) =>
       this.#findOutcome(id),
     );

@@ -255,8 +255,9 @@ export class BatchPayer {
   }
 
   async #openRowLog(): Promise<BatchClaims> {
-    const log = createRowLog(this.#batchUuid, this.#transfers);
-    const rowClaims = new BatchClaims(this.context, log, this.options);
+    const openRows = this.#listOpenRows().map(([, transfer]) => transfer);
+    const log = createRowLog(this.#batchUuid, this.#transfers, openRows);
+    const rowClaims = new BatchClaims(this.context, log, this.options, this.#claims);
     await rowClaims.readRecentRecords(this.#startChainHeight);
     return rowClaims;
   }

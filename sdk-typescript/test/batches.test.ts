@@ -266,9 +266,9 @@ test("an appended row needs no wait, and the repeat of a paid batch reads no his
   const ledger = await interruptRun();
   await ledger.createPayer([SALARY, BONUS]).sendRows();
   const getCounts = () => [ledger.slots.size, ledger.claims.size, ledger.historyReadCount];
-  assert.deepEqual(getCounts(), [2, 6, 2]);
+  assert.deepEqual(getCounts(), [2, 7, 2]);
   await ledger.createPayer([BONUS, SALARY]).sendRows();
-  assert.deepEqual(getCounts(), [2, 6, 2]);
+  assert.deepEqual(getCounts(), [2, 7, 2]);
 });
 
 test("of two concurrent runs with different rows only one pays", async () => {
@@ -942,4 +942,83 @@ test("a removed row is no similar payment of an unknown row", async () => {
   }
   const { rows } = await ledger.createPayer([SALARY]).reviewRows();
   assert.deepEqual([rows[0]?.status, rows[0]?.similarPayment], ["unknown", undefined]);
+});
+
+test("a repeat stores no fingerprints of paid rows, and still claims its unpaid row", async () => {
+  const ledger = new MemoryLedger();
+  await ledger.createPayer(createRows(1, 33)).sendRows();
+  const recordCount = ledger.claims.size;
+  ledger.decideStatus = () => Promise.reject(new Error("no answer"));
+  await ledger.createPayer(createRows(1, 34)).sendRows();
+  assert.equal(ledger.claims.size, recordCount + 2);
+  await assert.rejects(
+    sendOtherBatch(ledger.createContext(), "April", createRows(34, 1)),
+    BatchInUseError,
+  );
+});
+
+test("a batch that is finished with an appended row releases the interrupted run's claim", async () => {
+  const ledger = await interruptRun();
+  await ledger.createPayer([SALARY, BONUS]).sendRows();
+  await assert.doesNotReject(createPayerWithId(ledger, "other").reviewRows());
+});
+
+for (const elapsedBlocks of [30n, 31n]) {
+  test(`a claim without fingerprints stops a run only after its claim has expired: elapsedBlocks=${elapsedBlocks}`, async () => {
+    const ledger = new MemoryLedger();
+    const openRowLog = async (id: string, contents: Content[]) => {
+      const log = createRowLog(
+        computeBatchUuid(id),
+        contents.map((row) => ({ ...row, recipient })),
+      );
+      const claims = new BatchClaims(ledger.createContext(), log, {});
+      await claims.readRecentRecords(ledger.chainHeight);
+      return claims;
+    };
+    const running = await openRowLog("small", [SALARY]);
+    await running.commitClaim();
+    ledger.chainHeight += elapsedBlocks;
+    const overlapping = await openRowLog("overlapping", createRows(1, 65_537));
+    assert.equal((await overlapping.readClaims()) > ledger.chainHeight, elapsedBlocks === 30n);
+    await (await openRowLog("large", createRows(100, 65_537))).commitClaim();
+    const renewal = running.limitExpiry(ledger.chainHeight + 30n);
+    if (elapsedBlocks === 30n) assert.equal(await renewal, 160n);
+    else await assert.rejects(renewal, BatchInUseError);
+  });
+}
+
+/** Returns a payer that loses every index of the row log at which it submits a record of `kind`. */
+function createContendedPayer(ledger: MemoryLedger, kind: string): BatchPayer {
+  const context = ledger.createContext();
+  const { submitOnce } = context.sender;
+  context.sender.submitOnce = async (submission, signal) => {
+    await setImmediate();
+    const { action } = submission;
+    const isLost =
+      action.kind === "transfer" &&
+      action.memo.startsWith(kind) &&
+      action.memo.split(" ").length === 6;
+    return submitOnce(
+      isLost ? { ...submission, action: { ...action, memo: "other" } } : submission,
+      signal,
+    );
+  };
+  const rows = [{ ...SALARY, to: recipient }];
+  return new BatchPayer(context, { id: batchId, rows }, { timeoutMs: 100 });
+}
+
+test("a run that loses every index of the row log ends at its timeout", async () => {
+  const ledger = new MemoryLedger();
+  await assert.rejects(createContendedPayer(ledger, "claim").sendRows(), TimeoutError);
+  assert.equal(ledger.slots.size, 0);
+  const results = await createContendedPayer(new MemoryLedger(), "release").sendRows();
+  assert.equal(results[0]?.status, "completed");
+});
+
+test("a batch is paid while faster batches take every index of the row log", async () => {
+  const ledger = new MemoryLedger();
+  await createContendedPayer(ledger, "claim")
+    .sendRows()
+    .catch((error) => assert.ok(error instanceof TimeoutError));
+  await expectFailure("slow-client-starves-in-row-log", () => assert.equal(ledger.slots.size, 1));
 });

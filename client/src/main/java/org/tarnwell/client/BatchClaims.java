@@ -52,14 +52,16 @@ final class BatchClaims {
   /** Null in the log of a batch. */
   private final @Nullable RowFingerprints fingerprints;
 
-  private final String nonce =
-      HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits(), NONCE_DIGITS);
+  /** In the row log, this run's view of its batch's log, where it has the same nonce. */
+  private final @Nullable BatchClaims batchLog;
+
+  private final String nonce;
   private final Map<Integer, String> digestsByRowCount = new HashMap<>();
 
   /** By nonce, the unreleased claims that conflict with this run. */
   private final Map<String, Long> conflictingExpiries = new HashMap<>();
 
-  /** By nonce, the other unreleased claims of other runs; in the row log only with this digest. */
+  /** By nonce, the other unreleased claims of runs that have no row beyond this run's. */
   private final Map<String, Long> compatibleExpiries = new HashMap<>();
 
   /** By nonce, the unreleased claims of all runs. */
@@ -81,7 +83,8 @@ final class BatchClaims {
       int ownRowCount,
       IntFunction<String> hashFirstRows,
       String conflictMessage,
-      @Nullable RowFingerprints fingerprints) {
+      @Nullable RowFingerprints fingerprints,
+      @Nullable BatchClaims batchLog) {
     this.client = client;
     this.wallet = wallet;
     this.sender = sender;
@@ -90,6 +93,11 @@ final class BatchClaims {
     this.hashFirstRows = hashFirstRows;
     this.conflictMessage = conflictMessage;
     this.fingerprints = fingerprints;
+    this.batchLog = batchLog;
+    this.nonce =
+        batchLog != null
+            ? batchLog.nonce
+            : HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits(), NONCE_DIGITS);
   }
 
   /** Returns the log of a batch, in which runs with other rows conflict. */
@@ -107,18 +115,20 @@ final class BatchClaims {
         rows.size(),
         rowCount -> hashRows(rows.subList(0, rowCount)),
         "another run has started to pay this batch with other rows, so this one sends no more",
+        null,
         null);
   }
 
   /**
    * Returns the log of all batches of the wallet, in which runs conflict that have another
-   * batchUuid, and the recipient and amount of one of rows.
+   * batchUuid, and the recipient and amount of one of openRows, the rows that this run may still
+   * sign.
    */
-  BatchClaims createRowLog(UUID batchUuid, List<Payment> rows) {
-    RowFingerprints rowFingerprints = new RowFingerprints(rows);
+  BatchClaims createRowLog(UUID batchUuid, List<Payment> rows, List<Payment> openRows) {
+    RowFingerprints rowFingerprints = new RowFingerprints(openRows);
     String digest =
         hashText(batchUuid.toString()).substring(0, BATCH_DIGITS)
-            + hashText(rowFingerprints.joinFingerprints()).substring(0, BATCH_DIGITS);
+            + hashText(new RowFingerprints(rows).joinFingerprints()).substring(0, BATCH_DIGITS);
     return new BatchClaims(
         client,
         wallet,
@@ -127,7 +137,8 @@ final class BatchClaims {
         rowFingerprints.getCount(),
         _ -> digest,
         "a batch with another id has started to pay the recipient and amount of a row, so this one sends no more",
-        rowFingerprints);
+        rowFingerprints,
+        this);
   }
 
   /**
@@ -184,13 +195,25 @@ final class BatchClaims {
 
   /** Reads the log. Returns the chain height from which no signature of other rows can apply. */
   long readClaims() throws InterruptedException {
+    long deadlineNs = client.computeDeadlineNs();
     while (true) {
+      checkRowLogDeadline(deadlineNs);
       Optional<Answer.Outcome> outcome = findRecord(nextIndex);
       if (outcome.isEmpty()) {
         return conflictingExpiries.values().stream().mapToLong(Long::longValue).max().orElse(-1)
             + 1;
       }
       recordOutcome(outcome.get().proof());
+    }
+  }
+
+  /** Other batches can append to the row log faster than this run reads it, without an end. */
+  private void checkRowLogDeadline(long deadlineNs) {
+    if (fingerprints != null && System.nanoTime() - deadlineNs >= 0) {
+      throw new ClientException(
+          ProblemCode.TIMEOUT,
+          "timed out at index=%d of the wallet's row log, to which its other batches keep appending"
+              .formatted(nextIndex));
     }
   }
 
@@ -208,7 +231,9 @@ final class BatchClaims {
       storeFingerprints(fingerprints.listRecordMemos());
       hasStoredFingerprints = true;
     }
+    long deadlineNs = client.computeDeadlineNs();
     while (ownExpiry == null) {
+      checkRowLogDeadline(deadlineNs);
       if (appendRecord("claim", nonce)) {
         throw new ClientException(ProblemCode.CONFLICT, conflictMessage);
       }
@@ -231,7 +256,9 @@ final class BatchClaims {
   /** Call it only if no signature of this run can still apply. */
   void releaseClaim() throws InterruptedException {
     try {
+      long deadlineNs = client.computeDeadlineNs();
       while (ownExpiry != null) {
+        checkRowLogDeadline(deadlineNs);
         appendRecord("release", nonce);
       }
     } catch (ClientException _) {
@@ -249,8 +276,10 @@ final class BatchClaims {
 
   /** Call it only if the runs with these nonces can pay nothing more. */
   void releaseOtherClaims(List<String> nonces) throws InterruptedException {
+    long deadlineNs = client.computeDeadlineNs();
     for (String runNonce : nonces) {
       while (compatibleExpiries.containsKey(runNonce)) {
+        checkRowLogDeadline(deadlineNs);
         appendRecord("release", runNonce);
       }
     }
@@ -329,7 +358,8 @@ final class BatchClaims {
   private boolean recordOutcome(ResultProof outcome) throws InterruptedException {
     Matcher memo = MEMO.matcher(findMemo(outcome).orElse(""));
     // If this throws, nextIndex must still name the record.
-    boolean isConflict = memo.matches() && isConflictingClaim(memo);
+    boolean isConflict =
+        memo.matches() && isConflictingClaim(memo, outcome.header().getHeader().chainHeight());
     int index = nextIndex++;
     firstTimeMillis = Math.min(firstTimeMillis, outcome.header().getHeader().timeMillis());
     ledgerChainHeight = Math.max(ledgerChainHeight, outcome.header().getHeader().chainHeight());
@@ -354,13 +384,16 @@ final class BatchClaims {
       compatibleExpiries.remove(runNonce);
     } else if (isConflict) {
       conflictingExpiries.merge(runNonce, expiry, Math::max);
-    } else if (fingerprints == null || computeDigest(ownRowCount).equals(memo.group(4))) {
+    } else if (batchLog == null
+        || batchLog.compatibleExpiries.containsKey(runNonce)
+        || computeDigest(ownRowCount).equals(memo.group(4))) {
       compatibleExpiries.put(runNonce, expiry);
     }
     return isConflict;
   }
 
-  private boolean isConflictingClaim(Matcher memo) throws InterruptedException {
+  private boolean isConflictingClaim(Matcher memo, long commitChainHeight)
+      throws InterruptedException {
     if (!memo.group(1).equals("claim")) {
       return false;
     }
@@ -372,13 +405,17 @@ final class BatchClaims {
     if (memo.group(4).regionMatches(0, computeDigest(ownRowCount), 0, BATCH_DIGITS)) {
       return false;
     }
+    if (count > RowFingerprints.MAX_STORED_COUNT) {
+      // That run has compared its rows with each claim that was in force when it committed its own.
+      OpenClaim ownClaim = openClaims.get(nonce);
+      return ownClaim == null || ownClaim.expiry < commitChainHeight;
+    }
     List<UUID> ids =
         IntStream.range(0, RowFingerprints.countRecords(count))
             .mapToObj(index -> RowFingerprints.deriveRecordId(memo.group(2), index))
             .toList();
     // A fingerprint that cannot be read may be that of any row.
-    return count > RowFingerprints.MAX_STORED_COUNT
-        || own.hasSharedFingerprint(Objects.requireNonNullElse(memo.group(6), ""))
+    return own.hasSharedFingerprint(Objects.requireNonNullElse(memo.group(6), ""))
         || findOutcomes(ids).stream()
             .map(outcome -> outcome.flatMap(found -> findMemo(found.proof())))
             .anyMatch(text -> text.map(own::hasSharedFingerprint).orElse(true));

@@ -204,7 +204,9 @@ final class BatchSender {
   }
 
   private BatchClaims openRowLog() throws InterruptedException {
-    BatchClaims log = claims.createRowLog(batchUuid, payments);
+    BatchClaims log =
+        claims.createRowLog(
+            batchUuid, payments, listOpenRowIndexes().mapToObj(payments::get).toList());
     log.readRecentRecords(startChainHeight);
     return log;
   }

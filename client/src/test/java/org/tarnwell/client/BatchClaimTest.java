@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
@@ -160,6 +162,75 @@ class BatchClaimTest extends NetworkFixture {
     assertThat(sendOtherBatch("April", BONUS, rows[0]).join())
         .extracting(RequestResult::status)
         .containsOnly(Status.COMPLETED);
+  }
+
+  @Test
+  void repeatClaimsOnlyItsUnpaidRows() {
+    sendRows(createRows(1, 17)).join();
+    network.receivedCalls.clear();
+    interruptRun(createRows(1, 18));
+    assertThat(
+            listSubmissions()
+                .filter(signed -> !isRow(signed))
+                .map(signed -> signed.request().id())
+                .distinct())
+        .hasSize(2);
+    assertThatThrownBy(sendOtherBatch("April", createRows(18, 1))::join)
+        .hasMessageContaining("another id");
+  }
+
+  @Test
+  void batchThatIsFinishedWithAnAppendedRowReleasesTheClaimOfAnInterruptedRun() {
+    interruptRun(SALARY);
+    sendRows(SALARY, BONUS).join();
+    assertThat(sendNextSalary().join().getFirst().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  private void saveRecord(UUID id, String memo) {
+    Action action = new Action.Transfer(wallet.getAddress(), Long.MAX_VALUE, 0, memo);
+    Request request = new Request(wallet.getAddress(), id, source.chainHeight + 30, action);
+    source.saveOutcome(id, new Result.Rejection(request, Reason.INSUFFICIENT_FUNDS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 31})
+  void claimWithoutFingerprintsStopsARunOnlyAfterItsClaimHasExpired(int elapsedBlocks) {
+    UUID recordId =
+        RequestIds.deriveId(RequestIds.deriveId(BatchIds.BATCH_NAMESPACE, "rows"), "claim:1");
+    CompletableFuture<?> run =
+        wallet.sendBatch(
+            "March",
+            List.of(SALARY, new Payment(RECIPIENT, 7, "")),
+            (_, _) -> {
+              if (listRowSubmissions().map(signed -> signed.request().id()).distinct().count()
+                  == 1) {
+                source.chainHeight += elapsedBlocks;
+                client.getChain().getRoute(0).join();
+                saveRecord(
+                    recordId, "claim %s 65537 %s 0 ".formatted("0".repeat(12), "0".repeat(64)));
+              }
+            });
+    if (elapsedBlocks == 30) {
+      run.join();
+      assertThat(getSpentAmount()).isEqualTo(6 + 8);
+    } else {
+      assertFailsWith(run, ProblemCode.CONFLICT);
+    }
+  }
+
+  @Test
+  void runThatLosesEveryIndexOfTheRowLogEndsAtItsTimeout() {
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(3)));
+    network.behaviors.put(
+        0,
+        call -> {
+          if (call.call() instanceof Call.Submit submit) {
+            saveRecord(submit.request().request().id(), "other");
+          }
+          return network.answerByRole(0, call);
+        });
+    assertFailsWith(sendRows(SALARY), ProblemCode.TIMEOUT);
+    assertThat(listRowSubmissions()).isEmpty();
   }
 
   @Test
