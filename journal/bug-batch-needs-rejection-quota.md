@@ -9,6 +9,7 @@ The sixth, on the command line, ended with `RATIONED` and exit code 4. A plain p
 
 **Cause.** A run stores its two claims and two releases as rejections. Once the shared [quota](rations.md) is used up, a funded wallet has 16 per 63 blocks. By the code, each unlocked tab of the web wallet is a run, and the signing key's key changes share those 16.
 A run of over 4 distinct rows also stores [one rejection per 16 of them](bug-j1-concurrent-batch-row.md) before its claims. By arithmetic, one of over 224 then sends nothing until the flood ends.
+Only unpaid rows count. Also by arithmetic, nine runs of 65,000 that are each interrupted before they pay have the effect of a flood.
 
 **Not fixed.** No fix was built, because each option risks more than the delay:
 

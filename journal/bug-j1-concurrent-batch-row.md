@@ -47,7 +47,7 @@ One batch of each pair completed. After a command of 8,000 rows was killed, unre
 | 10,000 distinct rows | 16.5, 10.3 → 14.7, 9.3 | 22.5 → 17.8 | 23.0 → 29.3 |
 
 - A wallet finishes only a few batches a second. A program with many small ones should merge them, or send single payments.
-- A run stores four rejections instead of two, and one per 16 distinct rows if it has over 4. Each transfer restores one, but [a flood](bug-batch-needs-rejection-quota.md) stops large batches.
+- A run stores four rejections instead of two, and one per 16 distinct unpaid rows if it has over 4. Each transfer restores one, but [a flood](bug-batch-needs-rejection-quota.md) stops large batches.
 - A batch that shares a row with an unfinished one is refused for up to 30 blocks, even with a confirmation. One of over 65,536 distinct rows stores no fingerprints, and counts as sharing every row.
 - An intended equal payment during a run leaves that recipient's rows `unknown` until a confirmed repeat.
 - One linearizable read per 256 rows, and the verification of the run's own entries.
