@@ -49,4 +49,5 @@ Batches take about 1.6 times as long, for the reads and commits that detect a co
 | `liquidity release --id` without `--ledger` | The operator's former ledgers commit | [Handovers](bug-liquidity-repeat-after-handover.md) |
 | A rotation to an existing key | The wallet's whole history is read | [Rotations back](bug-gap-blocks-rotation-to-existing-key.md) |
 | A batch that shares a row with an unfinished one; it is refused | That one ends, or 30 blocks pass | [J1](bug-j1-concurrent-batch-row.md) |
+| A slow client's batch; it times out | Faster batches of its wallet pause | [Row log](bug-slow-client-starves-in-row-log.md) |
 | A batch of over 224 distinct rows, during a flood of rejections | The flood ends | [J1](bug-j1-concurrent-batch-row.md) |
