@@ -146,6 +146,13 @@ final class Database implements AutoCloseable {
           marker.upgradeVersion();
         }
       }
+      if (mode == Mode.DAMAGED && families.size() > 2) {
+        // Reads would miss the rows that are not converted yet.
+        throw new CorruptStoreException(
+            directory,
+            "its conversion to format 3 was interrupted; a start with it as data/store resumes that",
+            null);
+      }
       boolean checksFiles = hasPointerFamily && mode != Mode.DAMAGED;
       batchCounter = checksFiles ? new BatchCounter(directory, rocks, families) : null;
       archive = new ArchiveFiles(directory, checksFiles ? readFileSizes() : Map.of());

@@ -8,8 +8,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -135,6 +139,35 @@ class QuarantinedStoreTest {
       assertThat(store.scanRange(STATE_KEY, createKey(2), 10))
           .map(row -> row.value().getArray())
           .containsExactly(createValue(3), createValue(1), createValue(2));
+    }
+  }
+
+  @Test
+  void storeWhoseConversionWasInterruptedCountsAsIncompleteUntilItIsResumed()
+      throws IOException, RocksDBException {
+    Path old = createOldStore(3);
+    List<ColumnFamilyHandle> families = new ArrayList<>();
+    try (DBOptions options = new DBOptions().setCreateMissingColumnFamilies(true);
+        RocksDB _ =
+            RocksDB.open(
+                options,
+                old.toString(),
+                Stream.of("default", "archive", "pointers")
+                    .map(name -> new ColumnFamilyDescriptor(name.getBytes(ISO_8859_1)))
+                    .toList(),
+                families);
+        SyncMarker marker = new SyncMarker(old)) {
+      families.forEach(ColumnFamilyHandle::close);
+      marker.upgradeVersion();
+    }
+    try (QuarantinedStore store = new QuarantinedStore(old)) {
+      assertThat(store.mayHaveLostWrite(createKey(1))).isTrue();
+    }
+
+    Database.openWritable(old, ResourceLimits.DEFAULTS).close();
+    try (QuarantinedStore store = new QuarantinedStore(old)) {
+      assertThat(store.mayHaveLostWrite(createKey(1))).isFalse();
+      assertThat(store.getValue(createKey(1))).isEqualTo(createValue(2));
     }
   }
 
