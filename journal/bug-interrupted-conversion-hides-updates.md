@@ -10,6 +10,7 @@
 
 **Fix.** A replaced store that still has the old column family counts as unreadable, so a recovery waits. Reading both places was not built: it is a third layout for every read and scan.
 
-**Cost.** That wait, until an administrator acts.
+**Cost.** [That wait](bug-half-converted-store-stalls-recovery.md). In the tester's script the chain now waits, and no payment is voided.
+With the restored stores renamed to `store-corrupt-1` and the replaced ones back as `data/store`, the conversions resumed and the payment was there (one run).
 
 **Test.** `QuarantinedStoreTest.storeWhoseConversionWasInterruptedCountsAsIncompleteUntilItIsResumed` failed before the fix.

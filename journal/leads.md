@@ -62,3 +62,9 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 - 16 MiB recovery answers from several nodes at once.
 - Several simultaneous vacancies among members that operate 8 ledgers.
 - A real `EIO` in a replaced store's log.
+- A repeated `liquidity release --id` may look in the wrong former wallet after the account key was rotated on a later ledger, and then apply twice. It may also exit with 1 once the operator has won a second ledger.
+- An unreadable store that a restore by 0.3.0 has nested may make an upgraded chain wait.
+- The web wallet's stored batch pays a row that was removed from a file of the same name on the command line (seen once, without a control).
+- A channel comparison with quorums of 5 and 7, and its traffic among 400 ledgers. One restart of a source took 32 s instead of 11 to 16 s, on an overloaded machine.
+- Announcements of blocks above 1 MiB to a peer with the lower frame limit.
+- Snapshots above 128 MiB.

@@ -2,6 +2,7 @@ package org.tarnwell.server.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -142,9 +143,8 @@ class QuarantinedStoreTest {
     }
   }
 
-  @Test
-  void storeWhoseConversionWasInterruptedCountsAsIncompleteUntilItIsResumed()
-      throws IOException, RocksDBException {
+  /** Returns an old store after the first steps of its conversion, which have moved no row. */
+  private Path createHalfConvertedStore() throws IOException, RocksDBException {
     Path old = createOldStore(3);
     List<ColumnFamilyHandle> families = new ArrayList<>();
     try (DBOptions options = new DBOptions().setCreateMissingColumnFamilies(true);
@@ -160,6 +160,23 @@ class QuarantinedStoreTest {
       families.forEach(ColumnFamilyHandle::close);
       marker.upgradeVersion();
     }
+    return old;
+  }
+
+  @Test
+  void readsTheRowsOfAHalfConvertedStore() throws IOException, RocksDBException {
+    try (QuarantinedStore store = new QuarantinedStore(createHalfConvertedStore())) {
+      byte[] value = store.getValue(createKey(1));
+      expectFailure(
+          "half-converted-store-stalls-recovery",
+          () -> assertThat(value).isEqualTo(createValue(2)));
+    }
+  }
+
+  @Test
+  void storeWhoseConversionWasInterruptedCountsAsIncompleteUntilItIsResumed()
+      throws IOException, RocksDBException {
+    Path old = createHalfConvertedStore();
     try (QuarantinedStore store = new QuarantinedStore(old)) {
       assertThat(store.mayHaveLostWrite(createKey(1))).isTrue();
     }
