@@ -1,5 +1,7 @@
 # One address kept the nodes' transactions off the chain
 
+**Status:** fixed.
+
 **Found by** an independent tester of load. With 4,000 connections that repeat `HEAD /app.js`, a payout waited 10 blocks, a route read took up to 17 s, and an honest stake
 was forfeited. At a node, the same flood of `/metrics` delayed another address's payment by up to 2.1 s.
 

@@ -1,5 +1,7 @@
 # A chain restored from its pre-upgrade backup signed a second branch
 
+**Status:** fixed.
+
 **Found by** an independent tester of the operator's tools. With the nodes down, a chain restored from a backup of release 0.1.0 data
 was ready at once and signed other blocks at published heights. A paid withdrawal vanished.
 

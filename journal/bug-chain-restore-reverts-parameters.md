@@ -1,5 +1,7 @@
 # A restore of the chain reinstated a revoked auditor
 
+**Status:** fixed.
+
 **Found by** an independent tester of the operator's tools. After an auditor was removed and `silence_blocks` raised, a restore of an older
 backup on another host published the old values again.
 

@@ -1,5 +1,7 @@
 # After `chown -R` the chain waited for a dead node
 
+**Status:** fixed.
+
 **Found by** a reviewer of the code, and shown by an independent tester of the operator's tools: the chain took its own data for a copy, and signed nothing while one node was down.
 
 **Cause.** It recognized its store by inode numbers and a change time, which `chown` and `chmod` update.

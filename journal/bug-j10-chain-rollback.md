@@ -1,5 +1,7 @@
 # A chain on a rolled-back disk signed a second branch
 
+**Status:** fixed.
+
 **Found by** the chain's developers, as a known limit (chain-recovery.md). Reproduced on real processes: stop the network, write
 older content into the store's files, and start the chain before the nodes. It signed other blocks at published heights. It did the same
 with 4 of 6 nodes up, when only the other two held the newer blocks.

@@ -1,5 +1,7 @@
 # A wrong clock at the chain's start, and a suspend of its host, shifted every ledger's time
 
+**Status:** fixed.
+
 **Found by** the developers as a known limit, and by a reviewer of the code. Both repeated on real processes under libfaketime.
 A chain that started 50 minutes ahead stamped its blocks so. After an emulated suspend of 8 hours (the wall clock and `/proc/uptime` advance, the monotonic clock does not) block time was 8 hours behind.
 

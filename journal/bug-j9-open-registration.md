@@ -1,5 +1,7 @@
 # Anyone could register operators and capture a quorum
 
+**Status:** fixed.
+
 **Found by** the developers, as a known limit: about 8 burned stakes draw a quorum with a majority of one's own operators, which takes its vault and the pool.
 On real processes an outsider with funds joined through `operator join`; the capture itself was not run again.
 

@@ -1,5 +1,7 @@
 # A backlog of withdrawals kept a node's freezes off the chain
 
+**Status:** fixed.
+
 **Found by** an independent tester of recorded histories. With 250 unpaid withdrawals on each ledger and 50 ms to the chain, ledgers that lost two members stayed stalled,
 payments were refunded for lack of headroom, and two ledgers got hardly any payouts.
 

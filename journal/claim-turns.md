@@ -9,7 +9,7 @@
 | Rank r lands from B + 1 + r for every window | A window that closes at once loses its one-transaction takeover, or its first crashed winner costs two blocks |
 | `closedAt` is the first block that can hold a claim | Chosen |
 
-`closedAt` is the block itself when complete reports close the window, because rank 0 can predict the outcome, and B + 1 otherwise. `TakeoverTest.costsOneBlockPerCrashedWinner` checks both with up to four crashed winners. The mempool also keeps only the lowest queued rank, so congestion never ends a turn, and a member that submits the complete reports ahead of the winner's claim gains nothing.
+`closedAt` is the block itself when complete reports close the window, because rank 0 can predict the outcome, and B + 1 otherwise. `VacancyTest.costsOneBlockPerCrashedWinner` checks both with up to four crashed winners. The mempool also keeps only the lowest queued rank, so congestion never ends a turn, and a member that submits the complete reports ahead of the winner's claim gains nothing.
 
 **Prediction.** A node must compute the chain's result from public records alone. Two inputs were private to the chain:
 
