@@ -1,6 +1,6 @@
 # Damage in a replaced store hid a deposit of a discarded branch
 
-**Status:** fixed.
+**Status:** open for a store in which no discarded block is readable. The rest is fixed.
 
 **Found by** a developer, who read `DiscardedBranches` for damaged stores. It was shown in the simulator only.
 
@@ -13,3 +13,6 @@
 **Cost.** An unreadable block of a discarded branch makes that store's ledgers wait even if it held no deposit. A store in which no block of that branch is readable still looks like one of the live branch.
 
 **Test.** `LongerReplacedStoreTest.damageDoesNotHideADiscardedDeposit`, which failed for both kinds of damage.
+
+**Expected failure.** In `LongerReplacedStoreTest.damageOfEveryDiscardedBlockDoesNotHideADeposit`, the tip, every block and the row of the vault event are unreadable, and the node truncates no log.
+The test checks the detection, not the balances. No fix was built. Treating every such store as discarded would also hide the updates of damaged stores of the live branch.

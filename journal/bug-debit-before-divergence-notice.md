@@ -1,6 +1,6 @@
 # A debit on a diverged channel was lost if the source had no notice yet
 
-**Status:** fixed.
+**Status:** open for the cases under "Not covered". The first case found is fixed.
 
 **Found by** the developer of [the first fix](bug-voided-message-swallows-payments.md) that closed such a channel, in the simulator. An independent tester showed it with a restarted node.
 
@@ -25,3 +25,6 @@
 
 **Test.** `DivergedChannelTest`: `debitBeforeTheFirstNoticeIsCreditedOrRefunded`, `restartedNodesDebitNothingWithoutAnswers` and `escalationFromBeforeTheFreezeIsNotDebited`.
 On real processes, with the source's members restarted and the destination paused, a payment of 100 took the payer from 10,000 to 9,899 and credited nothing. With the fix no balance changes.
+
+**Expected failures.** `debitToAMajorityOfLegacyMembersIsCreditedOrRefunded` and `forwardedDebitIsCreditedOrRefunded`, in the same class, lose a payment of 100 in the simulator.
+In the second, a member forwards the debit as an escalation. A leader that is dishonest or runs 0.3.0 has no test. No fix of these cases was built.

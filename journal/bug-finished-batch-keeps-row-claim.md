@@ -1,6 +1,6 @@
 # A batch that was finished with an appended row counted as unfinished
 
-**Status:** fixed.
+**Status:** open for a run that was interrupted between its two claims. The rest is fixed.
 
 **Found by** an independent tester of [the row log](bug-j1-concurrent-batch-row.md), which caused it.
 
@@ -14,3 +14,5 @@ A run that was interrupted between its two claims has shown no rows there, so it
 **Tests.** `BatchClaimTest.batchThatIsFinishedWithAnAppendedRowReleasesTheClaimOfAnInterruptedRun`, and its counterpart in `batches.test.ts`. "An appended row needs no wait" there now counts 7 records instead of 6.
 
 **Cost.** One more rejection per such run.
+
+**Expected failure.** "a finished batch releases the claim of a run that was interrupted between its two claims" in `batches.test.ts`. The other batch is accepted after 31 blocks. No fix was built, and the Java SDK has no such test.

@@ -1,6 +1,6 @@
 # After a change of ledger, a liquidity id applies twice or its repeat fails
 
-**Status:** fixed.
+**Status:** fixed for committed requests. Open, by the source, for a release that is in flight on a former ledger.
 
 ## How it showed
 
@@ -26,6 +26,7 @@ If a lookup fails, the command sends nothing and asks for `--ledger`.
 It needs `--ledger` while a former ledger cannot commit, or once the operator's wallet there has another signing key.
 
 The lookup finds committed outcomes of the node's key and the given key. It does not see a request that is still in flight on a former ledger, which is possible until that request expires.
+A repeat could then apply on both ledgers. That case was not reproduced, and has no test and so no row in the README.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # An operator that raises `failover_timeout_ms` keeps losing the lead of its idle ledger
 
-**Status:** fixed.
+**Status:** fixed for a raised timeout, and open for a lowered one.
 
 ## How it showed
 
@@ -27,3 +27,5 @@ The idle phase of `tarnwell-lab offline` sends about twice as many messages.
 ## Test
 
 `MixedTimeoutTest.operatorWithARaisedTimeoutKeepsTheLeadOfItsIdleLedger`, with timeouts from 2,500 to 60,000 ms.
+
+`MixedTimeoutTest.membersWithALoweredTimeoutSuspectNoIdleLeader` is expected to fail: members with 300 ms suspect an idle leader that keeps the default. No fix was built.

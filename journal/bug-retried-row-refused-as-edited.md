@@ -1,6 +1,6 @@
 # A row that was refunded and then paid counted as edited while its recipient's ledger was down
 
-**Status:** fixed.
+**Status:** open for one race with a concurrent run. The rest is fixed.
 
 **Found by** an independent tester of the clients.
 
@@ -12,6 +12,7 @@
 
 **Tests.** `BatchEditTest.refundedAttemptIsNoEditWhileTheRecipientsLedgerIsSilent`, and "a refunded attempt is no edit while the recipient's ledger is silent" in `sdk-typescript/test/batches.test.ts`, failed before the fix.
 
-**Not tried.** By the source, the refusal remains if the refund and a concurrent run's retry both come after this run's read of the history, and before its last read of the slots.
+**Open.** The refusal remains if the refund and a concurrent run's retry both come after this run's read of the history, and before its last read of the slots. A repeat is not refused.
+"a refund and a retry after the read of the history are no edit" in `batches.test.ts` is expected to fail. No fix was built, and the Java SDK has no such test.
 
 **Cost.** None.

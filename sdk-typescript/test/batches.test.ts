@@ -1022,3 +1022,54 @@ test("a batch is paid while faster batches take every index of the row log", asy
     .catch((error) => assert.ok(error instanceof TimeoutError));
   await expectFailure("slow-client-starves-in-row-log", () => assert.equal(ledger.slots.size, 1));
 });
+
+test("a finished batch releases the claim of a run that was interrupted between its two claims", async () => {
+  const ledger = new MemoryLedger();
+  const context = ledger.createContext();
+  const { submitOnce } = context.sender;
+  context.sender.submitOnce = (submission, signal) =>
+    ledger.claims.size === 0
+      ? submitOnce(submission, signal)
+      : Promise.reject(new Error("no answer"));
+  const batch = { id: batchId, rows: [{ ...SALARY, to: recipient }] };
+  await assert.rejects(new BatchPayer(context, batch, {}).sendRows(), /no answer/);
+  assert.deepEqual([...ledger.claims.keys()], [vectors.claim.row_log_id]);
+  await ledger.createPayer([SALARY, BONUS]).sendRows();
+  assert.equal(ledger.slots.size, 2);
+  const reviewOtherBatch = () => createPayerWithId(ledger, "other").reviewRows();
+  await expectFailure("finished-batch-keeps-row-claim", () =>
+    assert.doesNotReject(reviewOtherBatch, BatchInUseError),
+  );
+  ledger.chainHeight += 31n;
+  await reviewOtherBatch();
+});
+
+test("a refund and a retry after the read of the history are no edit", async () => {
+  const statuses: Status[] = ["refunded"];
+  const ledger = new MemoryLedger(async () => statuses.pop() ?? "completed");
+  const [refunded] = await ledger.createPayer([SALARY]).sendRows();
+  const context = ledger.createContext();
+  const { findResult } = context.outcomes;
+  context.outcomes.findResult = async (id, bound, signal) => {
+    const saved = await findResult(id, bound, signal);
+    return saved && { ...saved, result: { id, status: "unknown", cause: new TimeoutError("") } };
+  };
+  const { readStatement } = context.wallet;
+  context.wallet.readStatement = async function* (options) {
+    yield* readStatement(options);
+    if (ledger.slots.size > 1) return;
+    ledger.outsideDebits.push({ type: "refund", id: refunded?.id, sequence: 1n } as WalletEntry);
+    await ledger.createPayer([SALARY]).sendRows();
+  };
+  const rows = [
+    { ...SALARY, to: recipient },
+    { ...BONUS, to: otherRecipient },
+  ];
+  const reviewRows = () => new BatchPayer(context, { id: batchId, rows }, {}).reviewRows();
+  const isEdit = ({ cause }: InvalidRowError) => cause instanceof ChangedRowError;
+  await expectFailure("retried-row-refused-as-edited", () =>
+    assert.doesNotReject(reviewRows, isEdit),
+  );
+  assert.equal(ledger.slots.size, 2);
+  await reviewRows();
+});

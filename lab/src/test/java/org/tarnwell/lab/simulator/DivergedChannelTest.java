@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.Set;
@@ -406,6 +407,56 @@ class DivergedChannelTest {
     boolean isAtomic = getBalance(0) == payerBalance || getBalance(4) == payeeBalance + 100;
 
     assertThat(isAtomic).isTrue();
+  }
+
+  /** The answers are dropped while the members run 0.3.0, which sends none. */
+  @Test
+  void debitToAMajorityOfLegacyMembersIsCreditedOrRefunded() {
+    List<DiskImage> images = captureDisks();
+    completePayment(0, 4);
+    scenario.world.getNodes().forEach(node -> node.setLegacyPeers(Set.of(5, 6, 7)));
+    dropAnswers();
+    voidUpdatesAfter(images);
+    long payerBalance = getBalance(0);
+    long payeeBalance = getBalance(4);
+    submitTransfer(0, 4, 100);
+    scenario.simulation.runBlocks(1);
+    scenario.world.getNodes().forEach(node -> node.setLegacyPeers(Set.of()));
+    scenario.world.getNetwork().getDropFilters().clear();
+
+    expectLostDebit(payerBalance, payeeBalance);
+  }
+
+  /** A member that is dishonest or runs 0.3.0 forwards an escalation that others defer. */
+  @Test
+  void forwardedDebitIsCreditedOrRefunded() {
+    List<DiskImage> images = captureDisks();
+    completePayment(0, 4);
+    voidUpdatesAfter(images);
+    long payerBalance = getBalance(0);
+    long payeeBalance = getBalance(4);
+    int leader = awaitLeader(0);
+    int member =
+        scenario.getEpoch().listMembers().stream()
+            .filter(node -> node != leader)
+            .findFirst()
+            .orElseThrow();
+    scenario.injectMessage(
+        member, leader, new PeerMessage.Forward(0, List.of(signTransfer(0, 4, 100)), List.of()));
+
+    expectLostDebit(payerBalance, payeeBalance);
+  }
+
+  private void expectLostDebit(long payerBalance, long payeeBalance) {
+    scenario.simulation.runBlocks(10);
+    long debitedAmount = payerBalance - getBalance(0);
+    long creditedAmount = getBalance(4) - payeeBalance;
+    expectFailure(
+        "debit-before-divergence-notice",
+        () ->
+            assertThat(debitedAmount < 100 || creditedAmount == 100)
+                .as("debitedAmount=%d creditedAmount=%d", debitedAmount, creditedAmount)
+                .isTrue());
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.tarnwell.lab.simulator;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.function.Supplier;
@@ -121,6 +122,31 @@ class LongerReplacedStoreTest {
     live.simulation.runBlocks(23);
 
     assertThat(events).contains("discarded_branch");
+  }
+
+  /** As above, but damage hides the tip, the deposit's row and every block. */
+  @Test
+  void damageOfEveryDiscardedBlockDoesNotHideADeposit() {
+    longer.freezeLedger(1);
+
+    restartWithStore(
+        () -> {
+          SimulatedDisk store = createDiscardedStore();
+          store
+              .scanRange(Table.BLOCK.createKey(0), Table.BLOCK.createKey(2), Integer.MAX_VALUE)
+              .forEach(
+                  row -> {
+                    store.deleteKey(row.key().getArray());
+                    store.getDamagedKeys().add(row.key());
+                  });
+          store.getDamagedKeys().add(Bytes.wrapArray(Table.VAULT_EVENTS.createKey(0, 7)));
+          return store;
+        });
+    live.simulation.runBlocks(23);
+
+    expectFailure(
+        "damage-hides-discarded-deposit",
+        () -> assertThat(events).containsAnyOf("discarded_branch", "branch_undecided"));
   }
 
   private int getSeatCount() {

@@ -1,8 +1,10 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.runtime.Topology;
@@ -22,5 +24,24 @@ class MixedTimeoutTest {
     scenario.simulation.runBlocks(20);
 
     assertThat(events).doesNotContain("suspicion", "leader_change", "yield");
+  }
+
+  @Test
+  void membersWithALoweredTimeoutSuspectNoIdleLeader() {
+    Scenario scenario =
+        new Scenario(
+            Topology.createTopology(3),
+            1,
+            world ->
+                world.getNodes().stream()
+                    .skip(1)
+                    .forEach(node -> node.setFailoverTimeout(300_000)));
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+
+    scenario.simulation.runBlocks(20);
+
+    expectFailure(
+        "raised-failover-timeout-flaps",
+        () -> assertThat(events).doesNotContain("suspicion", "leader_change", "yield"));
   }
 }
