@@ -46,6 +46,7 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | `DiscardedBranches` with a replaced store of another network | In the simulator, with a shorter and a longer one, beside intact members. The node logged `discarded_branch`, started at once and kept its ledger. A recovery without intact members was not tried. A damaged store [was a bug](bug-damage-hides-discarded-deposit.md). |
 | A resigned or convicted node is the only holder of a restored chain's blocks | A running node without a stake or seat, which the chain treats alike, supplied them: `ChainRecoveryTest.runningNodeWithoutAStakeOrSeatSuppliesTheLostBlocks`. By the code, the chain does not wait for a stopped one, as for [a later newcomer](bug-skipped-node-holds-last-blocks.md); that was not run. |
 | `audit` exits with 1 after one timeout of the chain | It passed a pause of 3 s. In a longer one it exited with 1 after about 6 s, named the chain's timeout and printed no verdict. That answer is true, and the command can be repeated. Not changed. |
+| The web wallet's stored batch pays a row that was removed from a file of the same name, paid on the command line | It does, and that breaks no promise. Two rows were confirmed offline, the command line paid a file with only the first, and unlocking paid the second; each was paid once. Without the command line's run, unlocking paid both. With the first row's amount edited too, the stored batch stopped and paid nothing. A confirmed batch continues after a reload, a run may add rows, and the locked page says that paying continues. That page cannot cancel one batch. Not changed; docs/web.md now states the case. |
 
 ## Only read
 
@@ -62,9 +63,8 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 - 16 MiB recovery answers from several nodes at once.
 - Several simultaneous vacancies among members that operate 8 ledgers.
 - A real `EIO` in a replaced store's log.
-- A repeated `liquidity release --id` may look in the wrong former wallet after the account key was rotated on a later ledger, and then apply twice. It may also exit with 1 once the operator has won a second ledger.
+- A repeated `liquidity release --id` may exit with 1 once the operator has won a second ledger.
 - An unreadable store that a restore by 0.3.0 has nested may make an upgraded chain wait.
-- The web wallet's stored batch pays a row that was removed from a file of the same name on the command line (seen once, without a control).
 - A channel comparison with quorums of 5 and 7, and its traffic among 400 ledgers. One restart of a source took 32 s instead of 11 to 16 s, on an overloaded machine.
 - Announcements of blocks above 1 MiB to a peer with the lower frame limit.
 - Snapshots above 128 MiB.

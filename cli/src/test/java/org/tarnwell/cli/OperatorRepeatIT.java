@@ -156,6 +156,48 @@ class OperatorRepeatIT {
     }
   }
 
+  @Test
+  void releaseIdAppliesOnceAfterAKeyRotationOnALaterLedger(@TempDir Path parent) throws Exception {
+    try (TestCluster rejoined = startLargerCluster(parent)) {
+      Path accountKey =
+          rejoined.processes.getNode(1).getFiles().getKeyFile().resolveSibling("account.key");
+      Path rotatedKey = parent.resolve("rotated.key");
+      Object[] options = {"--amount", 700, "--id", new UUID(3, 1)};
+      runOperator(rejoined, 1, "separate-key", "--account-key", accountKey).requireSuccess();
+      runOperator(rejoined, 1, "liquidity add", options).requireSuccess();
+      runOperator(rejoined, 1, "liquidity release", options).requireSuccess();
+      runOperator(rejoined, 1, "resign").requireSuccess();
+      runOperator(rejoined, 1, "join", "--liquidity", 5_000_000, "--quorum-size", 3)
+          .requireSuccess();
+      runOperator(rejoined, 1, "liquidity release", "--amount", 30).requireSuccess();
+      // Before the rotation, the repeat finds the outcome on ledger 1.
+      runOperator(rejoined, 1, "liquidity release", options).requireSuccess();
+      rejoined
+          .runWallet("rotate-key", accountKey, "--ledger", 5, "--output", rotatedKey)
+          .requireSuccess();
+      // With the ledger and the key of the first run, the repeat still finds it.
+      runOperator(rejoined, 1, "liquidity release --ledger 1", options).requireSuccess();
+      assertThat(rejoined.runWallet("balance", accountKey, "--ledger", 1).getString("balance"))
+          .isEqualTo("700");
+      assertThat(rejoined.getBalance(rotatedKey)).isEqualTo("30");
+
+      // Both the first outcome and a refusal are correct, so the exit code is not checked.
+      runOperator(
+          rejoined,
+          1,
+          "liquidity release",
+          "--amount",
+          700,
+          "--id",
+          new UUID(3, 1),
+          "--account-key",
+          rotatedKey);
+
+      String balance = rejoined.getBalance(rotatedKey);
+      expectFailure("liquidity-repeat-after-rotation", () -> assertThat(balance).isEqualTo("30"));
+    }
+  }
+
   /** A ledger stores at most 32,768 rejections at once, so a file of more such rows cannot end. */
   @Test
   void successorSkipsAnImportedRowWithoutARejection(@TempDir Path parent) throws Exception {
