@@ -2,6 +2,8 @@
 
 **Status:** fixed for the two fraud workloads, whose attack had a defect. The others showed no defect of the product beyond [J25](bug-j25-backlog-beyond-capacity.md).
 
+At load averages of 180 to 250 on 32 cores, `WorkloadIT` still fails: the set-up of its shards ends after their start time, or transfers miss the deadline while single syncs take 2 s, at blocks of 1 s.
+
 **Found by** the developers' [runs on small hosts](node-jvm.md), which kept no logs. A full test run at a load average of 90 also failed `WorkloadIT.deposesForgerDespiteWithheldReveal`, with no takeover at all.
 
 All four tests passed once under `taskset` with two cores of a busy 32-core machine, so the cores were reduced further.

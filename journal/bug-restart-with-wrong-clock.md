@@ -31,4 +31,5 @@ the lead back, and stamped times that the members refused as stale.
 
 ## Cost
 
-One more message delay per update at such a member, until the next block.
+One more message delay per update at such a member, until the next block. It sends no prevote in time, so an isolated payment also waits for the leader's unanimity timeout, which reaches 1 s on an overloaded machine.
+The tester's script gives each payment 1 s, and so failed in 2 of 15 runs at load averages of 140 to 250 on 32 cores. In the one whose logs were kept, every attempt logged `unanimity_timeout` while the ledgers were `serving`.

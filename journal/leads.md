@@ -58,6 +58,11 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | TLS certificates cannot be reissued (J45) | The authority lasts 10 years, and a host's certificate may be replaced by a public one. No promise covers it, nor Safari. |
 | An audit without a key skips the check between ledgers if a ledger opens between two readings | By `Auditor.auditTotals` it does, and passes. A wrong verdict also needs value that was really created or destroyed, which the next audit reports. Not run, and not changed. |
 
+## Seen in the simulator, and not settled
+
+Seed 9100947 fails `NewcomersGetTheWholeHistory`. By its trace, a handover to a pending epoch has committed, and the members have then frozen the old one. The final check runs before the next block, and asks the leaving member, which answers `unavailable`.
+That looks like the checker's timing, since the ledger had just served a payment. It was not run on real processes, and the checker has no exemption for it.
+
 ## Not tried
 
 - 16 MiB recovery answers from several nodes at once.
