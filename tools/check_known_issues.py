@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks that the README's known issues and the tests that are expected to fail name the same bugs."""
+"""Checks that docs/known-issues.md and the tests that are expected to fail name the same bugs."""
 
 import re
 import sys
@@ -8,7 +8,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 TEST_PATTERNS = ["*/src/test/**/*.java", "*/test/*.ts", "tools/*/test/*.ts"]
 MARKER = re.compile(r'expect(?:Failure|Violation)\(\s*"([^"]+)"')
-JOURNAL_LINK = re.compile(r"\(journal/bug-([^)]+)\.md\)")
+JOURNAL_LINK = re.compile(r"\(\.\./journal/bug-([^)]+)\.md\)")
 # The markers' own tests use this name.
 EXAMPLE_NAME = "example"
 
@@ -20,14 +20,12 @@ def list_marked_bugs() -> set[str]:
 
 
 def list_documented_bugs() -> set[str]:
-    readme = (ROOT / "README.md").read_text(encoding="utf-8")
-    section = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    return set(JOURNAL_LINK.findall(section))
+    return set(JOURNAL_LINK.findall((ROOT / "docs/known-issues.md").read_text(encoding="utf-8")))
 
 
 def main() -> None:
     marked, documented = list_marked_bugs(), list_documented_bugs()
-    problems = [f"bug={name} is missing from the README's known issues" for name in marked - documented]
+    problems = [f"bug={name} is missing from docs/known-issues.md" for name in marked - documented]
     problems += [f"bug={name} has no test that is expected to fail" for name in documented - marked]
     problems += [
         f"journal/bug-{name}.md is missing"
