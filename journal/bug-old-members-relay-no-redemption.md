@@ -1,6 +1,6 @@
 # Members of 0.3.0 relay no redemption
 
-**Status:** open
+**Status:** fixed. A network has [one peer protocol](one-peer-protocol.md), so its members cannot run 0.3.0.
 
 ## How it shows
 

@@ -1,6 +1,6 @@
 # A node lists its former ledgers while most of their members run 0.3.0
 
-**Status:** open. It is fixed for a handover that the running process has observed.
+**Status:** fixed. A network has [one peer protocol](one-peer-protocol.md), so its members cannot run 0.3.0.
 
 **Found by** an independent tester of the operator's tools.
 

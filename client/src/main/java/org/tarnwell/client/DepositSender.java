@@ -80,10 +80,6 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
       UUID id, boolean isNewId, Signer account, AccountOrder.Deposit deposit, long deadlineNs)
       throws InterruptedException {
     ChainClient chain = client.getChain();
-    if (!isNewId) {
-      // A chain of release 0.3.0 lacks both that rule and this query.
-      fetchDepositStatus(id, deadlineNs);
-    }
     try {
       return new AppliedOrder(
           account.getPublicKey(),
@@ -113,16 +109,7 @@ record DepositSender(NetworkClient client, WalletReader wallet) {
   private ChainFact.OrderStatus fetchDepositStatus(UUID id, long deadlineNs)
       throws InterruptedException {
     ChainClient chain = client.getChain();
-    try {
-      return chain.retryQuery(() -> chain.getDepositStatus(wallet.address(), id), deadlineNs);
-    } catch (ClientException exception) {
-      throw exception.getCode() == ProblemCode.NOT_FOUND
-          ? new ClientException(
-              ProblemCode.NOT_FOUND,
-              "the chain cannot look up the deposit with id=%s; upgrade the chain before its clients"
-                  .formatted(id))
-          : exception;
-    }
+    return chain.retryQuery(() -> chain.getDepositStatus(wallet.address(), id), deadlineNs);
   }
 
   /**

@@ -392,12 +392,8 @@ public final class Node implements NodeEvents {
           Objects.requireNonNull(redemptionRelay).onRedemption(peer, relay.redemption());
       case PeerMessage.StallNotice notice ->
           leaders.getStallWatcher().onNotice(peer, notice.ledger());
-      case PeerMessage.Certified(int ledger, Certificate certificate) -> {
-        leaders.getStallWatcher().onCertificate(context, certificate);
-        if (host.isLegacyPeer(peer)) {
-          replicas.values().forEach(each -> each.onLegacyCertificate(peer, ledger));
-        }
-      }
+      case PeerMessage.Certified(_, Certificate certificate) ->
+          leaders.getStallWatcher().onCertificate(context, certificate);
       default -> {}
     }
     if (message instanceof PeerMessage.Blocks blocks) {

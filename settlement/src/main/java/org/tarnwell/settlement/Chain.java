@@ -231,7 +231,6 @@ public final class Chain {
             .distinct()
             .sorted()
             .map(state.operators::get)
-            .map(OperatorRecord::withExplicitAccount)
             .toList();
     return new ChainFact.Route(state.getHeight(), found.toRecord(), epochs, operators);
   }

@@ -8,7 +8,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.lab.simulator.runtime.Topology;
@@ -301,47 +300,6 @@ class DivergedChannelTest {
     assertThat(List.of(getBalance(0), getBalance(4))).isEqualTo(balances);
   }
 
-  /** Members of 0.3.0 do not answer, and a majority of them must not close an intact channel. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void onlyAMajorityOfLegacyMembersReplacesTheAnswers(int legacyCount) {
-    List<DiskImage> images = captureDisks();
-    assertThat(scenario.awaitOutcome(scenario.payLocally(), 2)).isEqualTo(State.COMPLETED);
-    Set<Integer> legacyPeers = Set.copyOf(List.of(5, 6).subList(0, legacyCount));
-    scenario.world.getNodes().forEach(node -> node.setLegacyPeers(legacyPeers));
-    dropAnswers();
-    voidUpdatesAfter(images);
-    long balance = getBalance(4);
-    submitTransfer(0, 4, 100);
-    scenario.simulation.runBlocks(3);
-
-    assertThat(getBalance(4)).isEqualTo(legacyCount == 2 ? balance + 100 : balance);
-  }
-
-  /** The answers are dropped while the members run 0.3.0, which sends none. */
-  @ParameterizedTest
-  @CsvSource({"4,false", "4,true", "0,false"})
-  void legacyMatchEndsWithTheUpgrade(int destination, boolean dropsAnswersAfterUpgrade) {
-    List<DiskImage> images = captureDisks();
-    completePayment(0, destination);
-    scenario.world.getNodes().forEach(node -> node.setLegacyPeers(Set.of(5, 6, 7)));
-    dropAnswers();
-    voidUpdatesAfter(images);
-
-    scenario.world.getNodes().forEach(node -> node.setLegacyPeers(Set.of()));
-    if (!dropsAnswersAfterUpgrade) {
-      scenario.world.getNetwork().getDropFilters().clear();
-      scenario.simulation.runBlocks(2);
-      assertThat(scenario.getReplica(awaitLeader(0)).divergedLedgers())
-          .isEqualTo(destination == 4 ? List.of(4) : null);
-    }
-    if (destination == 4) {
-      assertNoDebit();
-    } else {
-      assertCredited(0, 4);
-    }
-  }
-
   /** The chain's height does not show that the operator's state is old. */
   @Test
   void laggingReplicaReportsNoDivergenceDuringAChainOutage() {
@@ -409,25 +367,7 @@ class DivergedChannelTest {
     assertThat(isAtomic).isTrue();
   }
 
-  /** The answers are dropped while the members run 0.3.0, which sends none. */
-  @Test
-  void debitToAMajorityOfLegacyMembersIsCreditedOrRefunded() {
-    List<DiskImage> images = captureDisks();
-    completePayment(0, 4);
-    scenario.world.getNodes().forEach(node -> node.setLegacyPeers(Set.of(5, 6, 7)));
-    dropAnswers();
-    voidUpdatesAfter(images);
-    long payerBalance = getBalance(0);
-    long payeeBalance = getBalance(4);
-    submitTransfer(0, 4, 100);
-    scenario.simulation.runBlocks(1);
-    scenario.world.getNodes().forEach(node -> node.setLegacyPeers(Set.of()));
-    scenario.world.getNetwork().getDropFilters().clear();
-
-    expectLostDebit(payerBalance, payeeBalance);
-  }
-
-  /** A member that is dishonest or runs 0.3.0 forwards an escalation that others defer. */
+  /** A dishonest member forwards an escalation that others defer. */
   @Test
   void forwardedDebitIsCreditedOrRefunded() {
     List<DiskImage> images = captureDisks();

@@ -54,41 +54,6 @@ class FormerReplicaTest {
   }
 
   @Test
-  void resignedNodeLeavesMembersOfThePreviousRelease() {
-    Scenario scenario = resignWithoutPollAnswers();
-
-    assertThat(getStatus(scenario, 0).formerReplicas()).isEmpty();
-    scenario.finishScenario();
-  }
-
-  @Test
-  void restartedNodeLeavesMembersOfThePreviousRelease() {
-    Scenario scenario = resignWithoutPollAnswers();
-    scenario.faults.killNode(0, 0.1);
-    scenario.simulation.runBlocks(5);
-
-    List<NodeStatus.ReplicaStatus> replicas = getStatus(scenario, 0).formerReplicas();
-    expectFailure("resignation-waits-for-old-members", () -> assertThat(replicas).isEmpty());
-  }
-
-  /** A node of 0.3.0 ignores a FetchHistory of a former participant. */
-  private static Scenario resignWithoutPollAnswers() {
-    Scenario scenario = new Scenario(Topology.createTopology(8, 3), 1);
-    scenario
-        .world
-        .getNetwork()
-        .getDropFilters()
-        .add(
-            (_, _, message) ->
-                message instanceof PeerMessage.FetchHistory fetch && fetch.throughHeight() == 0);
-    scenario.faults.resignLedger(0);
-    scenario.simulation.runUntil(
-        "the last handover", 30, () -> getStatus(scenario, 0).replicas().isEmpty());
-    scenario.simulation.runBlocks(3);
-    return scenario;
-  }
-
-  @Test
   void nodeThatHandedOverReportsNoStallWhileTheChainIsDown() {
     Scenario scenario = new Scenario(5, 1);
     scenario.faults.resignLedger(0);

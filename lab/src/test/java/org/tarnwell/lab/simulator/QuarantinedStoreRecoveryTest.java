@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -16,7 +15,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
 import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
-import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
@@ -315,47 +313,6 @@ class QuarantinedStoreRecoveryTest {
     restoreNodes(scenario, backups);
     assertWaitsForRepair(scenario, holder, repair);
     assertResumes(scenario);
-  }
-
-  /** Once a peer has answered, 0.3.0 waits for it only if it is intact and has a higher head. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void heartbeatsDelayTheReportOfALegacyMember(boolean isHeadUnknown) {
-    Scenario scenario = new Scenario(3, 1);
-    List<DiskImage> backups = captureBackups(scenario);
-    long committedHeight = completePayments(scenario, 5).height();
-    killNodes(scenario);
-    damageOtherLogs(scenario, 0);
-    Runnable repair = isHeadUnknown ? damageRow(scenario, 0, Table.LOG_STATE.createKey(0)) : null;
-    scenario.world.getNode(0).setLegacyPeers(Set.of(1));
-    restoreNodes(scenario, backups);
-    List<PeerMessage.Status> earlyAnswers = new ArrayList<>();
-    SimulationObserver recordEarlyAnswers =
-        new SimulationObserver() {
-          @Override
-          public void onSend(int sender, int recipient, PeerMessage message) {
-            if (sender == 0
-                && recipient == 1
-                && message.ledger() == 0
-                && message instanceof PeerMessage.Status status
-                && status.epoch() == 1
-                && status.echo() != 0
-                && new LedgerLog(getDisk(scenario, 1), 0).getState().headHeight()
-                    < committedHeight) {
-              earlyAnswers.add(status);
-            }
-          }
-        };
-    scenario.world.getObservers().add(recordEarlyAnswers);
-
-    if (repair != null) {
-      assertWaitsForRepair(scenario, 0, repair);
-    }
-    assertResumes(scenario);
-
-    assertThat(earlyAnswers)
-        .isNotEmpty()
-        .allMatch(status -> !status.hasLostState() && status.head().height() > committedHeight);
   }
 
   /**

@@ -46,21 +46,6 @@ class RedemptionRelayTest {
     assertThat(relayed).isEmpty();
   }
 
-  /** Like the filter, the transport discards the message if its recipient runs 0.3.0. */
-  @Test
-  void operatorRedeemsThroughMembersOfThePreviousRelease() {
-    scenario.blockChainAccess(List.of(0));
-    deposeOperator(3);
-    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.RelayRedemption);
-    scenario.simulation.runBlocks(10);
-    assertThat(relayed).isNotEmpty();
-
-    ExpectedViolation.expectViolation(
-        "old-members-relay-no-redemption",
-        "HonestNodesLoseNoStake",
-        () -> scenario.simulation.runBlocks(HOLD_BLOCKS));
-  }
-
   @Test
   void operatorThatReachesTheChainAsksNoPeer() {
     deposeOperator(3);

@@ -45,23 +45,6 @@ public record OperatorRecord(
     return !convicted && !absent && stakedLedgerCount > 0;
   }
 
-  /**
-   * Returns the equivalent row that a route holds. A client of release 0.1.0 cannot decode it, and
-   * so stops before a debit whose outcome it could not verify (journal/outdated-clients.md).
-   */
-  public OperatorRecord withExplicitAccount() {
-    return new OperatorRecord(
-        id,
-        key,
-        peerAddress,
-        apiUrl,
-        convicted,
-        stakedLedgerCount,
-        seatCount,
-        getAccountKey(),
-        absent);
-  }
-
   public OperatorRecord withStanding(boolean isConvicted, boolean isAbsent) {
     return new OperatorRecord(
         id, key, peerAddress, apiUrl, isConvicted, stakedLedgerCount, seatCount, account, isAbsent);

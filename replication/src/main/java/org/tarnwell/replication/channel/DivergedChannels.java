@@ -33,10 +33,7 @@ public final class DivergedChannels {
 
   /** The answers of one peer ledger's members since the freeze that ended at resumedAt. */
   private record Comparison(
-      long resumedAt,
-      Set<Integer> matchingMembers,
-      Set<Integer> legacyMembers,
-      Map<Integer, Integer> mismatchCounts) {}
+      long resumedAt, Set<Integer> matchingMembers, Map<Integer, Integer> mismatchCounts) {}
 
   private final NodeContext context;
   private final LedgerHead log;
@@ -62,7 +59,7 @@ public final class DivergedChannels {
     return peer != null
         && (peer.takeover() != null
             || divergedLedgers.contains(peer.id())
-            || !(isConfirmed(peer, Freeze::uncertainResumedAt) || isPresumedIntact(peer)));
+            || !isConfirmed(peer, Freeze::uncertainResumedAt));
   }
 
   public List<Integer> listDivergedLedgers() {
@@ -95,7 +92,7 @@ public final class DivergedChannels {
     long resumedAt = getResumedAt(peer, Freeze::resumedAt);
     Comparison comparison = findComparison(peer);
     if (comparison == null) {
-      comparison = new Comparison(resumedAt, new HashSet<>(), new HashSet<>(), new HashMap<>());
+      comparison = new Comparison(resumedAt, new HashSet<>(), new HashMap<>());
       comparisons.put(peer.id(), comparison);
     }
     PeerMessage request =
@@ -108,9 +105,6 @@ public final class DivergedChannels {
     for (int member : listMembers(peer)) {
       if (!comparison.matchingMembers().contains(member)) {
         context.sendMessage(member, request);
-        if (!isLegacyMatch(comparison, member) || tickCount % NodeContext.TICKS_PER_BLOCK == 0) {
-          context.sendMessage(member, new PeerMessage.FetchCertificate(peer.id()));
-        }
       }
     }
   }
@@ -162,32 +156,6 @@ public final class DivergedChannels {
         logDivergence(ledger, answer);
       }
     }
-  }
-
-  /**
-   * Counts a member of release 0.3.0 as a match until its upgrade, so that an upgrade refuses no
-   * payment. That release answers only the {@link PeerMessage.FetchCertificate} beside a request.
-   */
-  public void onLegacyCertificate(int sender, int peerLedger) {
-    LedgerRecord peer = findPeerLedger(peerLedger);
-    Comparison comparison = peer == null ? null : findComparison(peer);
-    if (peer != null && comparison != null && listMembers(peer).contains(sender)) {
-      comparison.legacyMembers().add(sender);
-    }
-  }
-
-  private boolean isLegacyMatch(Comparison comparison, int member) {
-    return comparison.legacyMembers().contains(member) && context.host().isLegacyPeer(member);
-  }
-
-  /** Returns whether a majority of the members of peer has matched or still runs release 0.3.0. */
-  private boolean isPresumedIntact(LedgerRecord peer) {
-    Comparison comparison = findComparison(peer);
-    return comparison != null
-        && hasMajority(
-            peer,
-            member ->
-                comparison.matchingMembers().contains(member) || isLegacyMatch(comparison, member));
   }
 
   private void recordMatch(LedgerRecord peer, Comparison comparison, int member) {

@@ -39,11 +39,6 @@ public abstract class ForwardingHost implements NodeHost {
   }
 
   @Override
-  public boolean isLegacyPeer(int peer) {
-    return host.isLegacyPeer(peer);
-  }
-
-  @Override
   public void submitTransaction(Transaction transaction) {
     host.submitTransaction(transaction);
   }

@@ -33,9 +33,6 @@ public interface NodeHost {
    */
   void sendMessage(int peer, PeerMessage message);
 
-  /** Returns whether the newest message from peer came from a node of release 0.3.0. */
-  boolean isLegacyPeer(int peer);
-
   /** Offers a transaction to the chain once. The node repeats it until a block shows its effect. */
   void submitTransaction(Transaction transaction);
 

@@ -27,15 +27,7 @@ import org.tarnwell.replication.storage.LedgerLog;
 public final class FormerReplicas {
   private static final int POLL_TICKS = 3;
 
-  private record Heartbeat(PeerMessage.Status status, long receivedAtMicros) {}
-
   private final NodeContext context;
-
-  /**
-   * By ledger and member of a pending epoch, the newest heartbeat. A node of 0.3.0 answers no poll,
-   * but sends heartbeats to this node until the chain records the handover.
-   */
-  private final Map<Integer, Map<Integer, Heartbeat>> heartbeatsByLedger = new TreeMap<>();
 
   /** For each listed ledger, the peers whose last answer showed the whole history. */
   private final Map<Integer, Set<Integer>> holdersByLedger = new TreeMap<>();
@@ -92,15 +84,6 @@ public final class FormerReplicas {
     }
     if (quarantinedHeights.containsKey(ledger) || liveHeight > 0) {
       holdersByLedger.put(ledger, new HashSet<>());
-      long minMicros = context.getTimeMicros() - context.getTimeouts().getActivityMicros();
-      Objects.requireNonNullElse(heartbeatsByLedger.remove(ledger), Map.<Integer, Heartbeat>of())
-          .forEach(
-              (peer, heartbeat) -> {
-                if (heartbeat.receivedAtMicros() >= minMicros
-                    && heartbeat.status().epoch() == getEpoch(ledger).epoch()) {
-                  updateHolders(peer, heartbeat.status());
-                }
-              });
     }
   }
 
@@ -119,18 +102,6 @@ public final class FormerReplicas {
   }
 
   public void onStatus(int peer, PeerMessage.Status status) {
-    if (holdersByLedger.containsKey(status.ledger())) {
-      updateHolders(peer, status);
-    } else if (context.chain().listOpenEpochs(status.ledger()).stream()
-        .skip(1)
-        .anyMatch(pending -> pending.epoch() == status.epoch() && pending.findSeat(peer) != null)) {
-      heartbeatsByLedger
-          .computeIfAbsent(status.ledger(), _ -> new TreeMap<>())
-          .put(peer, new Heartbeat(status, context.getTimeMicros()));
-    }
-  }
-
-  private void updateHolders(int peer, PeerMessage.Status status) {
     Set<Integer> holders = holdersByLedger.get(status.ledger());
     if (holders == null) {
       return;

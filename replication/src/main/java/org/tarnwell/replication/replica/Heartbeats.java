@@ -3,7 +3,6 @@ package org.tarnwell.replication.replica;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.SignedAttestation;
@@ -205,26 +204,16 @@ final class Heartbeats {
     UpdateId head = includesQuarantined ? session.recovery.getOwnHead() : log.getId();
     long certifiedHeight =
         includesQuarantined ? session.recovery.getOwnCertifiedHeight() : log.getCertifiedHeight();
-    // A recovering member of 0.3.0 waits only for a peer that is intact and has a higher head. It
-    // must never reach that head, or it would count this node towards an intact majority.
-    boolean delaysLegacyReport =
-        includesQuarantined
-            && heard != null
-            && context.host().isLegacyPeer(recipient)
-            && rules.getRecord().findSeat(recipient) != null
-            && (certifiedHeight == Long.MAX_VALUE || heard.head().height() < head.height());
     return new PeerMessage.Status(
         log.getLedgerId(),
         session.epoch,
         context.settings().incarnation(),
         heard == null ? 0 : heard.incarnation(),
         context.chain().getHeight(),
-        delaysLegacyReport
-            ? new UpdateId(log.getLedgerId(), session.epoch, Long.MAX_VALUE, Hash.ZERO)
-            : head,
+        head,
         certifiedHeight,
         session.isReady(),
-        rules.getState().hasLostState() && !delaysLegacyReport,
+        rules.getState().hasLostState(),
         canLead,
         log.hasHistory(),
         capacity,

@@ -133,11 +133,6 @@ public final class Replica {
     parts.outbound.repeatPush(ledger);
   }
 
-  /** Reacts to a certificate of any ledger from a peer that runs release 0.3.0. */
-  public void onLegacyCertificate(int peer, int ledger) {
-    parts.divergedChannels.onLegacyCertificate(peer, ledger);
-  }
-
   /** Runs the failover timers. hostDelayMicros is the wait in the host's queues. */
   public void onPoll(long hostDelayMicros) {
     parts.clock.onTimer();

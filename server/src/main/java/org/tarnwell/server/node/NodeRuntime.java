@@ -354,11 +354,6 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   }
 
   @Override
-  public boolean isLegacyPeer(int peer) {
-    return transport.isLegacyPeer(peer);
-  }
-
-  @Override
   public void submitTransaction(Transaction transaction) {
     if (follower.findFork() == null) {
       submitter.submitTransaction(transaction);

@@ -171,8 +171,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
       SslHandler tls = context.pipeline().get(SslHandler.class);
       Hash certificate =
           Hashing.hashBytes(tls.engine().getSession().getPeerCertificates()[0].getEncoded());
-      boolean hasExtensions = PeerTls.EXTENDED_PROTOCOL.equals(tls.applicationProtocol());
-      loop.runOnLoop(() -> connection.handleHandshake(certificate, hasExtensions));
+      loop.runOnLoop(() -> connection.handleHandshake(certificate));
     }
   }
 

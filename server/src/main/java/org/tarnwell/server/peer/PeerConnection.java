@@ -60,9 +60,6 @@ final class PeerConnection {
 
   private Hash remoteCertificate = Hash.ZERO;
 
-  /** Whether the handshake selected {@link PeerTls#EXTENDED_PROTOCOL}. */
-  private boolean hasExtensions;
-
   private volatile boolean helloSent;
   private volatile boolean closed;
 
@@ -156,13 +153,6 @@ final class PeerConnection {
     }
   }
 
-  /** Discards a message that the peer would answer by closing the connection. */
-  void writeMessage(MessageFrame frame) {
-    if (hasExtensions || !frame.isExtension()) {
-      writeFrame(frame.bytes());
-    }
-  }
-
   void sendHello() {
     helloSent = true;
     Signer signer = transport.getSigner();
@@ -222,16 +212,14 @@ final class PeerConnection {
     transport.countTraffic(bytes);
   }
 
-  void handleHandshake(Hash certificate, boolean hasExtensions) {
+  void handleHandshake(Hash certificate) {
     remoteCertificate = certificate;
-    this.hasExtensions = hasExtensions;
     if (dialer) {
       sendHello();
     }
   }
 
   void handleMessage(PeerMessage message) {
-    getLink().isLegacy = !hasExtensions;
     transport.deliverMessage(getLink().getId(), message);
   }
 
@@ -277,7 +265,8 @@ final class PeerConnection {
   private PeerLink authenticatePeer(Hello hello) {
     if (hello.version() != Hello.VERSION) {
       throw new MalformedException(
-          "peer protocol version=" + hello.version() + "; expected " + Hello.VERSION);
+          "peer protocol version=%d; expected %d. All nodes must run the same release"
+              .formatted(hello.version(), Hello.VERSION));
     }
     PeerLink claimed = transport.findLink(hello.key());
     if (claimed == null || (dialer && claimed != link)) {

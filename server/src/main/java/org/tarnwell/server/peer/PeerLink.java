@@ -32,7 +32,7 @@ final class PeerLink {
 
   private final PeerTransport transport;
   private final int id;
-  private final List<MessageFrame> queue = new ArrayList<>();
+  private final List<byte[]> queue = new ArrayList<>();
   private @Nullable OperatorRecord operator;
   private @Nullable PeerConnection active;
   private @Nullable PeerConnection dialing;
@@ -58,9 +58,6 @@ final class PeerLink {
 
   /** When the {@link PeerScheduler} next handles this peer's frames at once. */
   long allowanceEndNanos = System.nanoTime();
-
-  /** Whether the newest message came without {@link PeerTls#EXTENDED_PROTOCOL}. */
-  boolean isLegacy;
 
   PeerLink(PeerTransport transport, int id) {
     this.transport = transport;
@@ -134,14 +131,14 @@ final class PeerLink {
     this.operator = operator;
   }
 
-  void sendFrame(MessageFrame frame) {
+  void sendFrame(byte[] frame) {
     if (dropping || (active != null ? !active.isWritable() : queuedBytes >= MAX_QUEUED_BYTES)) {
       dropping = true;
     } else if (active != null) {
-      active.writeMessage(frame);
+      active.writeFrame(frame);
     } else {
       queue.add(frame);
-      queuedBytes += frame.bytes().length;
+      queuedBytes += frame.length;
       dialIfNeeded();
     }
   }
@@ -297,7 +294,7 @@ final class PeerLink {
     if (!connection.isHelloSent()) {
       connection.sendHello();
     }
-    queue.forEach(connection::writeMessage);
+    queue.forEach(connection::writeFrame);
     clearQueue();
     if (dropping) {
       reportReset();

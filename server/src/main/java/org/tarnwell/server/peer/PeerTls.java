@@ -24,12 +24,6 @@ import org.tarnwell.protocol.crypto.Hashing;
  * operator.
  */
 final class PeerTls {
-  /**
-   * The ALPN name by which both ends agree on the messages that 0.3.0 cannot decode. That release
-   * refuses any change to {@link Hello}, but ignores ALPN.
-   */
-  static final String EXTENDED_PROTOCOL = "tarnwell/3.1";
-
   private static final int DER_SEQUENCE = 0x30;
   private static final int DER_BIT_STRING = 0x03;
   private static final byte[] SERIAL_NUMBER_1 = HexFormat.of().parseHex("020101");
@@ -48,15 +42,6 @@ final class PeerTls {
   private final Hash certificateHash;
 
   PeerTls() throws IOException {
-    this(
-        new ApplicationProtocolConfig(
-            ApplicationProtocolConfig.Protocol.ALPN,
-            ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-            ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-            EXTENDED_PROTOCOL));
-  }
-
-  PeerTls(ApplicationProtocolConfig protocols) throws IOException {
     try {
       // The JDK's provider first computes a table, for an eighth of a node's start.
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC", Corretto.PROVIDER);
@@ -68,13 +53,11 @@ final class PeerTls {
           buildContext(
               SslContextBuilder.forClient()
                   .keyManager(keyPair.getPrivate(), certificate)
-                  .endpointIdentificationAlgorithm(null)
-                  .applicationProtocolConfig(protocols));
+                  .endpointIdentificationAlgorithm(null));
       listenerContext =
           buildContext(
               SslContextBuilder.forServer(keyPair.getPrivate(), certificate)
-                  .clientAuth(ClientAuth.REQUIRE)
-                  .applicationProtocolConfig(protocols));
+                  .clientAuth(ClientAuth.REQUIRE));
     } catch (GeneralSecurityException exception) {
       throw new IOException("cannot create the peer certificate", exception);
     }

@@ -17,6 +17,7 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.DescriptorBudget;
@@ -82,7 +83,7 @@ public final class PeerTransport implements AutoCloseable {
   private int ownId = -1;
   private boolean isParticipant;
   private @Nullable PeerMessage lastMessage;
-  private MessageFrame lastFrame = new MessageFrame(new byte[0], false);
+  private byte[] lastFrame = new byte[0];
   private long lastRejectionLogNanos = System.nanoTime() - REJECTION_LOG_INTERVAL_NANOS;
   private long uncheckedBytes;
   private long sentBytes;
@@ -94,18 +95,8 @@ public final class PeerTransport implements AutoCloseable {
   public PeerTransport(
       CoreLoop loop, int threadCount, Signer signer, Verifier verifier, Listener listener)
       throws IOException {
-    this(loop, threadCount, signer, verifier, listener, new PeerTls());
-  }
-
-  PeerTransport(
-      CoreLoop loop,
-      int threadCount,
-      Signer signer,
-      Verifier verifier,
-      Listener listener,
-      PeerTls tls) {
     this.loop = loop;
-    this.tls = tls;
+    this.tls = new PeerTls();
     this.socketThreads = SocketThreads.createThreads(loop, threadCount, "peer-");
     this.signer = signer;
     this.verifier = verifier;
@@ -207,12 +198,6 @@ public final class PeerTransport implements AutoCloseable {
                 failed.getFirst().findDialFailure());
   }
 
-  /** Returns whether the newest message from peer came from a node of release 0.3.0. */
-  public boolean isLegacyPeer(int peer) {
-    PeerLink link = linksById.get(peer);
-    return link != null && link.isLegacy;
-  }
-
   /** Consecutive sends of one message instance share its encoding. */
   @SuppressWarnings("ReferenceEquality")
   public void sendMessage(int peer, PeerMessage message) {
@@ -221,10 +206,12 @@ public final class PeerTransport implements AutoCloseable {
       return;
     }
     if (message != lastMessage) {
-      lastFrame = MessageFrame.encodeMessage(message);
+      lastFrame =
+          PeerConnection.encodeFrame(
+              PeerConnection.MESSAGE, Encoding.encodeValue(PeerMessage.class, message));
       lastMessage = message;
     }
-    if (lastFrame.bytes().length - Integer.BYTES > Limits.MAX_PEER_FRAME_BYTES) {
+    if (lastFrame.length - Integer.BYTES > Limits.MAX_PEER_FRAME_BYTES) {
       // A peer's request can determine the size of a reply, so this must not stop the node.
       reportRejection(
           "peer="
@@ -232,7 +219,7 @@ public final class PeerTransport implements AutoCloseable {
               + " reason=outgoing "
               + message.getClass().getSimpleName()
               + " has bytes="
-              + lastFrame.bytes().length);
+              + lastFrame.length);
       return;
     }
     // These go only to a ledger's present and former participants. Any peer can cause a
@@ -243,9 +230,9 @@ public final class PeerTransport implements AutoCloseable {
       getLink(peer).allowLargeFrames();
     }
     sentMessages.computeIfAbsent(message.getClass(), _ -> new long[1])[0]++;
-    sentBytes += lastFrame.bytes().length;
+    sentBytes += lastFrame.length;
     getLink(peer).sendFrame(lastFrame);
-    countTraffic(lastFrame.bytes().length);
+    countTraffic(lastFrame.length);
   }
 
   /** Resets the links with the largest buffers while all of them together exceed the limit. */

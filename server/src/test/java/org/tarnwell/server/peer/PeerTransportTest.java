@@ -9,7 +9,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -38,13 +37,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.OperatorRecord;
-import org.tarnwell.protocol.chain.Presence;
-import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -56,9 +51,7 @@ import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
-import org.tarnwell.replication.message.Capacity;
 import org.tarnwell.replication.message.ChannelTags;
-import org.tarnwell.replication.message.HeartbeatTiming;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.Suspicion;
 import org.tarnwell.replication.message.ViewCertificate;
@@ -91,10 +84,6 @@ class PeerTransportTest {
     volatile Consumer<Integer> messageHook = _ -> {};
 
     TestPeer(int id) throws Exception {
-      this(id, new PeerTls());
-    }
-
-    TestPeer(int id, PeerTls tls) throws Exception {
       this.id = id;
       thread =
           new LoopThread(
@@ -106,8 +95,7 @@ class PeerTransportTest {
                             threadCount,
                             createSigner(id),
                             new Verifier(Ed25519.SCHEME, NETWORK),
-                            this,
-                            tls)) {
+                            this)) {
                   transport = opened;
                   port = transport.startListening("0");
                   LoopThread.rethrowFailure(runLoop.apply(loop));
@@ -217,91 +205,6 @@ class PeerTransportTest {
       assertThat(first.senders).containsExactly(second.id);
       assertThat(first.resets.get() + second.resets.get()).isZero();
     }
-  }
-
-  /** A node of 0.3.0 offers no application protocol, and closes the connection on an extension. */
-  @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void extensionsReachOnlyPeersThatNegotiatedThem(boolean isRecipientOld, boolean isSenderDialer)
-      throws Exception {
-    TestPeer sender = new TestPeer(0);
-    TestPeer recipient =
-        new TestPeer(
-            1, isRecipientOld ? new PeerTls(ApplicationProtocolConfig.DISABLED) : new PeerTls());
-    introducePeers(sender, recipient);
-    if (!isSenderDialer) {
-      recipient.sendMessage(0, createMessage(0));
-      waitUntil("the recipient connects", () -> sender.received.size() == 1);
-    }
-    List<PeerMessage> messages =
-        List.of(
-            createMessage(1),
-            new PeerMessage.SilenceCount(0, 1, 5),
-            new PeerMessage.CompareChannel(0, 1, 5, 0, Hash.ZERO),
-            new PeerMessage.ChannelComparison(1, 0, 5, 0, 0, Hash.ZERO, true),
-            new PeerMessage.RelayRedemption(
-                0,
-                new Transaction.Redeem(
-                    new Presence(0, 1), Signature.wrapArray(new byte[Signature.LENGTH]))),
-            createMessage(2));
-
-    sender.thread.runOnLoop(
-        () -> messages.forEach(message -> sender.transport.sendMessage(1, message)));
-    waitUntil("the last message arrives", () -> recipient.received.contains(messages.getLast()));
-
-    assertThat(recipient.received)
-        .isEqualTo(isRecipientOld ? List.of(messages.getFirst(), messages.getLast()) : messages);
-    assertThat(sender.resets.get() + recipient.resets.get()).isZero();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true", "false"})
-  void peerWithoutExtensionsIsLegacy(boolean isLegacy) throws Exception {
-    TestPeer recipient = new TestPeer(0);
-    TestPeer sender =
-        new TestPeer(1, isLegacy ? new PeerTls(ApplicationProtocolConfig.DISABLED) : new PeerTls());
-    introducePeers(sender, recipient);
-
-    sender.sendMessage(0, createMessage(0));
-    waitUntil("the message arrives", () -> recipient.received.size() == 1);
-
-    assertThat(recipient.transport.isLegacyPeer(1)).isEqualTo(isLegacy);
-  }
-
-  private static PeerMessage createHeartbeat(boolean hasLostState, long echo) {
-    return new PeerMessage.Status(
-        0,
-        1,
-        1,
-        echo,
-        1,
-        UpdateId.createOrigin(0),
-        0,
-        false,
-        hasLostState,
-        false,
-        false,
-        new Capacity(false, 1, 0, 0, false),
-        0,
-        new HeartbeatTiming(0, 0, 0, 0),
-        null,
-        null);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true", "false"})
-  void lostStateReachesALegacyPeerOnlyInAnAnswer(boolean isLegacy) throws Exception {
-    TestPeer sender = new TestPeer(0);
-    TestPeer recipient =
-        new TestPeer(1, isLegacy ? new PeerTls(ApplicationProtocolConfig.DISABLED) : new PeerTls());
-    introducePeers(sender, recipient);
-    List<PeerMessage> messages =
-        List.of(createHeartbeat(true, 0), createHeartbeat(false, 0), createHeartbeat(true, 7));
-
-    messages.forEach(message -> sender.sendMessage(1, message));
-    waitUntil("the last message arrives", () -> recipient.received.contains(messages.getLast()));
-
-    assertThat(recipient.received).isEqualTo(isLegacy ? messages.subList(1, 3) : messages);
   }
 
   @Test
@@ -490,11 +393,7 @@ class PeerTransportTest {
     waitUntil("the faulty peer connects", () -> hub.senders.contains(faulty.id));
     byte[] malformed = PeerConnection.encodeFrame(PeerConnection.MESSAGE, new byte[3]);
     faulty.thread.runOnLoop(
-        () ->
-            faulty
-                .transport
-                .findLink(createSigner(0).getPublicKey())
-                .sendFrame(new MessageFrame(malformed, false)));
+        () -> faulty.transport.findLink(createSigner(0).getPublicKey()).sendFrame(malformed));
     waitUntil("the faulty peer is reset", () -> faulty.resets.get() == 1);
     assertThat(hub.getRejections()).isEqualTo(1);
     assertThat(honest.resets.get()).isZero();

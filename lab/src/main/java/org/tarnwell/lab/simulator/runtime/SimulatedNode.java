@@ -65,7 +65,6 @@ public final class SimulatedNode {
   private boolean genesisPresent = true;
   private boolean restoreMarkerPresent;
   private boolean refusesConnections;
-  private Set<Integer> legacyPeers = Set.of();
   private Set<Integer> lostOperators = Set.of();
 
   SimulatedNode(World world, int id, Signer signer) {
@@ -111,11 +110,6 @@ public final class SimulatedNode {
   /** Sets {@link NodeSettings#lostOperators} for the next start. */
   public void setLostOperators(Set<Integer> operators) {
     lostOperators = operators;
-  }
-
-  /** Sets the peers that this node takes for nodes of 0.3.0. They still run the current code. */
-  public void setLegacyPeers(Set<Integer> peers) {
-    legacyPeers = peers;
   }
 
   public CpuCosts getCpuCosts() {
@@ -478,11 +472,6 @@ public final class SimulatedNode {
       } else {
         interceptor.sendOutbound(id, peer, message);
       }
-    }
-
-    @Override
-    public boolean isLegacyPeer(int peer) {
-      return legacyPeers.contains(peer);
     }
 
     @Override
