@@ -277,6 +277,8 @@ export interface Block {
   deferredLedgers: number[];
   parameters?: NetworkParameters;
   version?: number;
+  witnessSets?: WitnessSet[];
+  lostMembers?: LostMembers[];
 }
 export interface Configuration {
   ledger: number;
@@ -286,10 +288,20 @@ export interface Configuration {
   members: SignedAcceptance[];
   base?: UpdateId;
 }
+export interface EndorsedBase {
+  endorsement: Endorsement;
+  signatures: NodeSignature[];
+}
 export interface EndorsedConfiguration {
   configuration: Configuration;
   endorsements: NodeSignature[];
   operatorSignature?: string;
+}
+export interface Endorsement {
+  ledger: number;
+  epoch: number;
+  base: UpdateId;
+  handoverEpoch: number;
 }
 export interface EpochRecord {
   ledger: number;
@@ -339,6 +351,17 @@ export interface LiquidityTopUp {
   epoch: number;
   amount: bigint;
   chainHeight: bigint;
+}
+export interface LossDeclaration {
+  operators: number[];
+  withheld: boolean;
+  forced: boolean;
+  chainHeight: bigint;
+}
+export interface LostMembers {
+  ledger: number;
+  epoch: number;
+  members: number[];
 }
 export interface MemberPresence {
   operator: number;
@@ -473,7 +496,9 @@ export interface TakeoverOutcome {
   seed: string;
   ranking: number[];
   retainedMembers: number[];
+  baseSource?: TakeoverOutcome_BaseSource;
 }
+export type TakeoverOutcome_BaseSource = "timeout" | "endorsements" | "all_reports" | "declaration";
 export type Transaction =
   | ({ kind: "order" } & Transaction_Order)
   | ({ kind: "anchor" } & Transaction_Anchor)
@@ -494,7 +519,8 @@ export type Transaction =
   | ({ kind: "prove_presence" } & Transaction_ProvePresence)
   | ({ kind: "approve_payout" } & Transaction_ApprovePayout)
   | ({ kind: "top_up" } & Transaction_TopUp)
-  | ({ kind: "submit_order" } & Transaction_SubmitOrder);
+  | ({ kind: "submit_order" } & Transaction_SubmitOrder)
+  | ({ kind: "declare_lost" } & Transaction_DeclareLost);
 export interface Transaction_AcceptSeat {
   acceptance: SignedAcceptance;
 }
@@ -520,12 +546,17 @@ export interface Transaction_Claim {
   reports: SignedReport[];
   configuration: EndorsedConfiguration;
 }
+export interface Transaction_DeclareLost {
+  declaration: LossDeclaration;
+  signature: string;
+}
 export interface Transaction_Equivocation {
   first: SignedAttestation;
   second: SignedAttestation;
 }
 export interface Transaction_Freeze {
   reports: SignedReport[];
+  endorsedBase?: EndorsedBase;
 }
 export interface Transaction_InvalidUpdate {
   verdict: FraudVerdict;
@@ -599,6 +630,15 @@ export interface VaultEvent {
 }
 export type VaultEvent_Kind = "deposit" | "add_liquidity" | "forfeit_liquidity" | "draw";
 export type Verdict = "blameless" | "unresponsive" | "fraud";
+export interface WitnessSet {
+  ledger: number;
+  epoch: number;
+  assignedAt: bigint;
+  witnesses: number[];
+  maxFaultyCount: number;
+  writeThreshold: number;
+  readThreshold: number;
+}
 export interface MerklePath {
   index: number;
   siblings: string[];
@@ -959,7 +999,9 @@ export interface Schema {
   "Accusation.Kind": Accusation_Kind;
   "Block": Block;
   "Configuration": Configuration;
+  "EndorsedBase": EndorsedBase;
   "EndorsedConfiguration": EndorsedConfiguration;
+  "Endorsement": Endorsement;
   "EpochRecord": EpochRecord;
   "EpochRecord.State": EpochRecord_State;
   "EpochRequest": EpochRequest;
@@ -967,6 +1009,8 @@ export interface Schema {
   "FraudVerdict": FraudVerdict;
   "LedgerRecord": LedgerRecord;
   "LiquidityTopUp": LiquidityTopUp;
+  "LossDeclaration": LossDeclaration;
+  "LostMembers": LostMembers;
   "MemberPresence": MemberPresence;
   "NetworkDescriptor": NetworkDescriptor;
   "NetworkParameters": NetworkParameters;
@@ -991,6 +1035,7 @@ export interface Schema {
   "Succession": Succession;
   "Takeover": Takeover;
   "TakeoverOutcome": TakeoverOutcome;
+  "TakeoverOutcome.BaseSource": TakeoverOutcome_BaseSource;
   "Transaction": Transaction;
   "Transaction.AcceptSeat": Transaction_AcceptSeat;
   "Transaction.AcceptSeats": Transaction_AcceptSeats;
@@ -999,6 +1044,7 @@ export interface Schema {
   "Transaction.Anchor": Transaction_Anchor;
   "Transaction.ApprovePayout": Transaction_ApprovePayout;
   "Transaction.Claim": Transaction_Claim;
+  "Transaction.DeclareLost": Transaction_DeclareLost;
   "Transaction.Equivocation": Transaction_Equivocation;
   "Transaction.Freeze": Transaction_Freeze;
   "Transaction.InvalidUpdate": Transaction_InvalidUpdate;
@@ -1018,6 +1064,7 @@ export interface Schema {
   "VaultEvent": VaultEvent;
   "VaultEvent.Kind": VaultEvent_Kind;
   "Verdict": Verdict;
+  "WitnessSet": WitnessSet;
   "MerklePath": MerklePath;
   "Attestation": Attestation;
   "Attestation.Kind": Attestation_Kind;
@@ -1083,7 +1130,7 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "Block" | "Configuration" | "EpochRequest" | "FraudVerdict" | "LiquidityTopUp" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelMessage" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.WalletEntry" | "UpdateBody" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "Block" | "Configuration" | "Endorsement" | "EpochRequest" | "FraudVerdict" | "LiquidityTopUp" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelMessage" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.WalletEntry" | "UpdateBody" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
 
 export type Definition =
   | {
@@ -1151,9 +1198,11 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "AccountOrder.RegisterOperator": {"fields":[["peerAddress","peer_address","string"],["apiUrl","api_url","string"]]},
   "Accusation": {"domain":80,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["accuser","accuser","int"],["accused","accused","int"],["kind","kind","Accusation.Kind"],["expiry","expiry","long"]]},
   "Accusation.Kind": {"constants":["silence","censorship","stall","absence"]},
-  "Block": {"domain":18,"fields":[["height","height","long"],["parent","parent","hash"],["timestampMs","timestamp_ms","long"],["transactions","transactions","Transaction[]"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["outcomes","outcomes","TakeoverOutcome[]"],["vaultEvents","vault_events","VaultEvent[]"],["stakeEvents","stake_events","StakeEvent[]"],["poolBalance","pool_balance","long"],["deferredLedgers","deferred_ledgers","int[]"],["parameters","parameters","NetworkParameters?"],["version","version","int"]],"plainFieldCount":12,"formats":[1,1,1,1,1,1,1,1,1,1,1,1,2,3]},
+  "Block": {"domain":18,"fields":[["height","height","long"],["parent","parent","hash"],["timestampMs","timestamp_ms","long"],["transactions","transactions","Transaction[]"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["outcomes","outcomes","TakeoverOutcome[]"],["vaultEvents","vault_events","VaultEvent[]"],["stakeEvents","stake_events","StakeEvent[]"],["poolBalance","pool_balance","long"],["deferredLedgers","deferred_ledgers","int[]"],["parameters","parameters","NetworkParameters?"],["version","version","int"],["witnessSets","witness_sets","WitnessSet[]"],["lostMembers","lost_members","LostMembers[]"]],"plainFieldCount":12,"formats":[1,1,1,1,1,1,1,1,1,1,1,1,2,3,4,4]},
   "Configuration": {"domain":15,"fields":[["ledger","ledger","int"],["previousEpoch","previous_epoch","int"],["epoch","epoch","int"],["operator","operator","int"],["members","members","SignedAcceptance[]"],["base","base","UpdateId?"]]},
+  "EndorsedBase": {"fields":[["endorsement","endorsement","Endorsement"],["signatures","signatures","NodeSignature[]"]]},
   "EndorsedConfiguration": {"fields":[["configuration","configuration","Configuration"],["endorsements","endorsements","NodeSignature[]"],["operatorSignature","operator_signature","signature?"]]},
+  "Endorsement": {"domain":89,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["base","base","UpdateId"],["handoverEpoch","handover_epoch","int"]]},
   "EpochRecord": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["operatorKey","operator_key","public_key"],["members","members","Seat[]"],["state","state","EpochRecord.State"],["registeredAt","registered_at","long"],["stoppedAt","stopped_at","long"],["drawSeed","draw_seed","hash"],["start","start","UpdateId?"],["end","end","UpdateId?"],["operatorAccount","operator_account","public_key?"],["endedAt","ended_at","long"]],"plainFieldCount":11,"formats":[1,1,1,1,1,1,1,1,1,1,1,2,2]},
   "EpochRecord.State": {"constants":["forming","registered","active","frozen","ended","cancelled"]},
   "EpochRequest": {"domain":81,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["signer","signer","int"],["kind","kind","EpochRequest.Kind"]]},
@@ -1161,6 +1210,8 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "FraudVerdict": {"domain":13,"fields":[["invalidUpdate","invalid_update","UpdateId"],["isProposerOnly","is_proposer_only","boolean"]],"plainFieldCount":1,"formats":[1,2]},
   "LedgerRecord": {"fields":[["id","id","int"],["fee","fee","long"],["minimumHeadroom","minimum_headroom","long"],["quorumSize","quorum_size","int"],["createdAt","created_at","long"],["currentEpoch","current_epoch","int"],["pendingEpoch","pending_epoch","int"],["nextEpoch","next_epoch","int"],["stake","stake","long"],["vault","vault","Vault"],["takeover","takeover","Takeover?"],["vacancy","vacancy","Vacancy?"],["removals","removals","Removal[]"],["heldStakes","held_stakes","StakeRecord[]"]],"plainFieldCount":11,"formats":[1,1,1,1,1,1,1,1,1,1,1,2,2,2]},
   "LiquidityTopUp": {"domain":85,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["amount","amount","long"],["chainHeight","chain_height","long"]]},
+  "LossDeclaration": {"domain":90,"fields":[["operators","operators","int[]"],["withheld","withheld","boolean"],["forced","forced","boolean"],["chainHeight","chain_height","long"]]},
+  "LostMembers": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["members","members","int[]"]]},
   "MemberPresence": {"domain":83,"fields":[["operator","operator","int"],["chainHeight","chain_height","long"]]},
   "NetworkDescriptor": {"fields":[["version","version","int"],["networkId","network_id","hash"],["chainKey","chain_key","public_key"],["chainUrl","chain_url","string"],["blockIntervalMs","block_interval_ms","int"],["certificateAuthority","certificate_authority","string?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2]},
   "NetworkParameters": {"fields":[["silenceBlocks","silence_blocks","int"],["disputeBlocks","dispute_blocks","int"],["registrationFee","registration_fee","long"],["openingFee","opening_fee","long"],["auditors","auditors","public_key[]"]]},
@@ -1184,8 +1235,9 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "StakeRecord.Status": {"constants":["seized","unbonding","redeemed","posted"]},
   "Succession": {"domain":82,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["accepts","accepts","boolean"]]},
   "Takeover": {"fields":[["frozenAt","frozen_at","long"],["reporters","reporters","int[]"],["highestHeight","highest_height","long"],["outcome","outcome","TakeoverOutcome?"]]},
-  "TakeoverOutcome": {"fields":[["closedAt","closed_at","long"],["base","base","UpdateId"],["verdict","verdict","Verdict"],["seed","seed","hash"],["ranking","ranking","int[]"],["retainedMembers","retained_members","int[]"]]},
-  "Transaction": {"variants":[[1,"order","Transaction.Order"],[2,"anchor","Transaction.Anchor"],[3,"withdrawal","Transaction.Withdrawal"],[4,"equivocation","Transaction.Equivocation"],[5,"invalid_update","Transaction.InvalidUpdate"],[6,"freeze","Transaction.Freeze"],[7,"add_certificate","Transaction.AddCertificate"],[8,"claim","Transaction.Claim"],[9,"rotation","Transaction.Rotation"],[10,"accept_seat","Transaction.AcceptSeat"],[11,"redeem","Transaction.Redeem"],[12,"accuse","Transaction.Accuse"],[13,"request_epoch","Transaction.RequestEpoch"],[14,"succeed","Transaction.Succeed"],[15,"accept_seats","Transaction.AcceptSeats"],[16,"reveal","Transaction.Reveal"],[17,"prove_presence","Transaction.ProvePresence"],[18,"approve_payout","Transaction.ApprovePayout"],[19,"top_up","Transaction.TopUp"],[20,"submit_order","Transaction.SubmitOrder"]]},
+  "TakeoverOutcome": {"fields":[["closedAt","closed_at","long"],["base","base","UpdateId"],["verdict","verdict","Verdict"],["seed","seed","hash"],["ranking","ranking","int[]"],["retainedMembers","retained_members","int[]"],["baseSource","base_source","TakeoverOutcome.BaseSource"]],"plainFieldCount":6,"formats":[1,1,1,1,1,1,4]},
+  "TakeoverOutcome.BaseSource": {"constants":["timeout","endorsements","all_reports","declaration"]},
+  "Transaction": {"variants":[[1,"order","Transaction.Order"],[2,"anchor","Transaction.Anchor"],[3,"withdrawal","Transaction.Withdrawal"],[4,"equivocation","Transaction.Equivocation"],[5,"invalid_update","Transaction.InvalidUpdate"],[6,"freeze","Transaction.Freeze"],[7,"add_certificate","Transaction.AddCertificate"],[8,"claim","Transaction.Claim"],[9,"rotation","Transaction.Rotation"],[10,"accept_seat","Transaction.AcceptSeat"],[11,"redeem","Transaction.Redeem"],[12,"accuse","Transaction.Accuse"],[13,"request_epoch","Transaction.RequestEpoch"],[14,"succeed","Transaction.Succeed"],[15,"accept_seats","Transaction.AcceptSeats"],[16,"reveal","Transaction.Reveal"],[17,"prove_presence","Transaction.ProvePresence"],[18,"approve_payout","Transaction.ApprovePayout"],[19,"top_up","Transaction.TopUp"],[20,"submit_order","Transaction.SubmitOrder"],[21,"declare_lost","Transaction.DeclareLost"]]},
   "Transaction.AcceptSeat": {"fields":[["acceptance","acceptance","SignedAcceptance"]]},
   "Transaction.AcceptSeats": {"fields":[["acceptances","acceptances","SignedAcceptance[]"]]},
   "Transaction.Accuse": {"fields":[["accusations","accusations","SignedAccusation[]"]]},
@@ -1193,8 +1245,9 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Transaction.Anchor": {"fields":[["certificate","certificate","QuorumProof.Certificate"]]},
   "Transaction.ApprovePayout": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["entry","entry","Result"],["approvals","approvals","NodeSignature[]"]]},
   "Transaction.Claim": {"fields":[["reports","reports","SignedReport[]"],["configuration","configuration","EndorsedConfiguration"]]},
+  "Transaction.DeclareLost": {"fields":[["declaration","declaration","LossDeclaration"],["signature","signature","signature"]]},
   "Transaction.Equivocation": {"fields":[["first","first","SignedAttestation"],["second","second","SignedAttestation"]]},
-  "Transaction.Freeze": {"fields":[["reports","reports","SignedReport[]"]]},
+  "Transaction.Freeze": {"fields":[["reports","reports","SignedReport[]"],["endorsedBase","endorsed_base","EndorsedBase?"]],"plainFieldCount":1,"formats":[1,4]},
   "Transaction.InvalidUpdate": {"fields":[["verdict","verdict","FraudVerdict"],["verdicts","verdicts","NodeSignature[]"],["attestations","attestations","SignedAttestation[]"]]},
   "Transaction.Order": {"fields":[["order","order","AccountOrder"],["signature","signature","signature"]]},
   "Transaction.ProvePresence": {"fields":[["presence","presence","MemberPresence"],["signature","signature","signature"]]},
@@ -1212,6 +1265,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "VaultEvent": {"fields":[["ledger","ledger","int"],["kind","kind","VaultEvent.Kind"],["amount","amount","long"],["account","account","public_key?"],["wallet","wallet","public_key?"],["orderId","order_id","uuid?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2]},
   "VaultEvent.Kind": {"constants":["deposit","add_liquidity","forfeit_liquidity","draw"]},
   "Verdict": {"constants":["blameless","unresponsive","fraud"]},
+  "WitnessSet": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["assignedAt","assigned_at","long"],["witnesses","witnesses","int[]"],["maxFaultyCount","max_faulty_count","int"],["writeThreshold","write_threshold","int"],["readThreshold","read_threshold","int"]]},
   "MerklePath": {"fields":[["index","index","int"],["siblings","siblings","hash[]"]]},
   "Attestation": {"domain":11,"fields":[["kind","kind","Attestation.Kind"],["update","update","UpdateId"]]},
   "Attestation.Kind": {"constants":["propose","vote","cosign","prevote"]},

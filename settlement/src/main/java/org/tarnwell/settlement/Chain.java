@@ -164,7 +164,7 @@ public final class Chain {
       executor.importBlock(block);
       return;
     }
-    state.isFormatTwo = block.version() == 0;
+    state.blockVersion = block.version();
     state.replayedOutcomeLedgers =
         block.outcomes().stream().map(outcome -> outcome.base().ledger()).toList();
     for (Transaction transaction : block.transactions()) {
@@ -173,7 +173,7 @@ public final class Chain {
     Block replayed =
         executor.finishBlock(
             block.timestampMs(), block.transactions(), block.deferredLedgers(), block.parameters());
-    state.isFormatTwo = false;
+    state.blockVersion = Block.VERSION;
     state.replayedOutcomeLedgers = List.of();
     if (!replayed.equals(block)) {
       throw new IllegalStateException(

@@ -17,6 +17,7 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.LostMembers;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
@@ -24,6 +25,7 @@ import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -32,7 +34,7 @@ import org.tarnwell.protocol.encoding.Since;
 
 /** The chain's accounts, registry, ledgers and pool, and the changes of the block in progress. */
 final class ChainState implements ChainRecords {
-  static final int SNAPSHOT_VERSION = 3;
+  static final int SNAPSHOT_VERSION = 4;
 
   /** Formats 1 and 2 both wrote this version. */
   private static final int OLDEST_SNAPSHOT_VERSION = 2;
@@ -66,6 +68,8 @@ final class ChainState implements ChainRecords {
   final List<LedgerState> ledgers = new ArrayList<>();
   final List<TakeoverOutcome> blockOutcomes = new ArrayList<>();
   final List<StakeEvent> blockStakeEvents = new ArrayList<>();
+  final List<WitnessSet> blockWitnessSets = new ArrayList<>();
+  final List<LostMembers> blockLostMembers = new ArrayList<>();
   final Map<AppliedOrder.Key, AppliedOrder> appliedOrders = new LinkedHashMap<>();
 
   /** An index of appliedOrders. Blocks of release 0.3.0 may hold several deposits with one key. */
@@ -82,8 +86,8 @@ final class ChainState implements ChainRecords {
 
   final SlotFees.Meter orderMeter = new SlotFees.Meter();
 
-  /** Whether the block in progress is a replayed one of format 2, which runs under its rules. */
-  boolean isFormatTwo;
+  /** The {@link Block#version} of the block in progress. A replayed block runs under its rules. */
+  int blockVersion = Block.VERSION;
 
   /**
    * The ledgers whose report windows the replayed block closed. Release 0.3.0 closed them without
@@ -157,6 +161,14 @@ final class ChainState implements ChainRecords {
         OperatorHeight.listEntries(absences),
         orderMeter.usage,
         List.copyOf(accountBackedOperators));
+  }
+
+  boolean isFormatTwo() {
+    return blockVersion == 0;
+  }
+
+  boolean isBeforeFormatFour() {
+    return blockVersion < 4;
   }
 
   NetworkParameters getNetworkParameters() {
@@ -369,7 +381,9 @@ final class ChainState implements ChainRecords {
             poolBalance,
             deferredLedgers,
             newParameters,
-            isFormatTwo ? 0 : Block.VERSION);
+            blockVersion,
+            List.copyOf(blockWitnessSets),
+            List.copyOf(blockLostMembers));
     acceptBlock(block);
     return block;
   }
@@ -382,6 +396,8 @@ final class ChainState implements ChainRecords {
     changedEpochs.clear();
     blockOutcomes.clear();
     blockStakeEvents.clear();
+    blockWitnessSets.clear();
+    blockLostMembers.clear();
     blockVaultEvents.clear();
   }
 

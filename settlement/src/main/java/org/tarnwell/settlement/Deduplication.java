@@ -59,6 +59,7 @@ final class Deduplication {
               List.of(succeed.succession().ledger(), succeed.succession().operator());
           case Transaction.Reveal reveal -> List.of(reveal.ledger(), reveal.epoch());
           case Transaction.ProvePresence presence -> List.of(presence.presence().operator());
+          case Transaction.DeclareLost loss -> List.of(loss.declaration());
           case Transaction.Redeem redeem -> List.of(redeem.presence());
           case Transaction.Order _,
               Transaction.Claim _,

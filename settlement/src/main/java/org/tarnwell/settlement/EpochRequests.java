@@ -74,7 +74,7 @@ final class EpochRequests {
               + (renewedAt + RENEWAL_INTERVAL_BLOCKS));
     }
     boolean isRepeat = renewedAt != null && height < renewedAt + REPEAT_PERIOD_BLOCKS;
-    int retentionBlocks = state.isFormatTwo ? RENEWAL_INTERVAL_BLOCKS : REPEAT_PERIOD_BLOCKS;
+    int retentionBlocks = state.isFormatTwo() ? RENEWAL_INTERVAL_BLOCKS : REPEAT_PERIOD_BLOCKS;
     return Effect.createEffect(
             isRepeat ? Priority.REPEATED_RENEWAL : Priority.ROTATION,
             0,
@@ -91,7 +91,7 @@ final class EpochRequests {
   }
 
   /** Each renewal causes an urgent handover, and those must not fill the next block. */
-  private boolean hasRenewalSlot() {
+  boolean hasRenewalSlot() {
     return state.ledgers.stream().filter(ledger -> ledger.isRenewalDue).count()
         < Math.ceilDiv(state.parameters.blockCapacity(), RENEWAL_SLOT_RATIO);
   }

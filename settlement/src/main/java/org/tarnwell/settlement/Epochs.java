@@ -96,6 +96,7 @@ final class Epochs {
             0));
     ledger.currentEpoch = next.epoch();
     ledger.pendingEpoch = 0;
+    ledger.witnessSets.keySet().retainAll(List.of(next.epoch()));
     ledger.certified = start;
     ledger.certifiedSigners = List.of();
     if (!ledger.reports.isEmpty()) {

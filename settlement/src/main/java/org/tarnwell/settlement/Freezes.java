@@ -146,7 +146,8 @@ final class Freezes {
             verdict,
             Hash.ZERO,
             ledger.vacancy == null ? List.of() : List.copyOf(ledger.vacancy.ranking),
-            epoch.listMembers().stream().filter(ledger.seats::contains).toList()));
+            epoch.listMembers().stream().filter(ledger.seats::contains).toList(),
+            TakeoverOutcome.BaseSource.TIMEOUT));
     Header header = ledger.outcome == null ? selection.findBaseHeader() : null;
     if (header != null && ledger.isHandover(header)) {
       epochs.completeHandover(ledger, header);
@@ -185,7 +186,7 @@ final class Freezes {
     EpochRecord resumed = ledger.getCurrentEpoch();
     List<Integer> newcomers =
         resumed.listMembers().stream().filter(member -> frozen.findSeat(member) == null).toList();
-    if (!state.isFormatTwo
+    if (!state.isFormatTwo()
         && resumed.members().size() - newcomers.size() < resumed.getThresholds().voteThreshold()) {
       newcomers.forEach(member -> removals.requestRemoval(ledger, member));
     }

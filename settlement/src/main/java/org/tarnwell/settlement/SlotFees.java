@@ -40,7 +40,7 @@ final class SlotFees {
 
   /** Returns the price of a slot outside every allowance. */
   static long getSlotFee(ChainState state) {
-    return state.isFormatTwo ? 0 : Math.ceilDiv(state.parameters.stakeAmount(), STAKE_DIVISOR);
+    return state.isFormatTwo() ? 0 : Math.ceilDiv(state.parameters.stakeAmount(), STAKE_DIVISOR);
   }
 
   static long getOrderFee(ChainState state) {
@@ -58,7 +58,7 @@ final class SlotFees {
   }
 
   static void finishBlock(ChainState state) {
-    state.orderMeter.finishBlock(state.isFormatTwo);
-    state.ledgers.forEach(ledger -> ledger.payoutMeter.finishBlock(state.isFormatTwo));
+    state.orderMeter.finishBlock(state.isFormatTwo());
+    state.ledgers.forEach(ledger -> ledger.payoutMeter.finishBlock(state.isFormatTwo()));
   }
 }

@@ -148,7 +148,7 @@ final class Stakes {
       addEvent(ledger.id, held.epoch(), held.operator(), StakeEvent.Kind.RETURNED, held.amount());
     }
     if (held.status() == StakeRecord.Status.REDEEMED) {
-      if (!state.isFormatTwo) {
+      if (!state.isFormatTwo()) {
         state.accountBackedOperators.add(held.operator());
       }
       // The takeover was contested, so those who caused it must not keep their position.

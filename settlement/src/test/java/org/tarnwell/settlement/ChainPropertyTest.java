@@ -62,6 +62,7 @@ class ChainPropertyTest {
     }
     appliedTypes.addAll(
         List.of(
+            Transaction.DeclareLost.class,
             Transaction.Order.class,
             Transaction.Claim.class,
             Transaction.Rotation.class,

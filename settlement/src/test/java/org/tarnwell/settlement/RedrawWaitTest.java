@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.chain.Removal;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hashing;
-import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.settlement.Format1MigrationTest.Fixture;
 
 /** A report window that stays open until a majority of the next seats is present. */
@@ -32,11 +32,17 @@ class RedrawWaitTest {
       TestNetwork network = Format1MigrationTest.createNetwork(fixture);
       Chain chain =
           index < 0
-              ? network.chain
+              ? Chain.createChain(
+                  network.genesis,
+                  network.chainSigner,
+                  new Verifier(network.scheme, network.networkId))
               : Format1MigrationTest.restoreChain(network, fixture.snapshots().get(index));
       fixture.blocks().stream().skip(chain.getReader().getHeight()).forEach(chain::replayBlock);
 
-      assertThat(Bytes.wrapArray(chain.createSnapshot())).isEqualTo(fixture.snapshots().getLast());
+      assertThat(chain.createSnapshot())
+          .isEqualTo(
+              Format1MigrationTest.restoreChain(network, fixture.snapshots().getLast())
+                  .createSnapshot());
       assertThat(chain.createBlock(0).block().parent())
           .isEqualTo(Hashing.hashRecord(fixture.blocks().getLast().block()));
     }

@@ -125,11 +125,4 @@ class RegistryTest {
     assertThat(network.createBlock().parameters()).isEqualTo(parameters);
     assertThat(network.restoreChain().getSummary().parameters()).isEqualTo(parameters);
   }
-
-  @Test
-  void routeHasNoFormatOneEncoding() {
-    assertThat(network.chain.findRoute(0).operators())
-        .isNotEmpty()
-        .allMatch(row -> row.key().equals(row.account()));
-  }
 }

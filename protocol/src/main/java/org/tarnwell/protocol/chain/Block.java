@@ -17,6 +17,9 @@ import org.tarnwell.protocol.encoding.Since;
  *     just restarted
  * @param parameters non-null if they change with this block
  * @param version the format whose rules executed the block; 0 in formats 1 and 2
+ * @param witnessSets those of the epochs that this block registered or formed; in the first block
+ *     of format 4, of all open epochs
+ * @param lostMembers of the frozen epochs that gained a declared member in this block
  */
 @Domain(18)
 public record Block(
@@ -33,8 +36,10 @@ public record Block(
     long poolBalance,
     List<Integer> deferredLedgers,
     @Since(2) @Nullable NetworkParameters parameters,
-    @Since(3) int version) {
-  public static final int VERSION = 3;
+    @Since(3) int version,
+    @Since(4) List<WitnessSet> witnessSets,
+    @Since(4) List<LostMembers> lostMembers) {
+  public static final int VERSION = 4;
 
   public Block(
       long height,
@@ -63,6 +68,8 @@ public record Block(
         poolBalance,
         deferredLedgers,
         null,
-        0);
+        0,
+        List.of(),
+        List.of());
   }
 }

@@ -2,6 +2,7 @@ package org.tarnwell.protocol.chain;
 
 import java.util.List;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.update.UpdateId;
 
 /**
@@ -17,4 +18,27 @@ public record TakeoverOutcome(
     Verdict verdict,
     Hash seed,
     List<Integer> ranking,
-    List<Integer> retainedMembers) {}
+    List<Integer> retainedMembers,
+    @Since(4) BaseSource baseSource) {
+  /** What selected the base. The order is part of the wire format. */
+  public enum BaseSource {
+    /** The reports that arrived within the window; only before format 4. */
+    TIMEOUT,
+    ENDORSEMENTS,
+    /** The intact reports of all members. */
+    ALL_REPORTS,
+    /** The reports of the members that are not declared lost, which may omit commits. */
+    DECLARATION
+  }
+
+  /** Creates an outcome of a format before 4. */
+  public TakeoverOutcome(
+      long closedAt,
+      UpdateId base,
+      Verdict verdict,
+      Hash seed,
+      List<Integer> ranking,
+      List<Integer> retainedMembers) {
+    this(closedAt, base, verdict, seed, ranking, retainedMembers, BaseSource.TIMEOUT);
+  }
+}

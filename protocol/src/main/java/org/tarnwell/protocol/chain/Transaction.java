@@ -1,7 +1,9 @@
 package org.tarnwell.protocol.chain;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
@@ -38,9 +40,37 @@ public sealed interface Transaction {
       FraudVerdict verdict, List<NodeSignature> verdicts, List<SignedAttestation> attestations)
       implements Transaction {}
 
-  /** Freezes an epoch with a majority of reports, or adds reports to an open window. */
+  /**
+   * Freezes an epoch with a majority of reports, or adds reports to an open window.
+   *
+   * @param reports may be empty if the epoch is frozen and endorsedBase is not null
+   * @param endorsedBase the base at which the window may close
+   */
   @Tag(6)
-  record Freeze(List<SignedReport> reports) implements Transaction {}
+  record Freeze(List<SignedReport> reports, @Since(4) @Nullable EndorsedBase endorsedBase)
+      implements Transaction {
+    public Freeze(List<SignedReport> reports) {
+      this(reports, null);
+    }
+
+    /** Throws NoSuchElementException if the transaction is empty, and so invalid. */
+    public int getLedger() {
+      return endorsedBase == null
+          ? reports.getFirst().report().ledger()
+          : endorsedBase.endorsement().ledger();
+    }
+
+    /** Throws NoSuchElementException if the transaction is empty, and so invalid. */
+    public int getEpoch() {
+      return endorsedBase == null
+          ? reports.getFirst().report().epoch()
+          : endorsedBase.endorsement().epoch();
+    }
+
+    public boolean isEmpty() {
+      return reports.isEmpty() && endorsedBase == null;
+    }
+  }
 
   /** Adds a certificate to an open report window, or ends an epoch at its handover. */
   @Tag(7)
@@ -98,4 +128,8 @@ public sealed interface Transaction {
 
   @Tag(20)
   record SubmitOrder(OrderRequest order, Signature signature) implements Transaction {}
+
+  /** Declares operators lost. The signature is of the chain's key. */
+  @Tag(21)
+  record DeclareLost(LossDeclaration declaration, Signature signature) implements Transaction {}
 }

@@ -14,12 +14,14 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.LostMembers;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -41,6 +43,8 @@ public final class ChainView implements ChainReader {
   static final int PAYOUT_ROWS = 9;
   static final int UNTRACKED_HEIGHT_ROW = 10;
   static final int RESIGNATION_ROWS = 11;
+  private static final int WITNESS_SET_ROWS = 12;
+  private static final int LOST_MEMBER_ROWS = 13;
 
   /** A chain height. */
   public record Height(long value) {}
@@ -127,6 +131,7 @@ public final class ChainView implements ChainReader {
       parameters = block.parameters();
       rows.putRow(NetworkParameters.class, Table.BLOCK.createKey(PARAMETERS_ROW), parameters);
     }
+    recordFreezeRecords(block);
     recordPayouts(block);
     recordResignations(block.ledgers(), block.height());
     block.vaultEvents().stream()
@@ -195,6 +200,40 @@ public final class ChainView implements ChainReader {
   /** Returns whether any applied block shows a resignation of operator. */
   boolean hasResigned(int operator) {
     return rows.hasRow(Table.BLOCK.createKey(RESIGNATION_ROWS, operator));
+  }
+
+  private void recordFreezeRecords(Block block) {
+    for (WitnessSet witnessSet : block.witnessSets()) {
+      rows.putRow(
+          WitnessSet.class,
+          createEpochRowKey(WITNESS_SET_ROWS, witnessSet.ledger(), witnessSet.epoch()),
+          witnessSet);
+    }
+    for (LostMembers lost : block.lostMembers()) {
+      rows.putRow(
+          LostMembers.class,
+          createEpochRowKey(LOST_MEMBER_ROWS, lost.ledger(), lost.epoch()),
+          lost);
+    }
+  }
+
+  /** Returns null until a block of format 4 has shown the epoch registered or active. */
+  public @Nullable WitnessSet findWitnessSet(int ledger, int epoch) {
+    return rows.findRow(WitnessSet.class, createEpochRowKey(WITNESS_SET_ROWS, ledger, epoch));
+  }
+
+  /**
+   * Returns the members that were declared lost while epoch was frozen, also after its end. If
+   * there are none, its base contains every commit.
+   */
+  public List<Integer> listLostMembers(int ledger, int epoch) {
+    LostMembers lost =
+        rows.findRow(LostMembers.class, createEpochRowKey(LOST_MEMBER_ROWS, ledger, epoch));
+    return lost == null ? List.of() : lost.members();
+  }
+
+  private static byte[] createEpochRowKey(int rowKind, int ledger, int epoch) {
+    return Table.BLOCK.createKey(rowKind, createEpochKey(ledger, epoch));
   }
 
   private void recordPayouts(Block block) {

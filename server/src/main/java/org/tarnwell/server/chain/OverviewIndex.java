@@ -123,6 +123,7 @@ final class OverviewIndex {
         case Transaction.Claim _,
             Transaction.Succeed _,
             Transaction.Redeem _,
+            Transaction.DeclareLost _,
             Transaction.Accuse _,
             Transaction.Reveal _ -> {}
         case Transaction.RequestEpoch _,

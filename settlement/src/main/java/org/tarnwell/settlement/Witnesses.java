@@ -1,0 +1,113 @@
+package org.tarnwell.settlement;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.WitnessSet;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Signer;
+
+/** Assigns witnesses to each epoch, and renews an epoch whose witnesses may no longer answer. */
+final class Witnesses {
+  /** The chain cannot see a witness lose its disk, so every witness set expires. */
+  static final int MAX_AGE_BLOCKS = 8640;
+
+  /** The age before which unavailable witnesses cause no renewal. */
+  static final int MIN_AGE_BLOCKS = 100;
+
+  private final ChainState state;
+  private final Signer chainSigner;
+  private final EpochRequests requests;
+
+  Witnesses(ChainState state, Signer chainSigner, EpochRequests requests) {
+    this.state = state;
+    this.chainSigner = chainSigner;
+    this.requests = requests;
+  }
+
+  /** Publishes a witness set for each open epoch that lacks one; runs at a block's end. */
+  void assignWitnesses(LedgerState ledger) {
+    if (ledger.isForming()) {
+      return;
+    }
+    for (EpochRecord epoch : ledger.listOpenEpochs()) {
+      if (!ledger.witnessSets.containsKey(epoch.epoch())) {
+        WitnessSet witnessSet = selectWitnesses(epoch);
+        ledger.witnessSets.put(epoch.epoch(), witnessSet);
+        state.blockWitnessSets.add(witnessSet);
+      }
+    }
+  }
+
+  /** Marks the ledgers whose witness sets are outdated for renewal; runs at a block's end. */
+  void requestRenewals() {
+    for (LedgerState ledger : state.ledgers) {
+      if (isOutdated(ledger) && requests.hasRenewalSlot()) {
+        ledger.isRenewalDue = true;
+      }
+    }
+  }
+
+  private boolean isOutdated(LedgerState ledger) {
+    WitnessSet current = ledger.witnessSets.get(ledger.currentEpoch);
+    if (current == null
+        || current.witnesses().isEmpty()
+        || ledger.isFrozen()
+        || ledger.pendingEpoch != 0) {
+      return false;
+    }
+    long ageBlocks = state.getNextHeight() - current.assignedAt();
+    if (ageBlocks < MIN_AGE_BLOCKS || ageBlocks >= MAX_AGE_BLOCKS) {
+      return ageBlocks >= MAX_AGE_BLOCKS;
+    }
+    long unavailableCount = countUnavailable(current);
+    // A small network may have no better witnesses, and must not renew its epochs in vain.
+    return 2 * unavailableCount > current.witnesses().size() - current.readThreshold()
+        && countUnavailable(selectWitnesses(ledger.getCurrentEpoch())) < unavailableCount;
+  }
+
+  private long countUnavailable(WitnessSet witnessSet) {
+    return witnessSet.witnesses().stream()
+        .filter(witness -> !state.operators.get(witness).isEligible())
+        .count();
+  }
+
+  private WitnessSet selectWitnesses(EpochRecord epoch) {
+    return WitnessSelection.selectWitnesses(
+        epoch,
+        state.getNextHeight(),
+        WitnessSelection.needsWitnesses(epoch) ? rankQuorums(epoch) : List.of());
+  }
+
+  /**
+   * Returns the current quorums in the permanent order of epoch's ledger, the preferred ones first.
+   * With a draw per epoch, a participant could repeat renewals until the witnesses suit it.
+   */
+  private List<List<Integer>> rankQuorums(EpochRecord epoch) {
+    Hash seed = Lottery.drawRandomness(chainSigner, epoch.ledger(), 0, 0);
+    List<Integer> members = epoch.listMembers();
+    List<Integer> ledgerIds =
+        state.ledgers.stream()
+            .filter(ledger -> !ledger.isForming())
+            .map(ledger -> ledger.id)
+            .toList();
+    return Lottery.shuffleOperators(seed, ledgerIds).stream()
+        .map(id -> state.ledgers.get(id).getCurrentEpoch().listMembers())
+        .sorted(
+            Comparator.comparing(this::hasFailedSeat)
+                .thenComparing(quorum -> !Collections.disjoint(quorum, members)))
+        .toList();
+  }
+
+  private boolean hasFailedSeat(List<Integer> quorum) {
+    for (int member : quorum) {
+      OperatorRecord operator = state.operators.get(member);
+      if (operator.absent() || operator.convicted()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
