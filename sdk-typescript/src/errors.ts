@@ -146,6 +146,21 @@ export class SimilarRowError extends ConflictError {
   }
 }
 
+/** A statement whose period is ahead of its ledger's time, so that it can still gain entries. */
+export class OpenPeriodError extends Error {
+  override name = "OpenPeriodError";
+
+  constructor(
+    boundary: Date,
+    /** Every entry of the period that precedes this time has been yielded. */
+    readonly ledgerTime: Date,
+  ) {
+    super(
+      `the statement is incomplete: the period's boundary=${boundary.toISOString()} is after ledgerTime=${ledgerTime.toISOString()}. Repeat the read after the boundary, or omit that boundary`,
+    );
+  }
+}
+
 /** A refusal by a node or the chain. It carries no proof. */
 export class ProblemError extends Error {
   override name = "ProblemError";

@@ -37,9 +37,15 @@ export class HistoryReader {
     ({ ledger: this.#ledger, key: this.#wallet } = parseAddress(address));
   }
 
-  /** Reads linearizably. */
-  readPage(after: bigint, limit: number, signal: AbortSignal): Promise<HistoryPage> {
-    return this.#sendRead(after, limit, createReadNonce(), signal);
+  /** Reads linearizably. The cursor of another wallet or network would skip the entries up to it. */
+  async readPage(after: bigint, limit: number, signal: AbortSignal): Promise<HistoryPage> {
+    const page = await this.#sendRead(after, limit, createReadNonce(), signal);
+    if (after > page.sequence) {
+      throw new RangeError(
+        `after=${after} exceeds the wallet's sequence=${page.sequence}, so it is no cursor of this wallet`,
+      );
+    }
+    return page;
   }
 
   /** Reads entries that are known to exist. They never change, so a cached read suffices. */

@@ -22,6 +22,7 @@ export {
   FormatError,
   InsufficientFundsError,
   InvalidRowError,
+  OpenPeriodError,
   PassphraseError,
   ProblemError,
   SimilarRowError,

@@ -1,6 +1,6 @@
 import { TimeoutError } from "./errors.js";
 
-const DEFAULT_TIMEOUT_MS = 60_000;
+export const DEFAULT_TIMEOUT_MS = 60_000;
 /** The reason of every abort after an operation has ended. Creating an error each time is slow. */
 const OPERATION_ENDED = new Error("the operation has ended");
 

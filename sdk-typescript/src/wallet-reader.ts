@@ -4,7 +4,7 @@ import { predatesFormatThree } from "./batch-history.js";
 import { ReaderCredentials } from "./credentials.js";
 import { computeMarkerId, showsDerivation } from "./derived-ids.js";
 import { EntryTimes } from "./entry-times.js";
-import { ConflictError, FormatError, hasProblemCode } from "./errors.js";
+import { ConflictError, FormatError, hasProblemCode, OpenPeriodError } from "./errors.js";
 import { type HistoryPage, HistoryReader, MAX_PAGE_ENTRIES } from "./history-reader.js";
 import { parseId } from "./ids.js";
 import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
@@ -20,11 +20,12 @@ import {
 } from "./payment-request.js";
 import { type RefundList, RefundSlots } from "./refunds.js";
 import { type RequestOutcome, RequestWatcher } from "./request-watcher.js";
-import { type CallOptions, runWithOptions, waitForDelay } from "./timeouts.js";
+import { type CallOptions, DEFAULT_TIMEOUT_MS, runWithOptions, waitForDelay } from "./timeouts.js";
 import { checkEntryLink, NEWEST_ENTRIES, type Posting, type WalletEntry } from "./verification.js";
 
 const DEFAULT_PAGE_ENTRIES = 100;
 const FALLBACK_DELAY_MS = 1000;
+const MIN_POLL_INTERVAL_MS = 100;
 
 export interface HistoryOptions extends CallOptions {
   /** Returns the entries with a higher sequence. Without it, returns the newest entries. */
@@ -126,21 +127,46 @@ export class WalletReader {
     return this.#history.followEntries(after, signal, onCurrent);
   }
 
-  /** Yields the entries of a period, oldest first. An entry without a time counts as of its block. */
+  /**
+   * Yields the entries of a period, oldest first. An entry without a time counts as of its block.
+   * Waits for the ledger's time to reach `to`, or `from` without it. If that takes longer than the
+   * timeout, it yields the entries so far at once, and throws OpenPeriodError.
+   */
   readStatement(options: StatementOptions = {}): AsyncGenerator<WalletEntry> {
     // A generator's body starts only at the first next().
     const [from, to] = [options.from, options.to].map((date) =>
       date instanceof Date ? new Date(date) : date,
     );
-    return this.#readPeriod({ ...copyOptions(options), from, to });
+    return this.#readEndedPeriod({ ...copyOptions(options), from, to });
   }
 
-  async *#readPeriod(options: StatementOptions): AsyncGenerator<WalletEntry> {
+  async *#readEndedPeriod(options: StatementOptions): AsyncGenerator<WalletEntry> {
     const fromMillis = convertToMillis("from", options.from);
     const toMillis = convertToMillis("to", options.to);
     if (fromMillis !== undefined && toMillis !== undefined && fromMillis > toMillis)
       throw new FormatError("from is later than to");
-    const { sequence } = await this.getHistory({ ...options, limit: 0 });
+    const boundaryMs = Number(toMillis ?? fromMillis ?? 0);
+    const deadlineMs = performance.now() + (options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
+    while (true) {
+      const { sequence, timeMillis } = await this.getHistory({ ...options, limit: 0 });
+      const delayMs = boundaryMs - Number(timeMillis);
+      if (delayMs <= 0 || delayMs > deadlineMs - performance.now()) {
+        yield* this.#readPeriod(fromMillis, toMillis, sequence, options);
+        if (delayMs <= 0) return;
+        throw new OpenPeriodError(new Date(boundaryMs), new Date(Number(timeMillis)));
+      }
+      const boundedDelayMs = Math.min(Math.max(delayMs, MIN_POLL_INTERVAL_MS), DEFAULT_TIMEOUT_MS);
+      await waitForDelay(boundedDelayMs, options.signal);
+    }
+  }
+
+  /** Yields the period's entries among the first `sequence`. */
+  async *#readPeriod(
+    fromMillis: bigint | undefined,
+    toMillis: bigint | undefined,
+    sequence: bigint,
+    options: CallOptions,
+  ): AsyncGenerator<WalletEntry> {
     const { chain } = this.client;
     const times = new EntryTimes({
       fetchBlocks: (height) => chain.retryQuery(() => chain.fetchBlocks(height), options),
@@ -221,9 +247,10 @@ export class WalletReader {
     if (!credit?.timeMillis) return credit;
     // An outcome is redacted, so only the history shows the format.
     const timeMs = Number(credit.timeMillis);
-    const period = { from: new Date(timeMs), to: new Date(timeMs + 1) };
-    const options = { ...period, signal, timeoutMs: Number.POSITIVE_INFINITY };
-    for await (const entry of this.readStatement(options))
+    const options = { signal, timeoutMs: Number.POSITIVE_INFINITY };
+    const { timeMillis } = await this.getHistory({ ...options, limit: 0 });
+    const to = timeMillis > timeMs ? new Date(timeMs + 1) : undefined;
+    for await (const entry of this.readStatement({ ...options, from: new Date(timeMs), to }))
       if (entry.type === "credit" && entry.id === id && predatesFormatThree(entry)) return credit;
     return undefined;
   }

@@ -462,6 +462,26 @@ test("a statement has exactly the entries of its period", async () => {
   await assert.rejects(readStatement({ from: new Date("x") }), /not a valid Date/);
 });
 
+test("a statement waits for the end of its period, or ends with an error", async () => {
+  const { wallet } = await cluster.createWallet(client, 5, 100n);
+  const listMemos = async (options: StatementOptions, memos: string[] = []) => {
+    for await (const entry of wallet.readStatement(options)) memos.push(entry.memo);
+    return memos;
+  };
+  const { timeMillis, sequence } = await wallet.getHistory();
+  const statement = listMemos({ to: new Date(Number(timeMillis) + 8000) });
+  await waitForDelay(1000);
+  await wallet.sendPayment({ to: wallet.address, amount: 1n, memo: "late" });
+  assert.equal((await statement).at(-1), "late");
+  const [boundary, memos] = [new Date(Date.now() + 3_600_000), [] as string[]];
+  await assert.rejects(listMemos({ to: boundary }, memos), { name: "OpenPeriodError" });
+  assert.deepEqual(memos, await statement);
+  await assert.rejects(listMemos({ from: boundary }), { name: "OpenPeriodError" });
+  const after = sequence + 100n;
+  await assert.rejects(wallet.getHistory({ after }), /exceeds the wallet's sequence/);
+  await assert.rejects(wallet.followHistory({ after }).next(), /exceeds the wallet's sequence/);
+});
+
 test("the listing has each ledger's fee, health and headroom", async () => {
   const ledgers = await client.listLedgers();
   assert.deepEqual(

@@ -24,7 +24,9 @@ for (const { name, text, rows, error } of cases) {
       assert.throws(
         () => parseTemplate(text),
         ({ message }: Error) =>
-          message.startsWith(`Line ${error.line}: `) && message.includes(error.cause),
+          message
+            .split("\n")
+            .some((line) => line.startsWith(`Line ${error.line}: `) && line.includes(error.cause)),
       );
       return;
     }

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { createKey, formatAccountAddress, getKeyInfo, type WalletEntry } from "@tarnwell/sdk";
 import fc from "fast-check";
@@ -7,23 +8,34 @@ import { formatStatement } from "../src/wallet/csv.js";
 
 fc.configureGlobal({ seed: 1, numRuns: 300 });
 
-test("a memo survives the statement, and is never a formula", () => {
+const formatCredit = (memo: string) =>
+  formatStatement([{ sequence: 1n, type: "credit", amount: 5n, memo } as WalletEntry]);
+const readMemo = (memo: string) =>
+  Papa.parse<{ memo: string }>(formatCredit(memo), { header: true, delimiter: "," }).data[0]
+    ?.memo ?? "";
+const memos = fc.oneof(fc.string(), fc.string({ unit: fc.constantFrom(..."=+-@;|,\"' a1") }));
+
+test("exported-memos.json", () => {
+  const file = new URL("../../test-vectors/exported-memos.json", import.meta.url);
+  for (const { memo, cell } of JSON.parse(readFileSync(file, "utf8")).cases)
+    assert.equal(readMemo(memo), cell);
+});
+
+test("removing the documented apostrophes restores a memo", () => {
   fc.assert(
-    fc.property(fc.oneof(fc.string(), fc.constantFrom("007", "1e5", "=1+1", "'x")), (memo) => {
-      const statement = formatStatement([
-        { sequence: 1n, type: "credit", amount: 5n, memo } as WalletEntry,
-      ]);
-      const cell = Papa.parse<{ memo: string }>(statement, { header: true }).data[0]?.memo ?? "";
-      assert.doesNotMatch(cell, /^\s*[-=+@]/);
-      assert.equal(cell.replace(/^'/, ""), memo);
+    fc.property(memos, (memo) => {
+      assert.equal(readMemo(memo).replace(/(?<=^|[;|])'|(?<= )'(?=["']*=[^ ])/g, ""), memo);
     }),
   );
 });
 
-test("a memo is quoted, so that no other separator starts a formula inside it", () => {
-  const memo = "order 17;=1234*2;";
-  const statement = formatStatement([{ type: "credit", amount: 5n, memo } as WalletEntry]);
-  assert.match(statement, /,5,.*,"order 17;=1234\*2;",/);
+test("no separator makes a formula of a memo", () => {
+  fc.assert(
+    fc.property(memos, (memo) => {
+      assert.doesNotMatch(readMemo(memo), /^\s*[-=+@]/);
+      assert.doesNotMatch(formatCredit(memo), /[;|][ "]*[-=+@]| "*=[^ "]/);
+    }),
+  );
 });
 
 test("a statement shows an account as an account, and a key as a key", () => {

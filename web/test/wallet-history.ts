@@ -42,6 +42,8 @@ test("a statement's days are in UTC in every time zone", async () => {
   await clickButton(history, "Search");
   const file = await saveDownload(history, "Export results as CSV", directory);
   assert.ok(readFileSync(file, "utf8").endsWith(`,${time}\r\n`));
+  await history.getByText("The period has not ended.").waitFor();
+  assert.match(file, /statement-incomplete/);
   assert.match(
     await history.locator("li").first().innerText(),
     RegExp(`${time.slice(11, 19)} UTC`),

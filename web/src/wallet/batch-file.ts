@@ -3,9 +3,11 @@ import type { BatchPayment } from "@tarnwell/sdk";
 import Papa from "papaparse";
 import { InputError } from "../messages.js";
 import { parseAmount, parseMemo, parseRecipient } from "./inputs.js";
+import { RowAlignment } from "./row-alignment.js";
 
 const DELIMITERS = [",", ";", "\t", "|"];
-const MAX_ROWS_BEFORE_HEADER = 20;
+const MAX_ROWS_BEFORE_HEADER = 1000;
+const MAX_REPORTED_ERRORS = 5;
 const MAX_QUOTED_CHARACTERS = 80;
 const DESTINATION = /[a-z0-9]{40}/i;
 /** A number with a thousands separator or a decimal comma. Any text after it may be a currency. */
@@ -30,8 +32,10 @@ export interface BatchRow {
 
 interface CsvRecord {
   line: number;
-  /** Without padding, and without the trailing empty cells that spreadsheets add. */
+  /** Without padding. */
   cells: string[];
+  /** Without the trailing empty cells that spreadsheets add. */
+  columnCount: number;
   text: string;
   isMalformed: boolean;
   /** Two stray quotation marks are valid CSV, and make one cell of all the rows between them. */
@@ -54,7 +58,8 @@ function normalizeSpaces(text: string, delimiter: string): string {
     new RegExp(`(?<=^|[\\n${delimiter}])(?:${cell})`, "g"),
     // A space after U+0085 would hide it from CELL_END.
     (match, quotedCell?: string) =>
-      quotedCell ?? match.replace(outerSpace, " ").replace(/\x85 $/, "\x85"),
+      quotedCell ??
+      match.replace(outerSpace, (spaces) => " ".repeat(spaces.length)).replace(/(?<=\x85) +$/, ""),
   );
 }
 
@@ -69,10 +74,17 @@ function splitRecords(fileText: string, delimiter: string, maxCount = 0): CsvRec
     fastMode: false,
     step({ data, errors, meta }, parser) {
       const cells = data.map((cell) => cell.replace(OUTER_PADDING, ""));
-      while (cells.at(-1) === "") cells.pop();
+      const columnCount = cells.findLastIndex((cell) => cell !== "") + 1;
       const containsRows = data.some((cell) => cell.includes("\n") && DESTINATION.test(cell));
       const recordText = text.slice(offset, meta.cursor);
-      records.push({ line, cells, text: recordText, isMalformed: errors.length > 0, containsRows });
+      records.push({
+        line,
+        cells,
+        columnCount,
+        text: recordText,
+        isMalformed: errors.length > 0,
+        containsRows,
+      });
       line += recordText.split("\n").length - 1;
       offset = meta.cursor;
       if (records.length === maxCount) parser.abort();
@@ -87,21 +99,31 @@ function normalizeName(name: string): string {
 
 /** The delimiter is the one under which an early row names the address and the amount. */
 function findHeader(text: string) {
+  let error = { line: 0, cause: "No header precedes the payments." };
   for (const delimiter of DELIMITERS) {
     const records = splitRecords(text, delimiter, MAX_ROWS_BEFORE_HEADER + 1);
-    for (const [recordIndex, { line, cells, isMalformed }] of records.entries()) {
-      if (isMalformed) break;
-      const names = cells.map(normalizeName);
+    for (const [recordIndex, { line, cells, columnCount, isMalformed }] of records.entries()) {
+      if (isMalformed) {
+        // Quotes are also misplaced under a wrong delimiter, so the latest line is reported.
+        if (line > error.line)
+          error = { line, cause: "A quotation mark is misplaced, and no header precedes it." };
+        break;
+      }
+      const names = cells.slice(0, columnCount).map(normalizeName);
       const hasColumn = (aliases: string[]) => names.some((name) => aliases.includes(name));
       if (hasColumn(COLUMN_NAMES.address) && hasColumn(COLUMN_NAMES.amount))
-        return { delimiter, recordIndex, line, names };
+        return { delimiter, recordIndex, line, names, cellCount: cells.length };
       // A row of data above the header would be dropped silently.
-      if (cells.some((cell) => DESTINATION.test(cell))) break;
+      if (cells.some((cell) => DESTINATION.test(cell))) {
+        if (line >= error.line)
+          error = { line, cause: "It has an address, and no header precedes it." };
+        break;
+      }
     }
   }
   throw createError(
-    1,
-    "No header precedes the payments. Name the columns address and amount, and optionally memo.",
+    Math.max(error.line, 1),
+    `${error.cause} Start the file with a row that names the columns address and amount, and optionally memo.`,
   );
 }
 
@@ -112,7 +134,7 @@ function listRows(text: string, { delimiter, recordIndex }: ReturnType<typeof fi
     if (containsRows)
       throw createError(line, "A quotation mark opens a cell that contains other rows. Remove it.");
   }
-  return records.slice(recordIndex + 1).filter(({ cells }) => cells.length > 0);
+  return records.slice(recordIndex + 1).filter(({ columnCount }) => columnCount > 0);
 }
 
 function parseCell<T>(name: string, cell: string, parse: (cell: string) => T): T {
@@ -163,8 +185,12 @@ export function parseBatchFile(fileText: string, ledgerCount: number): BatchRow[
       header.delimiter === "," && NUMBER_WITH_COMMA.test(number) && rowText.includes(number);
     return isSplit ? number : undefined;
   };
-  return rows.map((row) => {
-    const { line, cells } = row;
+  const alignment = new RowAlignment(
+    { ...header, columnCount: names.length, addressIndex, amountIndex, memoIndex },
+    rows.map(({ cells }) => cells),
+  );
+  const parseRow = (row: CsvRecord): BatchRow => {
+    const { line, cells, columnCount } = row;
     try {
       const splitNumber = findSplitNumber(row);
       if (splitNumber) {
@@ -172,8 +198,8 @@ export function parseBatchFile(fileText: string, ledgerCount: number): BatchRow[
           `${splitNumber} may be one number or two cells. Remove the comma, put the next cell in quotation marks, or separate the columns by semicolons.`,
         );
       }
-      if (cells.length > names.length)
-        throw new InputError(`It has ${cells.length} columns, and the header ${names.length}.`);
+      if (columnCount > names.length)
+        throw new InputError(`It has ${columnCount} columns, and the header ${names.length}.`);
       const payment = {
         to: parseCell(
           "address",
@@ -184,9 +210,24 @@ export function parseBatchFile(fileText: string, ledgerCount: number): BatchRow[
         // Saving a file may change how its accents are composed, which must not make it another row.
         memo: parseCell("memo", (cells[memoIndex] ?? "").normalize("NFC"), parseMemo),
       };
+      // An invalid cell, such as that of a totals row, is the more specific cause.
+      const problem = alignment.findProblem(cells, row.text);
+      if (problem) throw new InputError(problem);
       return { line, payment };
     } catch (error) {
       throw createError(line, (error as Error).message);
     }
-  });
+  };
+  // Two rows may contradict each other, so the first error alone may name the correct one.
+  const batchRows: BatchRow[] = [];
+  const errors: string[] = [];
+  for (const row of rows) {
+    try {
+      batchRows.push(parseRow(row));
+    } catch (error) {
+      if (errors.push((error as Error).message) === MAX_REPORTED_ERRORS) break;
+    }
+  }
+  if (errors.length > 0) throw new InputError(errors.join("\n"));
+  return batchRows;
 }

@@ -6,14 +6,17 @@ import { formatCounterparty } from "./counterparty.js";
 const STATEMENT_COLUMNS = "sequence,chain_height,type,amount,fee,balance,id,counterparty,memo,time";
 
 /**
- * Anyone who pays the wallet chooses the memo. As in the command line, one that a spreadsheet would
- * evaluate, or that starts with an apostrophe, gets a leading apostrophe.
+ * A spreadsheet that splits at another character than the comma ignores this file's quotation marks,
+ * so a cell can also start after a semicolon, a bar or a space.
  */
+const FORMULA_START =
+  /(?<=^|[;|])(?=[\p{Zs}"]*[-=+@'\uff1d\uff0b\uff0d\uff20])|(?<= )(?=["']*=[^ ])/gu;
+
+/** Anyone who pays the wallet chooses the memo. test-vectors/exported-memos.json has the cases. */
 function escapeMemo(memo: string): string {
-  return escapeControls(memo).replace(/^(?=\s*[-=+@'\uff1d\uff0b\uff0d\uff20])/, "'");
+  return escapeControls(memo).replace(FORMULA_START, "'");
 }
 
-/** A spreadsheet may also split at a semicolon or a space, which would start a new cell in a memo. */
 function formatCsv(header: string, rows: unknown[][]): string {
   const columns = header.split(",");
   const quotes = columns.map((column) => column === "memo");

@@ -2,7 +2,7 @@ import type { WalletEntry } from "@tarnwell/sdk";
 import { useEffect, useState } from "preact/hooks";
 import { ActionButton } from "../action-button.js";
 import { Form } from "../form.js";
-import { formatExact } from "../formatting.js";
+import { formatDate, formatExact } from "../formatting.js";
 import { describeError, InputError } from "../messages.js";
 import { formatStatement } from "./csv.js";
 import { downloadText } from "./download.js";
@@ -18,6 +18,8 @@ interface Search {
   matches: WalletEntry[];
   /** The wallet's sequence when the search was made. */
   sequence: bigint;
+  /** The ledger's time when the search was made. */
+  timeMillis: bigint;
   shownCount: number;
   /** Why newer entries are no longer added. */
   error?: unknown;
@@ -54,11 +56,17 @@ export function HistoryPanel({ isPending, ...context }: RefundContext & { isPend
   async function searchHistory(query: Query): Promise<Search> {
     const { from, to } = query;
     if (from && to && from >= to) throw new InputError("The first day is after the last day.");
-    const { sequence } = await wallet.getHistory({ limit: 0, signal });
+    const { sequence, timeMillis } = await wallet.getHistory({ limit: 0, signal });
     const matches: WalletEntry[] = [];
-    for await (const entry of wallet.readStatement({ from, to, signal }))
+    // A search shows the entries so far, and follows the later ones.
+    const ledgerTime = new Date(Number(timeMillis));
+    const period = {
+      from: from && from > ledgerTime ? ledgerTime : from,
+      to: to && to > ledgerTime ? undefined : to,
+    };
+    for await (const entry of wallet.readStatement({ ...period, signal }))
       if (entry.sequence <= sequence && isMatch(entry, query)) matches.push(entry);
-    return { query, matches, sequence, shownCount: PAGE_ENTRIES };
+    return { query, matches, sequence, timeMillis, shownCount: PAGE_ENTRIES };
   }
 
   async function showPageUntil(lastSequence: bigint) {
@@ -69,8 +77,12 @@ export function HistoryPanel({ isPending, ...context }: RefundContext & { isPend
   }
 
   async function exportStatement() {
-    const { matches } = await searchHistory(search?.query ?? { text: "" });
-    downloadText("statement.csv", formatStatement(matches));
+    const { query, matches, timeMillis } = await searchHistory(search?.query ?? { text: "" });
+    const isOpen = Number(query.to ?? query.from ?? 0) > timeMillis;
+    downloadText(isOpen ? "statement-incomplete.csv" : "statement.csv", formatStatement(matches));
+    return isOpen
+      ? `The period has not ended. The file has its entries until ${formatDate(timeMillis, "UTC")}.`
+      : undefined;
   }
 
   return (

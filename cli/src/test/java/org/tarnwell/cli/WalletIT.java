@@ -280,25 +280,23 @@ class WalletIT {
     assertThat(readStatement("--from", last)).containsExactly("007");
     assertThat(readStatement("--to", last)).containsExactly("", "2027-0042");
     LocalDate date = LocalDate.ofInstant(last, ZoneOffset.UTC);
-    assertThat(readStatement("--from", date, "--to", date)).endsWith("007");
-    assertThat(readStatement("--from", date.plusDays(1))).isEmpty();
+    assertThat(readStatement("--from", date, "--to", Instant.now().plusSeconds(3))).endsWith("007");
+    CommandRun open = runStatement("--from", date, "--to", date.plusDays(1));
+    assertThat(open.exitCode()).isEqualTo(1);
+    assertThat(open.output()).contains("\"007\"");
+    assertThat(open.errors()).contains("the statement is incomplete");
+    assertThat(runStatement("--from", date.plusDays(2)).exitCode()).isEqualTo(1);
+    assertThat(runStatement("--after", 4).errors()).contains("after=4 exceeds");
+  }
+
+  private CommandRun runStatement(Object... options) throws Exception {
+    Path networkFile = cluster.processes.getNetworkFile();
+    return cluster.runJoined(
+        List.of("wallet", "history", "--csv", "--network", networkFile, "--key", payee), options);
   }
 
   private List<String> readStatement(Object... options) throws Exception {
-    String csv =
-        cluster
-            .runJoined(
-                List.of(
-                    "wallet",
-                    "history",
-                    "--csv",
-                    "--network",
-                    cluster.processes.getNetworkFile(),
-                    "--key",
-                    payee),
-                options)
-            .requireSuccess()
-            .output();
+    String csv = runStatement(options).requireSuccess().output();
     return CommandRun.parseCsv(csv).stream().map(row -> row.get("memo")).toList();
   }
 

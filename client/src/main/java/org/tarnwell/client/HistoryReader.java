@@ -1,5 +1,6 @@
 package org.tarnwell.client;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,7 @@ import org.tarnwell.protocol.verification.ProofVerifier;
 /** Verified reads of wallets. Methods that do not return a future block a virtual thread. */
 final class HistoryReader {
   private static final int LATEST_PAGE_ENTRIES = 64;
+  private static final long MIN_POLL_INTERVAL_MS = 100;
 
   private final LedgerCaller caller;
   private final ProofVerifier proofs;
@@ -32,13 +34,29 @@ final class HistoryReader {
     this.clock = clock;
   }
 
-  /** Fails with NOT_FOUND if a majority of the members does not know the wallet. */
+  /**
+   * Fails with NOT_FOUND if a majority of the members does not know the wallet, and with CONFLICT
+   * if a linearizable read shows that after exceeds its sequence.
+   */
   CompletableFuture<WalletView> readPage(
       WalletReader wallet, boolean linearizable, long after, int limit, long deadlineNs) {
     Call.Read read =
         new Call.Read(
             wallet.address().key(), linearizable ? UUID.randomUUID() : null, after, limit);
-    return startRead(wallet, read, deadlineNs, answer -> verifyRead(wallet, read, answer));
+    CompletableFuture<WalletView> page =
+        startRead(wallet, read, deadlineNs, answer -> verifyRead(wallet, read, answer));
+    return linearizable && after > 0 ? page.thenApply(view -> requireCursor(view, after)) : page;
+  }
+
+  /** The cursor of another wallet or network would skip the entries up to it. */
+  private static WalletView requireCursor(WalletView view, long after) {
+    if (after > view.state().sequence()) {
+      throw new ClientException(
+          ProblemCode.CONFLICT,
+          "after=%d exceeds the wallet's sequence=%d, so it is no cursor of this wallet"
+              .formatted(after, view.state().sequence()));
+    }
+    return view;
   }
 
   private CompletableFuture<WalletView> startRead(
@@ -101,14 +119,52 @@ final class HistoryReader {
       LongSupplier deadlinesNs,
       Consumer<Result.WalletEntry> consumer)
       throws InterruptedException {
-    Predicate<Result.WalletEntry> isAfterStart =
-        entry -> from == null || !times.getTime(entry).isBefore(from);
+    Instant boundary = to == null ? from : to;
     WalletView latest =
-        from == null && to == null
+        boundary == null
             ? Scheduler.awaitResult(
                 readPage(
                     wallet, true, Call.Read.LATEST, LATEST_PAGE_ENTRIES, deadlinesNs.getAsLong()))
-            : readLatest(wallet, deadlinesNs.getAsLong());
+            : awaitLedgerTime(wallet, boundary, deadlinesNs);
+    long entryCount = readRangeAsOf(wallet, latest, from, to, times, deadlinesNs, consumer);
+    if (boundary != null && getLedgerTime(latest).isBefore(boundary)) {
+      throw new OpenPeriodException(boundary, getLedgerTime(latest));
+    }
+    return entryCount;
+  }
+
+  /** Returns a read at or after time, or an earlier one if time is beyond the first deadline. */
+  private WalletView awaitLedgerTime(WalletReader wallet, Instant time, LongSupplier deadlinesNs)
+      throws InterruptedException {
+    long deadlineNs = deadlinesNs.getAsLong();
+    while (true) {
+      WalletView latest = readLatest(wallet, deadlinesNs.getAsLong());
+      Duration delay = Duration.between(getLedgerTime(latest), time);
+      if (!delay.isPositive()
+          || delay.compareTo(Duration.ofNanos(deadlineNs - System.nanoTime())) > 0) {
+        return latest;
+      }
+      Thread.sleep(Math.max(delay.toMillis(), MIN_POLL_INTERVAL_MS));
+    }
+  }
+
+  /** No later entry has an earlier time. */
+  private static Instant getLedgerTime(WalletView view) {
+    return Instant.ofEpochMilli(view.header().timeMillis());
+  }
+
+  /** As {@link #readRange}, but only within latest's history, whatever the ledger's time is. */
+  long readRangeAsOf(
+      WalletReader wallet,
+      WalletView latest,
+      @Nullable Instant from,
+      @Nullable Instant to,
+      EntryTimes times,
+      LongSupplier deadlinesNs,
+      Consumer<Result.WalletEntry> consumer)
+      throws InterruptedException {
+    Predicate<Result.WalletEntry> isAfterStart =
+        entry -> from == null || !times.getTime(entry).isBefore(from);
     long cursor =
         from == null ? 0 : findCursor(wallet, latest, deadlinesNs.getAsLong(), isAfterStart);
     long entryCount = 0;

@@ -75,7 +75,15 @@ final class IncomingPayments {
     // An outcome is redacted, so only the history shows the format.
     Instant time = Instant.ofEpochMilli(credit.timeMillis());
     List<Result.WalletEntry> entries = new ArrayList<>();
-    client.readHistory(wallet, time, time.plusMillis(1), entries::add);
+    HistoryReader history = client.getHistoryReader();
+    history.readRangeAsOf(
+        wallet,
+        history.readLatest(wallet, deadlineNs),
+        time,
+        time.plusMillis(1),
+        new EntryTimes(client.getChain(), client::computeDeadlineNs),
+        client::computeDeadlineNs,
+        entries::add);
     return entries.stream()
             .anyMatch(
                 entry ->

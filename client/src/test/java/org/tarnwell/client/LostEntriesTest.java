@@ -88,6 +88,7 @@ class LostEntriesTest extends NetworkFixture {
       source.timeMillis = startMillis + sequence;
       source.appendCredits(SENDER.getPublicKey(), 1);
     }
+    source.timeMillis++;
     for (int node : List.of(0, 2, 3, 4)) {
       network.behaviors.put(
           node,

@@ -335,6 +335,7 @@ class NetworkClientTest extends NetworkFixture {
       source.timeMillis = startMs + 1000L * second;
       source.appendCredits(SENDER.getPublicKey(), 10);
     }
+    source.timeMillis += 1000;
     for (int second : List.of(0, 1, 137, 293, 298)) {
       network.receivedCalls.clear();
       List<Long> sequences = new ArrayList<>();
@@ -360,6 +361,7 @@ class NetworkClientTest extends NetworkFixture {
       source.chainHeight = height;
       source.appendCredits(SENDER.getPublicKey(), 2);
     }
+    source.timeMillis = 103_000;
     Instant start = Instant.ofEpochSecond(102);
     List<Long> sequences = new ArrayList<>();
     wallet

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -28,13 +27,13 @@ import org.tarnwell.client.Texts;
 public final class CsvTable {
   private static final long MAX_FILE_BYTES = 256L << 20;
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
-  private static final int MAX_ROWS_BEFORE_HEADER = 20;
+  private static final int MAX_ROWS_BEFORE_HEADER = 1000;
   private static final int MAX_REPORTED_ERRORS = 20;
   private static final int MAX_ERROR_CHARACTERS = 300;
   private static final int MAX_QUOTED_CHARACTERS = 80;
   private static final Pattern NAME_PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
   private static final Pattern PADDING = Pattern.compile("^\\h++|(?<!\\h)\\h++$");
-  private static final Pattern DESTINATION = Pattern.compile("\\p{Alnum}{40,}");
+  static final Pattern DESTINATION = Pattern.compile("\\p{Alnum}{40,}");
 
   /**
    * A number with a thousands separator or a decimal comma. Any text after it may be a currency.
@@ -49,7 +48,7 @@ public final class CsvTable {
     }
   }
 
-  /** The columns of one kind of file. Other columns are ignored. */
+  /** The columns of one kind of file. The first optional one is text. Others are ignored. */
   public record Layout(Column destination, Column amount, List<Column> optionalColumns) {
     List<Column> listColumns() {
       List<Column> columns = new ArrayList<>(List.of(destination, amount));
@@ -65,7 +64,8 @@ public final class CsvTable {
       long line,
       long recordNumber,
       Map<Column, Position> positions,
-      List<String> names) {}
+      List<String> names,
+      int cellCount) {}
 
   /** One row that is not empty. Its accessors throw {@link IllegalArgumentException}. */
   public final class Row {
@@ -118,15 +118,19 @@ public final class CsvTable {
      * Returns the amount and the next cell, if together they read as one unquoted number. Other
      * rows cannot decide that, because any row may omit its last cells.
      *
-     * @param end the index in the text at which the next row starts
+     * @param rowText the row as the file has it
      */
-    private @Nullable String findSplitNumber(int end) {
+    private @Nullable String findSplitNumber(String rowText) {
       String number = getCell(record, amountIndex) + "," + getCell(record, amountIndex + 1);
       return header.delimiter() == ','
               && NUMBER_WITH_COMMA.matcher(number).matches()
-              && text.indexOf(number, getStart(), end) >= 0
+              && rowText.contains(number)
           ? number
           : null;
+    }
+
+    private List<String> listCells() {
+      return IntStream.range(0, record.size()).mapToObj(index -> getCell(record, index)).toList();
     }
 
     private int getStart() {
@@ -155,7 +159,7 @@ public final class CsvTable {
             .replace('\r', '\n');
     this.layout = layout;
     this.header = findHeader(fileName, text, layout);
-    this.amountIndex = Objects.requireNonNull(header.positions().get(layout.amount())).index();
+    this.amountIndex = getIndex(layout.amount());
   }
 
   /** Invalid UTF-8 is an error only in a column of layout. */
@@ -172,6 +176,12 @@ public final class CsvTable {
   public String getColumnName(Column column) {
     Position position = header.positions().get(column);
     return position == null ? "" : position.name();
+  }
+
+  /** Returns -1 if the file lacks the column. */
+  private int getIndex(Column column) {
+    Position position = header.positions().get(column);
+    return position == null ? -1 : position.index();
   }
 
   public CommandException createHeaderError(String reason) {
@@ -195,14 +205,31 @@ public final class CsvTable {
    */
   public <T> List<T> parseRows(Function<Row, T> parser) throws IOException {
     List<Row> rows = listRows();
+    RowAlignment alignment =
+        new RowAlignment(
+            new RowAlignment.Header(
+                header.delimiter(),
+                header.cellCount(),
+                header.names().size(),
+                getIndex(layout.destination()),
+                amountIndex,
+                layout.optionalColumns().stream().mapToInt(this::getIndex).findFirst().orElse(-1)),
+            () -> rows.stream().map(Row::listCells).iterator());
     List<T> values = new ArrayList<>();
     List<String> errors = new ArrayList<>();
     for (int index = 0; index < rows.size(); index++) {
       Row row = rows.get(index);
       try {
-        requireIntactRow(
-            row, index + 1 < rows.size() ? rows.get(index + 1).getStart() : text.length());
-        values.add(parser.apply(row));
+        int end = index + 1 < rows.size() ? rows.get(index + 1).getStart() : text.length();
+        String rowText = text.substring(row.getStart(), end);
+        requireIntactRow(row, rowText);
+        T value = parser.apply(row);
+        // An invalid cell, such as that of a totals row, is the more specific cause.
+        String problem = alignment.findProblem(row.listCells(), rowText);
+        if (problem != null) {
+          throw new IllegalArgumentException(problem);
+        }
+        values.add(value);
       } catch (IllegalArgumentException invalid) {
         errors.add(describeError(row.line, invalid));
       }
@@ -249,8 +276,8 @@ public final class CsvTable {
     return cell.contains("\n") && DESTINATION.matcher(cell).find();
   }
 
-  private void requireIntactRow(Row row, int end) {
-    String splitNumber = row.findSplitNumber(end);
+  private void requireIntactRow(Row row, String rowText) {
+    String splitNumber = row.findSplitNumber(rowText);
     if (splitNumber != null) {
       throw new IllegalArgumentException(
           "'%s' may be one number or two cells. Write %s in minor units without a comma, or put the next cell in quotes, or separate the columns by semicolons."
@@ -268,7 +295,10 @@ public final class CsvTable {
 
   /** The delimiter is the one under which an early row names the destination and the amount. */
   private static Header findHeader(String fileName, String text, Layout layout) throws IOException {
+    long errorLine = 0;
+    String cause = "no header row precedes the data";
     for (char delimiter : DELIMITERS) {
+      long line = 1;
       try (CSVParser parser = createParser(text, delimiter)) {
         for (CSVRecord record : parser) {
           Map<Column, List<Position>> matches = matchColumns(record, layout);
@@ -292,22 +322,36 @@ public final class CsvTable {
                 parser.getCurrentLineNumber(),
                 record.getRecordNumber(),
                 positions,
-                record.toList().subList(0, countUsedColumns(record)));
+                record.toList().subList(0, countUsedColumns(record)),
+                record.size());
           }
           // A row of data above the header would be dropped silently.
-          if (record.getRecordNumber() > MAX_ROWS_BEFORE_HEADER
-              || record.stream().anyMatch(cell -> DESTINATION.matcher(cell).find())) {
+          if (record.stream().anyMatch(cell -> DESTINATION.matcher(cell).find())) {
+            if (line >= errorLine) {
+              errorLine = line;
+              cause = "the line has an address, and no header row precedes it";
+            }
             break;
           }
+          if (record.getRecordNumber() > MAX_ROWS_BEFORE_HEADER) {
+            break;
+          }
+          line = parser.getCurrentLineNumber() + 1;
         }
       } catch (UncheckedIOException _) {
-        // Quotes are misplaced under a wrong delimiter.
+        // Quotes are also misplaced under a wrong delimiter, so the latest line is reported.
+        if (line > errorLine) {
+          errorLine = line;
+          cause = "a quotation mark is misplaced, and no header row precedes it";
+        }
       }
     }
     throw new CommandException(
-        "%s:1: no header row precedes the data. Name the columns %s and %s, and save the file as CSV in UTF-8."
+        "%s:%d: %s. Start the file with a row that names the columns %s and %s, and save it as CSV in UTF-8."
             .formatted(
                 fileName,
+                Math.max(errorLine, 1),
+                cause,
                 layout.destination().names().getFirst(),
                 layout.amount().names().getFirst()));
   }

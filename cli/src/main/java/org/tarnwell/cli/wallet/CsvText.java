@@ -7,25 +7,26 @@ import org.tarnwell.client.Texts;
 
 /** Text of other people in a CSV file that the command writes. */
 final class CsvText {
-  private static final Pattern NEEDS_APOSTROPHE = Pattern.compile("\\h*[-=+@'＝＋－＠]");
+  /**
+   * A spreadsheet that splits at another character than the comma ignores this file's quotation
+   * marks, so a cell can also start after a semicolon, a bar or a space.
+   */
+  private static final Pattern FORMULA_START =
+      Pattern.compile("(?<=^|[;|])(?=[\\h\"]*+[-=+@'＝＋－＠])|(?<= )(?=[\"']*+=[^ ])");
 
   private static final Pattern PLAIN_TEXT = Pattern.compile("[\\p{L}\\p{N} ]*");
 
   private CsvText() {}
 
   /**
-   * Text that a spreadsheet would evaluate, or that starts with an apostrophe, gets a leading
-   * apostrophe, so that a reader can always remove one. Control characters are escaped.
+   * Text that a spreadsheet would evaluate, or that starts with an apostrophe, gets an apostrophe
+   * before it, so that a reader can always remove one. Control characters are escaped.
    */
   static String protectText(String text) {
-    String escaped = Texts.escapeControls(text);
-    return NEEDS_APOSTROPHE.matcher(escaped).lookingAt() ? "'" + escaped : escaped;
+    return FORMULA_START.matcher(Texts.escapeControls(text)).replaceAll("'");
   }
 
-  /**
-   * Returns text as a cell. A spreadsheet may also split at a semicolon or a space, and evaluate
-   * what follows, so any text with punctuation is quoted.
-   */
+  /** Returns text as a cell, which is quoted if it has punctuation. */
   static String formatCell(String text) {
     return PLAIN_TEXT.matcher(text).matches()
         ? text

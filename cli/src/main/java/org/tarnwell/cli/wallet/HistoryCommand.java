@@ -45,7 +45,8 @@ final class HistoryCommand extends ReadSubcommand {
       names = "--to",
       paramLabel = "TIME",
       converter = Arguments.EndTime.class,
-      description = "The last date in UTC, which is included, or a time, which is not.")
+      description =
+          "The last date in UTC, which is included, or a time, which is not. Fails if the period does not end within --timeout.")
   private @Nullable Instant to;
 
   @Option(names = "--csv", description = "Print a CSV statement.")
@@ -76,8 +77,12 @@ final class HistoryCommand extends ReadSubcommand {
     if (!isJson()) {
       getOutput().println(csv ? HistoryRow.CSV_HEADER : HistoryRow.TEXT_HEADER);
     }
-    long entryCount = visitSelection(wallet, firstPage, this::printEntry);
-    flushOutput();
+    long entryCount;
+    try {
+      entryCount = visitSelection(wallet, firstPage, this::printEntry);
+    } finally {
+      flushOutput();
+    }
     if (follow && entryCount < limit) {
       followEntries(wallet, after + entryCount);
     }

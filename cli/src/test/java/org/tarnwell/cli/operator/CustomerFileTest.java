@@ -50,7 +50,7 @@ class CustomerFileTest {
         "address,balance\nA1,100\nA2,0\n",
         "address,balance\nA1,100\nA2,0",
         "balance,address\n100,A1\n0,A2",
-        "address,balance,note\nA1,100,\"250\"\nA2,0\n",
+        "address,balance,note\nA1,100,\"250\"\nA2,0,\n",
         "address,balance,number\nA1,100,\"250\"\nA2,0,1000\n",
         "address;balance;note\nA1;100;250\nA2;0;\n",
         "\uFEFFpublic_key,balance\nK1,100\nK2,0\n",
@@ -114,9 +114,11 @@ class CustomerFileTest {
         "public_key,balance,note\nK1,100\nK2,12,50\n",
         "public_key,balance,number,note\nK1,900,4711\nK2,1,250,17\n",
         "public_key,balance,note\nK1,100,\nK2,1,250.00,\n",
-        "public_key,balance,note\n\nK2,1,250\n"
+        "public_key,balance,note\n\nK2,1,250\n",
+        "address,name,number,balance,note\nA1,Ann,17,100,\nA2,Doe, Jo,18,0,\n",
+        "address,name,balance,number\nA1,Ann,100,17\nA2,0,18\n"
       })
-  void refusesBalanceThatMayBeSplit(String template) {
+  void refusesBalanceThatMayBeSplitOrShifted(String template) {
     assertThatThrownBy(() -> parseTemplate(template))
         .isInstanceOf(CommandException.class)
         .hasMessageContaining("f.csv:3: ");

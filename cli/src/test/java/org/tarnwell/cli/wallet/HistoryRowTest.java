@@ -3,17 +3,21 @@ package org.tarnwell.cli.wallet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.TestFactory;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Address;
@@ -50,16 +54,17 @@ class HistoryRowTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"=1+1", "+1", "-1", "@SUM(A1)", " =1", "＝1", "'x"})
-  void memoThatSpreadsheetsEvaluateIsMarkedAsText(String memo) throws IOException {
-    assertThat(readMemo(memo)).isEqualTo("'" + memo);
-  }
+  record Vectors(List<Case> cases) {}
 
-  @ParameterizedTest
-  @ValueSource(strings = {"", "rent, \"May\"", "été", "007", "2027-0042", "#17"})
-  void ordinaryMemoIsUnchanged(String memo) throws IOException {
-    assertThat(readMemo(memo)).isEqualTo(memo);
+  record Case(String memo, String cell) {}
+
+  @TestFactory
+  Stream<DynamicTest> exportsTheSharedMemos() throws IOException {
+    Path file = Path.of(System.getProperty("tarnwell.root"), "test-vectors", "exported-memos.json");
+    return DynamicTest.stream(
+        Json.readValue(Vectors.class, Files.readAllBytes(file)).cases.stream(),
+        testCase -> "memo=" + testCase.cell,
+        testCase -> assertThat(readMemo(testCase.memo)).isEqualTo(testCase.cell));
   }
 
   @Test

@@ -1,0 +1,172 @@
+package org.tarnwell.cli.common;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the rows of a CSV file whose cells may be in other columns than the header assigns, because
+ * of an unquoted delimiter or an omitted cell. A destination has a checksum or a fixed length, so
+ * the cells up to a valid one are aligned. The web page's row-alignment.ts has the same rules.
+ */
+final class RowAlignment {
+  private static final Pattern NUMBER = Pattern.compile("[0-9][0-9.,]*");
+
+  /**
+   * @param cellCount includes the trailing empty cells, unlike columnCount
+   * @param memoIndex -1 without such a column
+   */
+  record Header(
+      char delimiter,
+      int cellCount,
+      int columnCount,
+      int destinationIndex,
+      int amountIndex,
+      int memoIndex) {}
+
+  private final Header header;
+
+  /** The index up to which every valid row is aligned; -1 if a row has two destinations. */
+  private final int anchorIndex;
+
+  /** The columns in which a row with the header's cell count has a number. */
+  private final BitSet numberColumns = new BitSet();
+
+  /** Each distance at which some row has a number before its amount, and none after it. */
+  private final BitSet precedingNumberDistances = new BitSet();
+
+  private int minCellCount = Integer.MAX_VALUE;
+  private boolean hasNumberAfterAmount;
+
+  /** rows has the cells, without padding, of each row that is not empty. */
+  RowAlignment(Header header, Iterable<List<String>> rows) {
+    this.header = header;
+    boolean hasOtherDestination = false;
+    int amountIndex = header.amountIndex();
+    for (List<String> cells : rows) {
+      minCellCount = Math.min(minCellCount, cells.size());
+      BitSet numbers = findNumbers(cells);
+      hasNumberAfterAmount |= numbers.length() > amountIndex + 1;
+      if (cells.size() >= header.columnCount()) {
+        numberColumns.or(numbers);
+      }
+      numbers.stream()
+          .filter(index -> index < amountIndex && !numbers.get(2 * amountIndex - index))
+          .forEach(index -> precedingNumberDistances.set(amountIndex - index));
+      int length = getCell(cells, header.destinationIndex()).length();
+      hasOtherDestination |=
+          cells.stream()
+                  .filter(cell -> cell.length() == length)
+                  .filter(CsvTable.DESTINATION.asMatchPredicate())
+                  .count()
+              > 1;
+    }
+    this.anchorIndex = hasOtherDestination ? -1 : header.destinationIndex();
+  }
+
+  /** Returns why the row may be misaligned, or null. text is the row as the file has it. */
+  @Nullable String findProblem(List<String> cells, String text) {
+    int amountIndex = header.amountIndex();
+    BitSet numbers = findNumbers(cells);
+    boolean mayHaveShiftedAmount =
+        amountIndex > anchorIndex + 1 && numbers.length() > amountIndex + 1;
+    if (cells.size() > header.cellCount()
+        && (mayHaveShiftedAmount || (cells.size() > minCellCount && !hasFixedColumns()))) {
+      return describeCellCount(cells)
+          + "Put each cell that contains '%s' in quotes, and remove additional separators."
+              .formatted(header.delimiter());
+    }
+    if (cells.size() < header.columnCount() && amountIndex > anchorIndex) {
+      BitSet unexpectedNumbers = numbers.get(0, amountIndex);
+      unexpectedNumbers.clear(0, anchorIndex + 1);
+      unexpectedNumbers.andNot(numberColumns);
+      if (hasNumberAfterAmount || !unexpectedNumbers.isEmpty()) {
+        return describeCellCount(cells) + "Add a separator for each empty cell.";
+      }
+    }
+    String splitText = findSplitText(cells, text, mayHaveShiftedAmount);
+    if (splitText != null) {
+      return "'%s' may be one cell or two. Put it in quotes, or remove the space."
+          .formatted(splitText);
+    }
+    if (mayHaveShiftedAmount
+        && (minCellCount < header.columnCount() || isShifted(cells, numbers))) {
+      return "'%s' or '%s' may be the amount, because the rows' columns differ. Put each cell that contains '%s' in quotes, or move the amount's column directly after the address."
+          .formatted(
+              cells.get(amountIndex),
+              cells.get(numbers.nextSetBit(amountIndex + 1)),
+              header.delimiter());
+    }
+    return null;
+  }
+
+  /** Whether no unquoted delimiter can change the amount or the memo without adding a column. */
+  private boolean hasFixedColumns() {
+    int memoIndex = header.memoIndex();
+    return anchorIndex >= 0
+        && header.amountIndex() <= anchorIndex + 1
+        && (memoIndex <= anchorIndex
+            || (memoIndex == header.columnCount() - 1
+                && memoIndex == Math.max(anchorIndex, header.amountIndex()) + 1));
+  }
+
+  /** Whether the row has text where another has a number, and a number as far after the amount. */
+  private boolean isShifted(List<String> cells, BitSet numbers) {
+    int amountIndex = header.amountIndex();
+    return numbers.stream()
+        .map(index -> index - amountIndex)
+        .filter(distance -> distance > 0 && amountIndex - distance > anchorIndex)
+        .anyMatch(
+            distance ->
+                precedingNumberDistances.get(distance)
+                    && !numbers.get(amountIndex - distance)
+                    && !cells.get(amountIndex - distance).isEmpty());
+  }
+
+  /**
+   * Returns two cells that the amount or the memo depends on, and that are separated as in prose,
+   * unless the row has a space beside its destination too.
+   */
+  private @Nullable String findSplitText(
+      List<String> cells, String text, boolean mayHaveShiftedAmount) {
+    String separator = header.delimiter() + " ";
+    String destination = getCell(cells, header.destinationIndex());
+    if (!text.contains(separator)
+        || text.contains(destination + separator)
+        || text.contains(separator + destination)) {
+      return null;
+    }
+    int amountIndex = header.amountIndex();
+    int end = Math.min(Math.max(amountIndex, header.memoIndex() + 1), cells.size() - 1);
+    for (int index = anchorIndex + 1; index < end; index++) {
+      String joined = cells.get(index) + separator + cells.get(index + 1);
+      if ((index < amountIndex ? mayHaveShiftedAmount : index > amountIndex)
+          && !cells.get(index).isEmpty()
+          && !cells.get(index + 1).isEmpty()
+          && text.contains(joined)) {
+        return joined;
+      }
+    }
+    return null;
+  }
+
+  private String describeCellCount(List<String> cells) {
+    return "the row has %d columns and the header %d. "
+        .formatted(
+            cells.size(),
+            cells.size() > header.cellCount() ? header.cellCount() : header.columnCount());
+  }
+
+  private static BitSet findNumbers(List<String> cells) {
+    BitSet numbers = new BitSet();
+    for (int index = 0; index < cells.size(); index++) {
+      numbers.set(index, NUMBER.matcher(cells.get(index)).matches());
+    }
+    return numbers;
+  }
+
+  private static String getCell(List<String> cells, int index) {
+    return index < cells.size() ? cells.get(index) : "";
+  }
+}

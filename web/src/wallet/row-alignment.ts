@@ -1,0 +1,124 @@
+// Finds the rows of a CSV file whose cells may be in other columns than the header assigns, because
+// of an unquoted delimiter or an omitted cell. The command line's RowAlignment has the same rules.
+const NUMBER = /^\d[\d.,]*$/;
+const WHOLE_DESTINATION = /^[a-z0-9]{40,}$/i;
+
+export interface HeaderLayout {
+  delimiter: string;
+  /** Includes the trailing empty cells, unlike columnCount. */
+  cellCount: number;
+  columnCount: number;
+  addressIndex: number;
+  amountIndex: number;
+  /** -1 without such a column. */
+  memoIndex: number;
+}
+
+function listNumberIndexes(cells: string[]): number[] {
+  return [...cells.keys()].filter((index) => isNumber(cells[index]));
+}
+
+function isNumber(cell = ""): boolean {
+  return NUMBER.test(cell);
+}
+
+export class RowAlignment {
+  /** An address has a checksum, so a valid row is aligned up to it; -1 if a row has two. */
+  #anchorIndex: number;
+  /** The columns in which a row with the header's cell count has a number. */
+  readonly #numberColumns = new Set<number>();
+  /** Each distance at which some row has a number before its amount, and none after it. */
+  readonly #precedingNumberDistances = new Set<number>();
+  #minCellCount = Number.POSITIVE_INFINITY;
+  #hasNumberAfterAmount = false;
+
+  /** `rows` has the cells, without padding, of each row that is not empty. */
+  constructor(
+    private readonly header: HeaderLayout,
+    rows: string[][],
+  ) {
+    const { addressIndex, amountIndex, columnCount } = header;
+    this.#anchorIndex = addressIndex;
+    for (const cells of rows) {
+      this.#minCellCount = Math.min(this.#minCellCount, cells.length);
+      for (const index of listNumberIndexes(cells)) {
+        this.#hasNumberAfterAmount ||= index > amountIndex;
+        if (cells.length >= columnCount) this.#numberColumns.add(index);
+        if (index < amountIndex && !isNumber(cells[2 * amountIndex - index]))
+          this.#precedingNumberDistances.add(amountIndex - index);
+      }
+      const length = cells[addressIndex]?.length;
+      if (cells.filter((cell) => cell.length === length && WHOLE_DESTINATION.test(cell)).length > 1)
+        this.#anchorIndex = -1;
+    }
+  }
+
+  /** Returns why the row may be misaligned. `text` is the row as the file has it. */
+  findProblem(cells: string[], text: string): string | undefined {
+    const { delimiter, cellCount, columnCount, amountIndex } = this.header;
+    const anchorIndex = this.#anchorIndex;
+    const numberIndexes = listNumberIndexes(cells);
+    const laterIndexes = numberIndexes.filter((index) => index > amountIndex);
+    const mayHaveShiftedAmount = amountIndex > anchorIndex + 1 && laterIndexes.length > 0;
+    const quotingAdvice = `Put each cell that contains "${delimiter}" in quotation marks`;
+    if (
+      cells.length > cellCount &&
+      (mayHaveShiftedAmount || (cells.length > this.#minCellCount && !this.#hasFixedColumns()))
+    )
+      return `It has ${cells.length} columns, and the header ${cellCount}. ${quotingAdvice}, and remove additional separators.`;
+    const isUnexpected = (index: number) =>
+      index > anchorIndex && index < amountIndex && !this.#numberColumns.has(index);
+    if (
+      cells.length < columnCount &&
+      amountIndex > anchorIndex &&
+      (this.#hasNumberAfterAmount || numberIndexes.some(isUnexpected))
+    )
+      return `It has ${cells.length} columns, and the header ${columnCount}. Add a separator for each empty cell.`;
+    const splitText = this.#findSplitText(cells, text, mayHaveShiftedAmount);
+    if (splitText)
+      return `"${splitText}" may be one cell or two. Put it in quotation marks, or remove the space.`;
+    // The row has text where another has a number, and a number as far after the amount.
+    const isShifted = (index: number) => {
+      const earlierIndex = 2 * amountIndex - index;
+      return (
+        earlierIndex > anchorIndex &&
+        this.#precedingNumberDistances.has(index - amountIndex) &&
+        cells[earlierIndex] !== "" &&
+        !isNumber(cells[earlierIndex])
+      );
+    };
+    if (mayHaveShiftedAmount && (this.#minCellCount < columnCount || laterIndexes.some(isShifted)))
+      return `${cells[amountIndex]} or ${cells[laterIndexes[0] as number]} may be the amount, because the rows' columns differ. ${quotingAdvice}, or move the amount's column directly after the address.`;
+    return undefined;
+  }
+
+  /** Whether no unquoted delimiter can change the amount or the memo without adding a column. */
+  #hasFixedColumns(): boolean {
+    const { amountIndex, memoIndex, columnCount } = this.header;
+    const anchorIndex = this.#anchorIndex;
+    return (
+      anchorIndex >= 0 &&
+      amountIndex <= anchorIndex + 1 &&
+      (memoIndex <= anchorIndex ||
+        (memoIndex === columnCount - 1 && memoIndex === Math.max(anchorIndex, amountIndex) + 1))
+    );
+  }
+
+  /**
+   * Returns two cells that the amount or the memo depends on, and that are separated as in prose,
+   * unless the row has a space beside its address too.
+   */
+  #findSplitText(cells: string[], text: string, mayHaveShiftedAmount: boolean) {
+    const { delimiter, addressIndex, amountIndex, memoIndex } = this.header;
+    const separator = `${delimiter} `;
+    const address = cells[addressIndex] ?? "";
+    if (text.includes(address + separator) || text.includes(separator + address)) return undefined;
+    const end = Math.min(Math.max(amountIndex, memoIndex + 1), cells.length - 1);
+    for (let index = this.#anchorIndex + 1; index < end; index++) {
+      const joined = `${cells[index]}${separator}${cells[index + 1]}`;
+      const isRelevant = index < amountIndex ? mayHaveShiftedAmount : index > amountIndex;
+      if (isRelevant && cells[index] && cells[index + 1] && text.includes(joined)) return joined;
+    }
+    return undefined;
+  }
+}
