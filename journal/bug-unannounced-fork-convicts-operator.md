@@ -1,6 +1,6 @@
 # A fork of the chain that members have not seen convicts an honest operator
 
-**Status:** open for nodes of 0.3.0, for which no complete fix is possible. Fixed for large blocks.
+**Status:** fixed in format 4. A body names the hash of the block at its chain height, and a member that holds another block there neither executes the update nor signs a verdict. The rest of this page describes format 3.
 
 **Found by** a developer, in the simulator, as a limit of [the fix for forks](bug-chain-fork-convicts-honest-nodes.md).
 
@@ -18,4 +18,4 @@
 **Not built.** Members could request the leader's block, and delay the verdict until an answer or a timeout. That would spare a leader of 0.3.0 that stays reachable. Every cheater could then delay its verdict too, across a view change or a handover, and that risk needs no fork.
 A block hash in each header would change the stored format and every client, and 0.3.0 would not write it.
 
-**Test.** `ChainForkVerdictTest.unannouncedForkConvictsNobody`, which is expected to fail.
+**Test.** `ChainForkVerdictTest.updateOfAnotherBranchIsNeitherExecutedNorConvicted`.

@@ -675,7 +675,8 @@ export type Entry =
   | ({ kind: "submission" } & Entry_Submission)
   | ({ kind: "delivery" } & Entry_Delivery)
   | ({ kind: "acknowledge" } & Entry_Acknowledge)
-  | ({ kind: "allocation" } & Entry_Allocation);
+  | ({ kind: "allocation" } & Entry_Allocation)
+  | ({ kind: "pruned_delivery" } & Entry_PrunedDelivery);
 export interface Entry_Acknowledge {
   source: number;
 }
@@ -691,6 +692,10 @@ export interface Entry_Delivery {
 export interface Entry_OpeningBalance {
   key: string;
   balance: bigint;
+}
+export interface Entry_PrunedDelivery {
+  source: number;
+  messages: ChannelMessage[];
 }
 export interface Entry_Submission {
   request: SignedRequest;
@@ -749,7 +754,8 @@ export type Result =
   | ({ kind: "refusal" } & Result_Refusal)
   | ({ kind: "channel_head" } & Result_ChannelHead)
   | ({ kind: "redacted_entry" } & Result_RedactedEntry)
-  | ({ kind: "request_payment" } & Result_RequestPayment);
+  | ({ kind: "request_payment" } & Result_RequestPayment)
+  | ({ kind: "row_outcomes" } & Result_RowOutcomes);
 export interface Result_ChannelHead {
   destination: number;
   sequence: bigint;
@@ -785,6 +791,14 @@ export interface Result_RequestPayment {
   requestId: string;
   payer: string;
   paymentId: string;
+}
+export interface Result_RowOutcome {
+  reason?: Reason;
+  channelSequence: bigint;
+}
+export interface Result_RowOutcomes {
+  request: Request;
+  rows: Result_RowOutcome[];
 }
 export interface Result_WalletEntry {
   wallet: string;
@@ -837,6 +851,16 @@ export interface UpdateBody {
   nonces: ReadNonce[];
   salt?: string;
   upgradeFormat?: number;
+  blockHash?: string;
+  evidenceHash?: string;
+}
+export interface UpdateEvidence {
+  proofs: UpdateEvidence_DeliveryProof[];
+  nonces: ReadNonce[];
+}
+export interface UpdateEvidence_DeliveryProof {
+  proof: ResultProof;
+  laterMessages: string[];
 }
 export interface UpdateId {
   ledger: number;
@@ -857,7 +881,8 @@ export type Action =
   | ({ kind: "set_recovery_key" } & Action_SetRecoveryKey)
   | ({ kind: "add_view_key" } & Action_AddViewKey)
   | ({ kind: "remove_view_key" } & Action_RemoveViewKey)
-  | ({ kind: "cancel" } & Action_Cancel);
+  | ({ kind: "cancel" } & Action_Cancel)
+  | ({ kind: "multi_transfer" } & Action_MultiTransfer);
 export interface Action_AddViewKey {
   key: string;
 }
@@ -872,6 +897,12 @@ export type Action_KeyChange =
   | ({ kind: "set_recovery_key" } & Action_SetRecoveryKey)
   | ({ kind: "add_view_key" } & Action_AddViewKey)
   | ({ kind: "remove_view_key" } & Action_RemoveViewKey);
+export interface Action_MultiTransfer {
+  rows: Action_Row[];
+  maxFee: bigint;
+  nonce: string;
+  isAtomic: boolean;
+}
 export interface Action_Open {
 }
 export interface Action_ReleaseLiquidity {
@@ -879,6 +910,12 @@ export interface Action_ReleaseLiquidity {
 }
 export interface Action_RemoveViewKey {
   key: string;
+}
+export interface Action_Row {
+  id: string;
+  recipient: string;
+  amount: bigint;
+  memo: string;
 }
 export interface Action_SetRecoveryKey {
   key: string;
@@ -1078,6 +1115,7 @@ export interface Schema {
   "Entry.Allocation": Entry_Allocation;
   "Entry.Delivery": Entry_Delivery;
   "Entry.OpeningBalance": Entry_OpeningBalance;
+  "Entry.PrunedDelivery": Entry_PrunedDelivery;
   "Entry.Submission": Entry_Submission;
   "EntryCommitment": EntryCommitment;
   "ExecutedUpdate": ExecutedUpdate;
@@ -1096,6 +1134,8 @@ export interface Schema {
   "Result.Refusal": Result_Refusal;
   "Result.Rejection": Result_Rejection;
   "Result.RequestPayment": Result_RequestPayment;
+  "Result.RowOutcome": Result_RowOutcome;
+  "Result.RowOutcomes": Result_RowOutcomes;
   "Result.WalletEntry": Result_WalletEntry;
   "ResultProof": ResultProof;
   "SignedAttestation": SignedAttestation;
@@ -1103,6 +1143,8 @@ export interface Schema {
   "Totals": Totals;
   "Update": Update;
   "UpdateBody": UpdateBody;
+  "UpdateEvidence": UpdateEvidence;
+  "UpdateEvidence.DeliveryProof": UpdateEvidence_DeliveryProof;
   "UpdateId": UpdateId;
   "AccountAddress": AccountAddress;
   "Action": Action;
@@ -1110,9 +1152,11 @@ export interface Schema {
   "Action.Cancel": Action_Cancel;
   "Action.Enroll": Action_Enroll;
   "Action.KeyChange": Action_KeyChange;
+  "Action.MultiTransfer": Action_MultiTransfer;
   "Action.Open": Action_Open;
   "Action.ReleaseLiquidity": Action_ReleaseLiquidity;
   "Action.RemoveViewKey": Action_RemoveViewKey;
+  "Action.Row": Action_Row;
   "Action.SetRecoveryKey": Action_SetRecoveryKey;
   "Action.SetSigningKey": Action_SetSigningKey;
   "Action.Transfer": Action_Transfer;
@@ -1130,7 +1174,7 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "Block" | "Configuration" | "Endorsement" | "EpochRequest" | "FraudVerdict" | "LiquidityTopUp" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelMessage" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.WalletEntry" | "UpdateBody" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "Block" | "Configuration" | "Endorsement" | "EpochRequest" | "FraudVerdict" | "LiquidityTopUp" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelMessage" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
 
 export type Definition =
   | {
@@ -1274,11 +1318,12 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"],["chainHeight","chain_height","long"],["terms","terms","RequestTerms?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2,3]},
   "ChannelMessage.Payload": {"variants":[[1,"credit","ChannelMessage.Credit"],[2,"refund","ChannelMessage.Refund"],[3,"acknowledgement","ChannelMessage.Acknowledgement"]]},
   "ChannelMessage.Refund": {"fields":[["creditSequence","credit_sequence","long"]]},
-  "Entry": {"variants":[[1,"submission","Entry.Submission"],[2,"delivery","Entry.Delivery"],[3,"acknowledge","Entry.Acknowledge"],[4,"allocation","Entry.Allocation"]]},
+  "Entry": {"variants":[[1,"submission","Entry.Submission"],[2,"delivery","Entry.Delivery"],[3,"acknowledge","Entry.Acknowledge"],[4,"allocation","Entry.Allocation"],[5,"pruned_delivery","Entry.PrunedDelivery"]]},
   "Entry.Acknowledge": {"fields":[["source","source","int"]]},
   "Entry.Allocation": {"fields":[["wallets","wallets","Entry.OpeningBalance[]"],["salt","salt","hash?"]],"plainFieldCount":1,"formats":[1,3]},
   "Entry.Delivery": {"fields":[["messages","messages","ChannelMessage[]"],["proof","proof","ResultProof"],["laterMessages","later_messages","hash[]"]],"plainFieldCount":2,"formats":[1,1,2]},
   "Entry.OpeningBalance": {"fields":[["key","key","public_key"],["balance","balance","long"]]},
+  "Entry.PrunedDelivery": {"fields":[["source","source","int"],["messages","messages","ChannelMessage[]"]]},
   "Entry.Submission": {"fields":[["request","request","SignedRequest"]]},
   "EntryCommitment": {"domain":61,"fields":[["linkHash","link_hash","hash"]]},
   "ExecutedUpdate": {"fields":[["update","update","Update"],["results","results","Result[]"]]},
@@ -1290,30 +1335,36 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "QuorumProof.Lock": {"fields":[["header","header","Header"],["signatures","signatures","NodeSignature[]"]]},
   "ReadNonce": {"domain":9,"fields":[["value","value","uuid"]]},
   "Receipt": {"fields":[["version","version","int"],["debit","debit","ResultProof"],["credit","credit","ResultProof"]]},
-  "Result": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[2,"rejection","Result.Rejection"],[3,"refusal","Result.Refusal"],[4,"channel_head","Result.ChannelHead"],[5,"redacted_entry","Result.RedactedEntry"],[6,"request_payment","Result.RequestPayment"]]},
+  "Result": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[2,"rejection","Result.Rejection"],[3,"refusal","Result.Refusal"],[4,"channel_head","Result.ChannelHead"],[5,"redacted_entry","Result.RedactedEntry"],[6,"request_payment","Result.RequestPayment"],[7,"row_outcomes","Result.RowOutcomes"]]},
   "Result.ChannelHead": {"domain":6,"fields":[["destination","destination","int"],["sequence","sequence","long"],["head","head","hash"]]},
   "Result.Posting": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[5,"redacted_entry","Result.RedactedEntry"]]},
   "Result.RedactedEntry": {"domain":60,"fields":[["wallet","wallet","public_key"],["chainHeight","chain_height","long"],["timeMillis","time_millis","long"],["type","type","EntryType"],["amount","amount","long"],["fee","fee","long"],["id","id","uuid"],["counterparty","counterparty","Address?"],["channelSequence","channel_sequence","long"],["memo","memo","string"],["commitment","commitment","hash"]]},
   "Result.Refusal": {"domain":5,"fields":[["source","source","int"],["channelSequence","channel_sequence","long"],["reason","reason","Reason"]]},
   "Result.Rejection": {"domain":4,"fields":[["request","request","Request"],["reason","reason","Reason"]]},
   "Result.RequestPayment": {"domain":71,"fields":[["wallet","wallet","public_key"],["requestId","request_id","uuid"],["payer","payer","Address"],["paymentId","payment_id","uuid"]]},
+  "Result.RowOutcome": {"fields":[["reason","reason","Reason?"],["channelSequence","channel_sequence","long"]]},
+  "Result.RowOutcomes": {"domain":92,"fields":[["request","request","Request"],["rows","rows","Result.RowOutcome[]"]]},
   "Result.WalletEntry": {"domain":3,"fields":[["wallet","wallet","public_key"],["sequence","sequence","long"],["previous","previous","hash"],["chainHeight","chain_height","long"],["type","type","EntryType"],["amount","amount","long"],["fee","fee","long"],["balance","balance","long"],["id","id","uuid"],["counterparty","counterparty","Address?"],["channelSequence","channel_sequence","long"],["memo","memo","string"],["timeMillis","time_millis","long"],["salt","salt","uuid?"]],"plainFieldCount":12,"formats":[1,1,1,1,1,1,1,1,1,1,1,1,2,2]},
   "ResultProof": {"fields":[["result","result","Result"],["path","path","MerklePath"],["header","header","HeaderProof"]]},
   "SignedAttestation": {"fields":[["attestation","attestation","Attestation"],["signer","signer","int"],["signature","signature","signature"]]},
   "Thresholds": {"fields":[["memberCount","member_count","int"],["majority","majority","int"],["voteThreshold","vote_threshold","int"],["agreementThreshold","agreement_threshold","int"]]},
   "Totals": {"fields":[["balances","balances","long"],["pendingOutbound","pending_outbound","long"],["reserves","reserves","long"],["netPosition","net_position","long"],["paidToPool","paid_to_pool","long"],["drawnFromPool","drawn_from_pool","long"],["withdrawn","withdrawn","long"]]},
   "Update": {"fields":[["header","header","Header"],["signature","signature","signature"],["body","body","UpdateBody"]]},
-  "UpdateBody": {"domain":10,"fields":[["entries","entries","Entry[]"],["nonces","nonces","ReadNonce[]"],["salt","salt","hash?"],["upgradeFormat","upgrade_format","int"]],"plainFieldCount":2,"formats":[1,1,2,3]},
+  "UpdateBody": {"domain":10,"fields":[["entries","entries","Entry[]"],["nonces","nonces","ReadNonce[]"],["salt","salt","hash?"],["upgradeFormat","upgrade_format","int"],["blockHash","block_hash","hash?"],["evidenceHash","evidence_hash","hash?"]],"plainFieldCount":2,"formats":[1,1,2,3,4,4]},
+  "UpdateEvidence": {"domain":91,"fields":[["proofs","proofs","UpdateEvidence.DeliveryProof[]"],["nonces","nonces","ReadNonce[]"]]},
+  "UpdateEvidence.DeliveryProof": {"fields":[["proof","proof","ResultProof"],["laterMessages","later_messages","hash[]"]]},
   "UpdateId": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["height","height","long"],["hash","hash","hash"]]},
   "AccountAddress": {"fields":[["key","key","public_key"]]},
-  "Action": {"variants":[[1,"open","Action.Open"],[2,"transfer","Action.Transfer"],[3,"withdraw","Action.Withdraw"],[4,"enroll","Action.Enroll"],[5,"release_liquidity","Action.ReleaseLiquidity"],[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"],[10,"cancel","Action.Cancel"]]},
+  "Action": {"variants":[[1,"open","Action.Open"],[2,"transfer","Action.Transfer"],[3,"withdraw","Action.Withdraw"],[4,"enroll","Action.Enroll"],[5,"release_liquidity","Action.ReleaseLiquidity"],[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"],[10,"cancel","Action.Cancel"],[11,"multi_transfer","Action.MultiTransfer"]]},
   "Action.AddViewKey": {"fields":[["key","key","public_key"]]},
   "Action.Cancel": {"fields":[]},
   "Action.Enroll": {"fields":[["customer","customer","public_key"],["amount","amount","long"]]},
   "Action.KeyChange": {"variants":[[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"]]},
+  "Action.MultiTransfer": {"fields":[["rows","rows","Action.Row[]"],["maxFee","max_fee","long"],["nonce","nonce","uuid"],["isAtomic","is_atomic","boolean"]]},
   "Action.Open": {"fields":[]},
   "Action.ReleaseLiquidity": {"fields":[["amount","amount","long"]]},
   "Action.RemoveViewKey": {"fields":[["key","key","public_key"]]},
+  "Action.Row": {"fields":[["id","id","uuid"],["recipient","recipient","Address"],["amount","amount","long"],["memo","memo","string"]]},
   "Action.SetRecoveryKey": {"fields":[["key","key","public_key"]]},
   "Action.SetSigningKey": {"fields":[["key","key","public_key"]]},
   "Action.Transfer": {"fields":[["recipient","recipient","Address"],["amount","amount","long"],["maxFee","max_fee","long"],["memo","memo","string"],["terms","terms","RequestTerms?"]],"plainFieldCount":4,"formats":[1,1,1,1,3]},

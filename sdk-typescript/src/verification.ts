@@ -101,7 +101,7 @@ type RequestContent = Omit<Request, "expiry">;
 function isEntryOfRequest(entry: Posting, { wallet, action }: RequestContent): boolean {
   const counterpartyKey = entry.counterparty && parseAddress(entry.counterparty).key;
   if (action.kind === "open") return entry.type === "open";
-  if (action.kind === "cancel") return false;
+  if (action.kind === "cancel" || action.kind === "multi_transfer") return false;
   if ("key" in action)
     return entry.type === KEY_ENTRY_TYPES[action.kind] && counterpartyKey === action.key;
   if (entry.amount !== action.amount) return false;

@@ -21,6 +21,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -334,6 +335,13 @@ class ReportSuppressionIT {
   private static ChainReader createChainReader(NetworkClient client, ChainFact.Route route) {
     List<Block> blocks = TestCluster.listBlocks(client);
     return new ChainReader() {
+      @Override
+      public @Nullable Hash findBlockHash(long height) {
+        return height < 1 || height > blocks.size()
+            ? null
+            : Hashing.hashRecord(blocks.get((int) height - 1));
+      }
+
       @Override
       public List<VaultEvent> listVaultEvents(int ledger, long afterHeight, long throughHeight) {
         return blocks.subList((int) afterHeight, (int) throughHeight).stream()

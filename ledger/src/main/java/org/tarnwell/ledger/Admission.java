@@ -17,5 +17,7 @@ public enum Admission {
   /** The request would move no money, and the quota of such results is used up. */
   RATIONED,
   /** The delivery was proven at a later time than this update's. */
-  DEFERRED
+  DEFERRED,
+  /** The id of a MultiTransfer is unused, but that of one of its rows is not. */
+  ROW_ID_USED
 }

@@ -1,9 +1,11 @@
 package org.tarnwell.ledger;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Result;
@@ -26,8 +28,17 @@ final class DeliveryExecutor {
   }
 
   void executeDelivery(Entry.Delivery delivery) {
-    Channel channel = state.channels.editChannel(delivery.getSource());
-    for (ChannelMessage message : delivery.messages()) {
+    Hash provenHead = ((Result.ChannelHead) delivery.proof().result()).head();
+    executeMessages(
+        delivery.getSource(),
+        delivery.messages(),
+        delivery.laterMessages().isEmpty() ? provenHead : null);
+  }
+
+  /** knownHead is the channel's head after messages, or null to compute it. */
+  void executeMessages(int source, List<ChannelMessage> messages, @Nullable Hash knownHead) {
+    Channel channel = state.channels.editChannel(source);
+    for (ChannelMessage message : messages) {
       channel.advanceInbound();
       // The refund precedes the message's acknowledgement, which covers the refused credit.
       if (message.payload() instanceof ChannelMessage.Refund refund) {
@@ -38,10 +49,10 @@ final class DeliveryExecutor {
         applyCredit(channel, message.sequence(), credit);
       }
     }
-    if (delivery.laterMessages().isEmpty()) {
-      channel.setInboundHead(((Result.ChannelHead) delivery.proof().result()).head());
+    if (knownHead != null) {
+      channel.setInboundHead(knownHead);
     } else {
-      for (ChannelMessage message : delivery.messages()) {
+      for (ChannelMessage message : messages) {
         channel.setInboundHead(Channel.extendHead(channel.getInboundHead(), message));
       }
     }

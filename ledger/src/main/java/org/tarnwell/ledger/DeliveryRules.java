@@ -59,6 +59,17 @@ final class DeliveryRules {
         : Admission.INVALID;
   }
 
+  /** Returns whether delivery has consecutive messages, from another ledger's next expected one. */
+  static boolean continuesChannel(LedgerState state, Entry.PrunedDelivery delivery) {
+    long sequence = state.channels.getChannel(delivery.source()).getInboundSequence();
+    for (ChannelMessage message : delivery.messages()) {
+      if (message.sequence() != ++sequence) {
+        return false;
+      }
+    }
+    return delivery.source() != state.ledgerId && !delivery.messages().isEmpty();
+  }
+
   /**
    * Returns how many of messages precede the first credit that should wait for headroom. A credit
    * waits only if settling the net position would make room for it.

@@ -24,6 +24,7 @@ public final class EntryChecks {
   private static final int MESSAGE_BYTES = 32;
   private static final int CREDIT_BYTES = 96;
   private static final int TERMS_BYTES = 32;
+  private static final int ROW_BYTES = 64 + Limits.MAX_MEMO_BYTES;
   private static final int BATCHED_REQUEST_BYTES =
       REQUEST_BYTES + SignedRequest.MAX_PATH_LENGTH * Hash.LENGTH;
 
@@ -43,6 +44,7 @@ public final class EntryChecks {
             : QuorumChecks.listChecksIgnoringEnd(delivery.proof().header().certificate(), epoch);
       }
       case Entry.Acknowledge _, Entry.Allocation _ -> List.of();
+      case Entry.PrunedDelivery _ -> null;
     };
   }
 
@@ -55,14 +57,27 @@ public final class EntryChecks {
   }
 
   static int countMessages(Entry entry) {
-    return entry instanceof Entry.Delivery delivery ? delivery.messages().size() : 0;
+    return switch (entry) {
+      case Entry.Delivery delivery -> delivery.messages().size();
+      case Entry.PrunedDelivery delivery -> delivery.messages().size();
+      default -> 0;
+    };
+  }
+
+  static int countRows(Entry entry) {
+    return entry instanceof Entry.Submission submission
+        ? submission.request().request().listRows().size()
+        : 0;
   }
 
   /** Returns an upper bound of the encoded size of an entry that can be valid. */
   static long estimateBytes(Entry entry) {
     return switch (entry) {
       case Entry.Submission submission ->
-          submission.request().batchPath() == null ? REQUEST_BYTES : BATCHED_REQUEST_BYTES;
+          (submission.request().batchPath() == null ? REQUEST_BYTES : BATCHED_REQUEST_BYTES)
+              + (long) countRows(entry) * ROW_BYTES;
+      case Entry.PrunedDelivery delivery ->
+          PROOF_BYTES + delivery.messages().stream().mapToLong(EntryChecks::estimateBytes).sum();
       case Entry.Acknowledge _ -> REQUEST_BYTES;
       case Entry.Allocation allocation ->
           (1L + allocation.wallets().size()) * OPENING_BALANCE_BYTES;
@@ -107,12 +122,15 @@ public final class EntryChecks {
   /**
    * Returns whether delivery fits after any requests, so that none can crowd it out. Format 1 lacks
    * this rule.
+   *
+   * @param countsRows whether the requests can have rows, as in format 4
    */
-  static boolean isBounded(Entry.Delivery delivery) {
+  static boolean isBounded(Entry.Delivery delivery, boolean countsRows) {
     return delivery.proof().header().ancestors().size() <= Limits.MAX_PROOF_ANCESTORS
         && estimateBytes(delivery)
             <= LedgerLimits.MAX_ENTRY_BYTES
-                - (long) Limits.MAX_UPDATE_ENTRIES * BATCHED_REQUEST_BYTES;
+                - (long) Limits.MAX_UPDATE_ENTRIES * BATCHED_REQUEST_BYTES
+                - (countsRows ? (long) Limits.MAX_UPDATE_ROWS * ROW_BYTES : 0);
   }
 
   static boolean fitsEmptyUpdate(Entry entry) {

@@ -112,20 +112,26 @@ public final class Ledger {
     if (violation != null) {
       throw new IllegalArgumentException(violation);
     }
+    Hash blockHash =
+        timeMillis == 0
+            ? null
+            : Objects.requireNonNull(
+                chain.findBlockHash(chainHeight), "hash of the block at chainHeight");
+    int upgradeFormat =
+        timeMillis > 0 && state.upgradeFormat < LedgerState.NEWEST_FORMAT
+            ? LedgerState.NEWEST_FORMAT
+            : 0;
     isUpdating = true;
     return new UpdateBuilder(
         this,
-        epoch,
-        chainHeight,
-        timeMillis,
-        salt,
-        getDueUpgrade(timeMillis),
+        new UpdateStart(epoch, chainHeight, timeMillis, salt, upgradeFormat, blockHash, false),
         epoch == 0 ? null : chain,
         true);
   }
 
   /**
-   * Executes another replica's update. The caller has checked its signatures and body hash.
+   * Executes another replica's update. The caller has checked its signatures, its body hash and
+   * {@link ChainReader#conflictsWith}. An update with a pruned body must be committed.
    *
    * @throws InvalidUpdateException if the update is invalid; this ledger is then unusable
    */
@@ -157,24 +163,16 @@ public final class Ledger {
       int nonceCount = update.body().nonces().size();
       violation = UpdateBuilder.checkTrailer(header.epoch(), nonceCount, header.handoverEpoch());
     }
-    int upgradeFormat = update.body().upgradeFormat();
-    if (upgradeFormat != 0 && upgradeFormat != getDueUpgrade(header.timeMillis())) {
-      violation = "upgradeFormat=" + upgradeFormat + " cannot follow the head";
+    UpdateStart start = UpdateStart.createFromUpdate(update);
+    if (violation == null) {
+      violation = checkFormat(start);
     }
     if (violation != null) {
       throw new InvalidUpdateException(violation);
     }
     isUpdating = true;
     UpdateBuilder builder =
-        new UpdateBuilder(
-            this,
-            header.epoch(),
-            header.chainHeight(),
-            header.timeMillis(),
-            update.body().salt(),
-            upgradeFormat,
-            header.epoch() == 0 ? null : chain,
-            false);
+        new UpdateBuilder(this, start, header.epoch() == 0 ? null : chain, false);
     for (Entry entry : update.body().entries()) {
       Admission admission = builder.addEntry(entry);
       if (admission != Admission.APPLIED) {
@@ -187,7 +185,8 @@ public final class Ledger {
             update.body(),
             header.bodyHash(),
             header.handoverEpoch(),
-            checksStateRoot ? null : header.stateRoot());
+            checksStateRoot ? null : header.stateRoot(),
+            start.isPruned() ? header.readsRoot() : null);
     if (!execution.header().equals(header)) {
       isUpdating = true;
       throw new InvalidUpdateException("expected " + execution.header() + ", actual " + header);
@@ -216,8 +215,8 @@ public final class Ledger {
     if (state.quotas.isContended(signed)) {
       return Admission.RATIONED;
     }
-    return RequestRules.countPendingCredits(state, signed.request()) + Limits.MAX_UPDATE_ENTRIES
-            >= Limits.MAX_CHANNEL_BACKLOG
+    return RequestRules.countCreditsAfter(state, signed.request()) + LedgerLimits.MAX_UPDATE_WEIGHT
+            > Limits.MAX_CHANNEL_BACKLOG
         ? Admission.DESTINATION_UNAVAILABLE
         : admission;
   }
@@ -298,7 +297,7 @@ public final class Ledger {
    * would be applied at the newest chain height and a late enough time. Checks no signature.
    */
   public boolean isDeliverable(Entry.Delivery delivery, ChainReader chain) {
-    return EntryChecks.isBounded(delivery)
+    return EntryChecks.isBounded(delivery, true)
         && DeliveryRules.checkDelivery(state, delivery, chain.getHeight(), chain)
             == Admission.APPLIED;
   }
@@ -354,7 +353,7 @@ public final class Ledger {
   }
 
   UpdateBuilder beginGenesisUpdate() {
-    return new UpdateBuilder(this, 0, 0, 0, null, 0, null, true);
+    return new UpdateBuilder(this, UpdateStart.GENESIS, null, true);
   }
 
   LedgerState getState() {
@@ -367,11 +366,20 @@ public final class Ledger {
     isUpdating = false;
   }
 
-  /** Returns the upgradeFormat of an honest leader's next update, which has timeMillis. */
-  private int getDueUpgrade(long timeMillis) {
-    return timeMillis > 0 && state.upgradeFormat < LedgerState.NEWEST_FORMAT
-        ? LedgerState.NEWEST_FORMAT
-        : 0;
+  /** Returns why the format of an update cannot follow that of the head, or null. */
+  private @Nullable String checkFormat(UpdateStart start) {
+    int upgradeFormat = start.upgradeFormat();
+    if (upgradeFormat != 0
+        && (start.timeMillis() == 0
+            || upgradeFormat <= Math.max(2, state.upgradeFormat)
+            || upgradeFormat > LedgerState.NEWEST_FORMAT)) {
+      return "upgradeFormat=" + upgradeFormat + " cannot follow the head";
+    }
+    boolean isFormatFour = Math.max(upgradeFormat, state.upgradeFormat) >= 4;
+    if (isFormatFour != (start.blockHash() != null)) {
+      return "blockHash must be present exactly in format 4";
+    }
+    return start.isPruned() && !isFormatFour ? "only a body of format 4 can be pruned" : null;
   }
 
   /** Returns why no update with these values can follow the head, or null. */

@@ -26,5 +26,8 @@ public final class LedgerLimits {
    */
   public static final int MAX_UPDATE_MESSAGES = 4 * Limits.MAX_CHANNEL_BACKLOG;
 
+  /** The most transfers or rejections that the requests of one update can make. */
+  static final int MAX_UPDATE_WEIGHT = Limits.MAX_UPDATE_ENTRIES + Limits.MAX_UPDATE_ROWS;
+
   private LedgerLimits() {}
 }

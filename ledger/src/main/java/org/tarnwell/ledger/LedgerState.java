@@ -1,6 +1,7 @@
 package org.tarnwell.ledger;
 
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
@@ -11,7 +12,7 @@ import org.tarnwell.protocol.update.Totals;
 
 /** Everything that the state root commits to. */
 final class LedgerState {
-  static final int NEWEST_FORMAT = 3;
+  static final int NEWEST_FORMAT = 4;
 
   /** The right child of the state root. The left child is the root of the wallet tree. */
   @Domain(30)
@@ -62,6 +63,19 @@ final class LedgerState {
    */
   boolean hasFormatThreeRules() {
     return upgradeFormat >= 3;
+  }
+
+  boolean hasFormatFourRules() {
+    return upgradeFormat >= 4;
+  }
+
+  boolean hasRoomForFingerprints(int count) {
+    return replayWindow.getFingerprintCount() + count <= LedgerLimits.MAX_REPLAY_FINGERPRINTS;
+  }
+
+  /** Adds an absent fingerprint to the replay window, for its whole retention. */
+  void addFingerprint(UUID fingerprint) {
+    replayWindow.addFingerprint(fingerprint, chainHeight + ReplayWindow.RETENTION_BLOCKS);
   }
 
   Hash computeRoot() {

@@ -1,6 +1,8 @@
 package org.tarnwell.ledger;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
@@ -49,16 +51,18 @@ final class Quotas {
     return FREE_WALLETS + state.wallets.getWalletCount() - 2 * unfundedCount;
   }
 
-  boolean hasFreeResult() {
-    return unpaidResultCount < FREE_RESULTS;
+  boolean hasFreeResults(int resultCount) {
+    return unpaidResultCount + resultCount <= FREE_RESULTS;
   }
 
   boolean canOpenWallet(UUID fingerprint) {
     return hasFreeWallet() || hasWork(fingerprint);
   }
 
-  boolean canStoreResult(SignedRequest signed, UUID fingerprint) {
-    return hasFreeResult() || findSlot(signed) != null || hasWork(fingerprint);
+  boolean canStoreResults(SignedRequest signed, UUID fingerprint, int resultCount) {
+    return hasFreeResults(resultCount)
+        || findSlots(signed, resultCount) != null
+        || (resultCount == 1 && hasWork(fingerprint));
   }
 
   /**
@@ -66,9 +70,10 @@ final class Quotas {
    * ignores the action and the balance, since those requests can turn any action into a rejection.
    */
   boolean isContended(SignedRequest signed) {
-    int margin = Limits.MAX_UPDATE_ENTRIES;
-    return (unpaidResultCount + margin >= FREE_RESULTS || countFreeWallets() <= margin)
-        && findSlot(signed) == null;
+    int weight = signed.request().getWeight();
+    return (!hasFreeResults(LedgerLimits.MAX_UPDATE_WEIGHT + weight)
+            || countFreeWallets() <= Limits.MAX_UPDATE_ENTRIES)
+        && findSlots(signed, weight) == null;
   }
 
   void chargeWallet() {
@@ -77,19 +82,19 @@ final class Quotas {
     }
   }
 
-  void chargeResult(SignedRequest signed) {
+  void chargeResults(SignedRequest signed, int resultCount) {
     if (state.isFormatOne()) {
       return;
     }
-    if (hasFreeResult()) {
-      unpaidResultCount++;
+    if (hasFreeResults(resultCount)) {
+      unpaidResultCount += resultCount;
       return;
     }
-    UUID slot = findSlot(signed);
-    if (slot == null) {
+    List<UUID> slots = findSlots(signed, resultCount);
+    if (slots == null) {
       workCount++;
     } else {
-      state.replayWindow.addFingerprint(slot, state.chainHeight + ReplayWindow.RETENTION_BLOCKS);
+      slots.forEach(state::addFingerprint);
     }
   }
 
@@ -106,23 +111,27 @@ final class Quotas {
     return RequestWork.countBits(fingerprint) >= WORK_STEP_BITS * workCount;
   }
 
-  /** The recovery key has slots of its own, so that a thief cannot use them up. */
-  private @Nullable UUID findSlot(SignedRequest signed) {
+  /**
+   * Returns slotCount free slots, or null. The recovery key has slots of its own, so that a thief
+   * cannot use them up.
+   */
+  private @Nullable List<UUID> findSlots(SignedRequest signed, int slotCount) {
     WalletState wallet = state.wallets.findState(signed.request().wallet().key());
     if (wallet == null
         || wallet.awaitsFunds()
-        || state.replayWindow.getFingerprintCount() + 1 >= LedgerLimits.MAX_REPLAY_FINGERPRINTS) {
+        || !state.hasRoomForFingerprints(slotCount + signed.request().listIds().size())) {
       return null;
     }
     boolean isRecovery = signed.getSigner().equals(wallet.getKeys().recoveryKey());
-    for (int index = 0; index < WALLET_SLOTS; index++) {
+    List<UUID> slots = new ArrayList<>();
+    for (int index = 0; index < WALLET_SLOTS && slots.size() < slotCount; index++) {
       ByteBuffer words =
           ByteBuffer.wrap(Hashing.hashRecord(new Slot(wallet.key(), isRecovery, index)).getArray());
       UUID slot = new UUID(words.getLong(), words.getLong());
       if (!state.replayWindow.containsFingerprint(slot)) {
-        return slot;
+        slots.add(slot);
       }
     }
-    return null;
+    return slots.size() == slotCount ? slots : null;
   }
 }

@@ -35,10 +35,11 @@ final class RequestExecutor {
     Request request = signed.request();
     Reason reason = context.rules.findRejection(signed);
     if (reason != null || request.action() instanceof Action.KeyChange) {
-      state.quotas.chargeResult(signed);
+      state.quotas.chargeResults(signed, request.getWeight());
+    } else if (request.action() instanceof Action.MultiTransfer) {
+      chargeRows(signed);
     }
-    state.replayWindow.addFingerprint(
-        fingerprint, state.chainHeight + ReplayWindow.RETENTION_BLOCKS);
+    state.addFingerprint(fingerprint);
     if (reason != null) {
       log.appendResult(new Result.Rejection(request, reason));
       return;
@@ -46,7 +47,11 @@ final class RequestExecutor {
     int walletIndex = wallets.findIndex(request.wallet().key());
     switch (request.action()) {
       case Action.Open _ -> openWallet(request);
-      case Action.Transfer transfer -> applyTransfer(request, walletIndex, transfer);
+      case Action.Transfer transfer -> {
+        state.quotas.restoreResults(1);
+        applyTransfer(request, walletIndex, transfer);
+      }
+      case Action.MultiTransfer _ -> applyRows(request, walletIndex);
       case Action.Withdraw withdrawal -> applyWithdrawal(request, walletIndex, withdrawal);
       case Action.Enroll enrollment -> applyEnrollment(request, walletIndex, enrollment);
       case Action.ReleaseLiquidity release -> applyRelease(request, walletIndex, release.amount());
@@ -63,13 +68,38 @@ final class RequestExecutor {
     log.postEntry(walletIndex, EntryType.OPEN, 0, 0, request.id(), null, 0, "");
   }
 
-  private void applyTransfer(Request request, int senderIndex, Action.Transfer transfer) {
+  private void chargeRows(SignedRequest signed) {
+    int unpaidCount = context.rules.countUnpaidRows(signed.request());
+    if (unpaidCount > 0) {
+      state.quotas.chargeResults(signed, unpaidCount);
+    } else {
+      state.quotas.restoreResults(-unpaidCount);
+    }
+  }
+
+  private void applyRows(Request request, int senderIndex) {
+    List<Result.RowOutcome> outcomes = new ArrayList<>();
+    for (Request row : request.listRowRequests()) {
+      state.addFingerprint(ReplayWindow.computeFingerprint(row));
+      Action.Transfer transfer = (Action.Transfer) row.action();
+      Reason reason = context.rules.checkRecipient(transfer.recipient());
+      if (reason == null) {
+        outcomes.add(new Result.RowOutcome(null, applyTransfer(row, senderIndex, transfer)));
+      } else {
+        log.appendResult(new Result.Rejection(row, reason));
+        outcomes.add(new Result.RowOutcome(reason, 0));
+      }
+    }
+    log.appendResult(new Result.RowOutcomes(request, List.copyOf(outcomes)));
+  }
+
+  /** Returns the debit's channel sequence. */
+  private long applyTransfer(Request request, int senderIndex, Action.Transfer transfer) {
     long fee = context.ledger.fee();
     long amount = transfer.amount();
     Address recipient = transfer.recipient();
     String memo = transfer.memo();
     UUID id = request.id();
-    state.quotas.restoreResults(1);
     if (recipient.ledger() == state.ledgerId) {
       log.postEntry(senderIndex, EntryType.DEBIT, amount, fee, id, recipient, 0, memo);
       log.postEntry(
@@ -92,7 +122,7 @@ final class RequestExecutor {
                 id));
       }
       context.earnFee(fee);
-      return;
+      return 0;
     }
     long sequence =
         context.sendMessage(
@@ -107,6 +137,7 @@ final class RequestExecutor {
                 transfer.terms()));
     state.accounting.bookDebit(amount + fee);
     log.postEntry(senderIndex, EntryType.DEBIT, amount, fee, id, recipient, sequence, memo);
+    return sequence;
   }
 
   private void applyWithdrawal(Request request, int walletIndex, Action.Withdraw withdrawal) {

@@ -1,5 +1,7 @@
 package org.tarnwell.ledger;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,7 @@ import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestKey;
 import org.tarnwell.protocol.wallet.RequestTerms;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletKeys;
@@ -51,6 +54,12 @@ final class RequestRules {
     if (!wallets.getKeys(request.wallet().key()).canSign(signed.getSigner(), request)) {
       return Admission.UNAUTHORIZED;
     }
+    for (Action.Row row : request.listRows()) {
+      if (state.replayWindow.containsFingerprint(
+          new RequestKey(request.wallet().key(), row.id()).computeFingerprint())) {
+        return Admission.ROW_ID_USED;
+      }
+    }
     if (isBacklogFull(state, request)) {
       return Admission.DESTINATION_UNAVAILABLE;
     }
@@ -71,19 +80,24 @@ final class RequestRules {
         : admission;
   }
 
-  /** Returns whether request's channel or the replay window is at its limit. */
+  /** Returns whether a channel that request pays into, or the replay window, lacks room for it. */
   static boolean isBacklogFull(LedgerState state, Request request) {
-    return countPendingCredits(state, request) >= Limits.MAX_CHANNEL_BACKLOG
-        || state.replayWindow.getFingerprintCount() >= LedgerLimits.MAX_REPLAY_FINGERPRINTS;
+    return countCreditsAfter(state, request) > Limits.MAX_CHANNEL_BACKLOG
+        || !state.hasRoomForFingerprints(1 + request.listRows().size());
   }
 
   /** Returns false only if request pays to another ledger that is frozen or still forming. */
   static boolean isDestinationServing(LedgerState state, Request request, ChainReader chain) {
-    if (!(request.action() instanceof Action.Transfer transfer)
-        || transfer.recipient().ledger() == state.ledgerId) {
-      return true;
+    for (Address recipient : request.action().listRecipients()) {
+      if (recipient.ledger() != state.ledgerId && !isServing(state, recipient.ledger(), chain)) {
+        return false;
+      }
     }
-    LedgerRecord destination = chain.findLedger(transfer.recipient().ledger());
+    return true;
+  }
+
+  private static boolean isServing(LedgerState state, int ledgerId, ChainReader chain) {
+    LedgerRecord destination = chain.findLedger(ledgerId);
     if (destination == null) {
       return true;
     }
@@ -106,6 +120,7 @@ final class RequestRules {
     return switch (action) {
       case Action.Open _ -> index == WalletTable.ABSENT ? checkOpen() : Reason.ALREADY_OPEN;
       case Action.Transfer transfer -> checkTransfer(wallets.getBalance(index), transfer);
+      case Action.MultiTransfer multi -> checkMultiTransfer(wallets.getBalance(index), multi);
       case Action.Withdraw withdrawal ->
           checkWithdrawal(wallets.getBalance(index), withdrawal.amount());
       case Action.Enroll enrollment ->
@@ -122,22 +137,48 @@ final class RequestRules {
     };
   }
 
-  /** Returns the unacknowledged credits of the channel that request pays into, or 0. */
-  static int countPendingCredits(LedgerState state, Request request) {
-    return request.action() instanceof Action.Transfer transfer
-            && transfer.recipient().ledger() != state.ledgerId
-        ? state.channels.getChannel(transfer.recipient().ledger()).getCreditCount()
-        : 0;
+  /**
+   * Returns the most unacknowledged credits that a channel that request pays into has after it, or
+   * 0.
+   */
+  static int countCreditsAfter(LedgerState state, Request request) {
+    Map<Integer, Integer> addedCounts = new HashMap<>();
+    int maxCount = 0;
+    for (Address recipient : request.action().listRecipients()) {
+      int peer = recipient.ledger();
+      if (peer != state.ledgerId) {
+        int addedCount = addedCounts.merge(peer, 1, Integer::sum);
+        maxCount =
+            Math.max(maxCount, state.channels.getChannel(peer).getCreditCount() + addedCount);
+      }
+    }
+    return maxCount;
+  }
+
+  /**
+   * Returns the unpaid results of a MultiTransfer that is not rejected as a whole. Each debited row
+   * pays for a rejected one, so the count can be negative.
+   */
+  int countUnpaidRows(Request request) {
+    int unpaidCount = 0;
+    for (Action.Row row : request.listRows()) {
+      unpaidCount += checkRecipient(row.recipient()) == null ? -1 : 1;
+    }
+    return unpaidCount;
   }
 
   private boolean isWithinQuotas(SignedRequest signed, UUID fingerprint) {
     Quotas quotas = state.quotas;
-    if (quotas.hasFreeResult() && quotas.hasFreeWallet()) {
+    if (quotas.hasFreeResults(signed.request().getWeight()) && quotas.hasFreeWallet()) {
       return true;
     }
     Action action = signed.request().action();
     if (action instanceof Action.KeyChange || findRejection(signed) != null) {
-      return quotas.canStoreResult(signed, fingerprint);
+      return quotas.canStoreResults(signed, fingerprint, signed.request().getWeight());
+    }
+    if (action instanceof Action.MultiTransfer) {
+      int unpaidCount = countUnpaidRows(signed.request());
+      return unpaidCount <= 0 || quotas.canStoreResults(signed, fingerprint, unpaidCount);
     }
     return !(action instanceof Action.Open) || quotas.canOpenWallet(fingerprint);
   }
@@ -164,17 +205,53 @@ final class RequestRules {
     if (transfer.amount() + fee > balance) {
       return Reason.INSUFFICIENT_FUNDS;
     }
-    Address recipient = transfer.recipient();
+    Reason recipientReason = checkRecipient(transfer.recipient());
+    if (recipientReason != null || transfer.recipient().ledger() == state.ledgerId) {
+      return recipientReason;
+    }
+    return state.accounting.canSend(transfer.amount()) ? null : Reason.AMOUNT_OVERFLOW;
+  }
+
+  /** After these checks, only {@link #checkRecipient} can reject a row, whatever precedes it. */
+  private @Nullable Reason checkMultiTransfer(long balance, Action.MultiTransfer multi) {
+    long fee = ledger.fee();
+    if (fee > multi.maxFee()) {
+      return Reason.FEE_TOO_HIGH;
+    }
+    long total = 0;
+    long outboundTotal = 0;
+    for (Action.Row row : multi.rows()) {
+      if (row.amount() > Long.MAX_VALUE - fee - total) {
+        return Reason.AMOUNT_OVERFLOW;
+      }
+      total += row.amount() + fee;
+      outboundTotal += row.recipient().ledger() == state.ledgerId ? 0 : row.amount() + fee;
+    }
+    if (total > balance) {
+      return Reason.INSUFFICIENT_FUNDS;
+    }
+    if (outboundTotal > 0 && !state.accounting.canSend(outboundTotal)) {
+      return Reason.AMOUNT_OVERFLOW;
+    }
+    return multi.isAtomic()
+        ? multi.listRecipients().stream()
+            .map(this::checkRecipient)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null)
+        : null;
+  }
+
+  @Nullable Reason checkRecipient(Address recipient) {
     if (recipient.ledger() == state.ledgerId) {
       return wallets.findIndex(recipient.key()) == WalletTable.ABSENT
           ? Reason.UNKNOWN_RECIPIENT
           : null;
     }
     LedgerRecord destination = chain.findLedger(recipient.ledger());
-    if (destination == null || destination.createdAt() > state.chainHeight) {
-      return Reason.UNKNOWN_LEDGER;
-    }
-    return state.accounting.canSend(transfer.amount()) ? null : Reason.AMOUNT_OVERFLOW;
+    return destination == null || destination.createdAt() > state.chainHeight
+        ? Reason.UNKNOWN_LEDGER
+        : null;
   }
 
   /**

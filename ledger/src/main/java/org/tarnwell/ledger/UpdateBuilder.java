@@ -14,14 +14,13 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.PublicKey;
-import org.tarnwell.protocol.encoding.Bytes;
-import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletState;
 
@@ -32,11 +31,10 @@ import org.tarnwell.protocol.wallet.WalletState;
 public final class UpdateBuilder {
   private final Ledger ledger;
   private final LedgerState state;
-  private final int epoch;
+  private final UpdateStart start;
   private final boolean isProposal;
   private final boolean scansChannels;
-  private final @Nullable Hash salt;
-  private final int upgradeFormat;
+
   private final ResultLog log;
 
   /** Null in epoch 0, which has no operator and reads no chain. */
@@ -45,36 +43,26 @@ public final class UpdateBuilder {
   private final List<Entry> entries = new ArrayList<>();
   private long entryBytes;
   private int messageCount;
+  private int rowCount;
   private boolean isFinished;
 
   /**
    * @param chain null in epoch 0
    * @param isProposal whether the operator's admission policy applies beside the validity rules
    */
-  UpdateBuilder(
-      Ledger ledger,
-      int epoch,
-      long chainHeight,
-      long timeMillis,
-      @Nullable Hash salt,
-      int upgradeFormat,
-      @Nullable ChainReader chain,
-      boolean isProposal) {
-    this.salt = salt;
+  UpdateBuilder(Ledger ledger, UpdateStart start, @Nullable ChainReader chain, boolean isProposal) {
     this.ledger = ledger;
-    this.epoch = epoch;
+    this.start = start;
     this.isProposal = isProposal;
     state = ledger.getState();
-    this.upgradeFormat = upgradeFormat;
-    state.upgradeFormat = Math.max(state.upgradeFormat, upgradeFormat);
-    if (upgradeFormat == 3) {
-      for (int index = 0; index < state.wallets.getWalletCount(); index++) {
-        state.wallets.saltIfUntouched(index, Objects.requireNonNull(salt));
-      }
+    if (start.upgradeFormat() != 0) {
+      upgradeState();
     }
-    state.timeMillis = timeMillis;
-    state.paidRequests.removeExpired(timeMillis);
-    log = new ResultLog(state, salt);
+    state.timeMillis = start.timeMillis();
+    state.paidRequests.removeExpired(state.timeMillis);
+    log = new ResultLog(state, start.salt());
+    int epoch = start.epoch();
+    long chainHeight = start.chainHeight();
     scansChannels = chainHeight > state.chainHeight || epoch != ledger.getHeadId().epoch();
     if (chain == null) {
       context = null;
@@ -87,12 +75,23 @@ public final class UpdateBuilder {
     }
   }
 
+  private void upgradeState() {
+    if (!state.hasFormatThreeRules()) {
+      for (int index = 0; index < state.wallets.getWalletCount(); index++) {
+        state.wallets.saltIfUntouched(index, Objects.requireNonNull(start.salt()));
+      }
+    }
+    state.upgradeFormat = start.upgradeFormat();
+  }
+
   /** Executes the entry. Any answer but APPLIED means that nothing changed. */
   public Admission addEntry(Entry entry) {
     requireUnfinished();
     long bytes = EntryChecks.estimateBytes(entry);
     int messages = EntryChecks.countMessages(entry);
+    int rows = EntryChecks.countRows(entry);
     if (entries.size() == Limits.MAX_UPDATE_ENTRIES
+        || rowCount + rows > Limits.MAX_UPDATE_ROWS
         || entryBytes + bytes > LedgerLimits.MAX_ENTRY_BYTES
         || messages > LedgerLimits.MAX_UPDATE_MESSAGES - messageCount) {
       return EntryChecks.fitsEmptyUpdate(entry) ? Admission.UPDATE_FULL : Admission.INVALID;
@@ -102,6 +101,7 @@ public final class UpdateBuilder {
       entries.add(entry);
       entryBytes += bytes;
       messageCount += messages;
+      rowCount += rows;
     }
     return admission;
   }
@@ -127,15 +127,19 @@ public final class UpdateBuilder {
 
   /** Completes the update, which becomes the ledger's head. */
   public Execution finishUpdate(List<ReadNonce> nonces, int handoverEpoch) {
-    String violation = checkTrailer(epoch, nonces.size(), handoverEpoch);
+    String violation = checkTrailer(start.epoch(), nonces.size(), handoverEpoch);
     if (violation != null) {
       throw new IllegalArgumentException(violation);
     }
     UpdateBody body =
-        new UpdateBody(List.copyOf(entries), List.copyOf(nonces), salt, upgradeFormat);
-    byte[] encoding = Encoding.encodeValue(UpdateBody.class, body);
-    return finishBody(body, Hashing.hashEncoding(UpdateBody.class, encoding), handoverEpoch, null)
-        .withEncodedBody(Bytes.wrapArray(encoding));
+        new UpdateBody(
+            List.copyOf(entries),
+            List.copyOf(nonces),
+            start.salt(),
+            start.upgradeFormat(),
+            start.blockHash(),
+            null);
+    return finishBody(body, body.computeHash(), handoverEpoch, null, null);
   }
 
   /** Returns why the arguments of {@link #finishUpdate} are invalid, or null. */
@@ -150,9 +154,13 @@ public final class UpdateBuilder {
     return null;
   }
 
-  /** Computes the state root unless knownStateRoot is given. */
+  /** Computes each of the state root and the reads root unless it is given. */
   Execution finishBody(
-      UpdateBody body, Hash bodyHash, int handoverEpoch, @Nullable Hash knownStateRoot) {
+      UpdateBody body,
+      Hash bodyHash,
+      int handoverEpoch,
+      @Nullable Hash knownStateRoot,
+      @Nullable Hash knownReadsRoot) {
     requireUnfinished();
     isFinished = true;
     if (context != null) {
@@ -164,14 +172,14 @@ public final class UpdateBuilder {
     Header header =
         new Header(
             state.ledgerId,
-            epoch,
+            start.epoch(),
             parent.height() + 1,
             parent.hash(),
             state.chainHeight,
             bodyHash,
             resultsTree.getRoot(),
             knownStateRoot == null ? state.computeRoot() : knownStateRoot,
-            readsTree.getRoot(),
+            knownReadsRoot == null ? readsTree.getRoot() : knownReadsRoot,
             state.accounting.getTotals(),
             handoverEpoch,
             state.timeMillis);
@@ -191,12 +199,16 @@ public final class UpdateBuilder {
     return switch (entry) {
       case Entry.Submission submission -> applyRequest(context, submission.request());
       case Entry.Delivery delivery -> applyDelivery(context, delivery);
+      case Entry.PrunedDelivery delivery -> applyPrunedDelivery(context, delivery);
       case Entry.Acknowledge acknowledge -> applyAcknowledge(context, acknowledge.source());
       case Entry.Allocation _ -> Admission.INVALID;
     };
   }
 
   private Admission applyRequest(UpdateContext context, SignedRequest request) {
+    if (request.request().action() instanceof Action.MultiTransfer && !state.hasFormatFourRules()) {
+      return Admission.INVALID;
+    }
     UUID fingerprint = ReplayWindow.computeFingerprint(request.request());
     Admission admission =
         isProposal
@@ -216,13 +228,21 @@ public final class UpdateBuilder {
     }
     long cursor = state.channels.getChannel(delivery.getSource()).getInboundSequence();
     if (delivery.messages().getFirst().sequence() != cursor + 1
-        || !(state.isFormatOne() || EntryChecks.isBounded(delivery))) {
+        || !(state.isFormatOne() || EntryChecks.isBounded(delivery, state.hasFormatFourRules()))) {
       return Admission.INVALID;
     }
     if (delivery.getTimeMillis() > state.timeMillis) {
       return Admission.DEFERRED;
     }
     new DeliveryExecutor(context).executeDelivery(delivery);
+    return Admission.APPLIED;
+  }
+
+  private Admission applyPrunedDelivery(UpdateContext context, Entry.PrunedDelivery delivery) {
+    if (!start.isPruned() || !DeliveryRules.continuesChannel(state, delivery)) {
+      return Admission.INVALID;
+    }
+    new DeliveryExecutor(context).executeMessages(delivery.source(), delivery.messages(), null);
     return Admission.APPLIED;
   }
 

@@ -107,7 +107,7 @@ final class ChannelTest {
     Action transfer = new Action.Transfer(recipient, 1, 3, "m".repeat(Limits.MAX_MEMO_BYTES));
     source.applyEntries();
     for (int sent = 0; sent < Limits.MAX_CHANNEL_BACKLOG; sent += Limits.MAX_UPDATE_ENTRIES) {
-      boolean canFillBacklog = sent == Limits.MAX_CHANNEL_BACKLOG - Limits.MAX_UPDATE_ENTRIES;
+      boolean canFillBacklog = sent >= Limits.MAX_CHANNEL_BACKLOG - LedgerLimits.MAX_UPDATE_WEIGHT;
       assertThat(
               source.member.checkEscalation(
                   source.createTransfer(0, recipient, 1).request(), chain))

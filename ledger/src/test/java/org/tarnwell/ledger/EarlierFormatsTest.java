@@ -14,7 +14,7 @@ import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 
-/** Stored updates and snapshots of formats 1 and 2 must match the headers that members signed. */
+/** Stored updates and snapshots of formats 1 to 3 must match the headers that members signed. */
 final class EarlierFormatsTest {
   private final TestChain chain = new TestChain();
   private final List<TestLedger> ledgers =
@@ -52,18 +52,20 @@ final class EarlierFormatsTest {
     }
   }
 
-  /** The hashes are those that release 0.2.0 computes for the heads and the snapshots. */
+  /** The hashes are those that releases 0.2.0 and 0.3.0 compute for the heads and the snapshots. */
   @ParameterizedTest
   @CsvSource({
     "1, 0, f9e301c43985cf971453d91b75f154c93f6c474c190380af195eda477ce3ea3b, 165df1faabf0bb3c3532a50dd0db6690b71deed171af777bf6d738b81052e599",
     "1, 1, 2bb5288d93be71b1023265b2015095b2002a5ca1bdc27422526a30f7019a4e04, 8534a34faf38a0cb7f8a154eea2b950a37bdd73c9fd6f0f8fd93a811c1df6756",
     "2, 0, 2eb98e7ad6f11f86e592dce1ba8ea56bc04bd7b9098e264351a3c5e9aee1cca5, 0637708ad42f420b19bd86cf21175e31d03f168a115b3d64e2cf2cc65507dce3",
-    "2, 1, 392eed0f621d006f6fd36757d4825283a975a6c77b59be61bdc4afd8edd3a3b0, 909f1725a22101f3a0d99e759727dd469107d23805ba0c2a473e7689a35a2ed6"
+    "2, 1, 392eed0f621d006f6fd36757d4825283a975a6c77b59be61bdc4afd8edd3a3b0, 909f1725a22101f3a0d99e759727dd469107d23805ba0c2a473e7689a35a2ed6",
+    "3, 0, 90015e967bf63c1d5f930b23f96531ce7d3d2618d29ed9d03f248d225b52c757, 654d4ff17680682970e16670849ab863610b0048d0dff3c9e523680324bf441a",
+    "3, 1, b6f2d7bd5cb33d0b81a06bdf5bcc335f6a1e5489d98ff90b05b8789dca9d208c, f9629a69ccab629d91ec474a4a123af2792938e7bbf2fdfb7b26e1f41b9c9c96"
   })
-  void reproducesTheReleasedStateAndContinuesInFormatThree(
+  void reproducesTheReleasedStateAndContinuesInFormatFour(
       int format, int ledgerId, String headHash, String snapshotHash) {
     for (TestLedger ledger : ledgers) {
-      ledger.skipsUpgrade = true;
+      ledger.format = format;
       if (format == 1) {
         ledger.clockMillis = 0;
         ledger.salt = null;
@@ -77,14 +79,14 @@ final class EarlierFormatsTest {
         .containsExactly(snapshotHash);
 
     ledger.restoreMember();
-    assertThat(ledger.member.getState().hasFormatThreeRules()).isFalse();
-    ledger.skipsUpgrade = false;
+    assertThat(ledger.member.getState().hasFormatThreeRules()).isEqualTo(format == 3);
+    ledger.format = 4;
     ledger.clockMillis += 5;
     ledger.salt = Hash.ZERO;
     ledger.applyEntries(ledger.createTransfer(0, ledger.getAddress(1), 1));
     ledger.applyEntries();
     ledger.restoreMember();
-    assertThat(ledger.member.getState().hasFormatThreeRules()).isTrue();
+    assertThat(ledger.member.getState().hasFormatFourRules()).isTrue();
     assertThatThrownBy(() -> ledger.operator.beginUpdate(1, chain.getHeight(), 0, null, chain))
         .hasMessageContaining("salt");
   }

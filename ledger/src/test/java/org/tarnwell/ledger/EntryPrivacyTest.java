@@ -79,13 +79,13 @@ final class EntryPrivacyTest {
   @Test
   void upgradeSaltsEveryUntouchedWalletOnceAndMarksLaterEntries() {
     TestLedger ledger = new TestLedger(0, new TestChain(), 4, 1000, 200);
-    ledger.skipsUpgrade = true;
+    ledger.format = 2;
     ledger.applyEntries(ledger.createTransfer(0, ledger.getAddress(1), 10));
     PublicKey untouched = ledger.getAddress(2).key();
     assertThat(ledger.operator.findWallet(untouched).head()).isEqualTo(Hash.ZERO);
     assertThat(((Result.WalletEntry) ledger.results.getLast()).predatesFormatThree()).isTrue();
 
-    ledger.skipsUpgrade = false;
+    ledger.format = 4;
     ledger.applyEntries();
     Hash salt = ledger.operator.findWallet(untouched).head();
     assertThat(salt)
@@ -103,7 +103,7 @@ final class EntryPrivacyTest {
   @Test
   void outcomeOfFormatOneShowsNoBalance() {
     TestLedger ledger = new TestLedger(0, new TestChain(), 2, 1000, 200);
-    ledger.skipsUpgrade = true;
+    ledger.format = 2;
     ledger.clockMillis = 0;
     ledger.salt = null;
     UpdateBuilder builder = ledger.beginUpdate();

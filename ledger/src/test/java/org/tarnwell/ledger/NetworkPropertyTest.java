@@ -20,6 +20,7 @@ import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
@@ -210,7 +211,12 @@ final class NetworkPropertyTest {
   /** The chain now holds records newer than every update, which must not matter. */
   private void assertReplayMatches(TestLedger ledger) {
     Ledger replica = Ledger.createEmpty(ledger.id);
-    ledger.updates.forEach(update -> replica.executeUpdate(update, chain));
+    for (Update update : ledger.updates) {
+      Update pruned =
+          new Update(update.header(), update.signature(), update.body().pruneEvidence());
+      assertThat(pruned.hasMatchingCore()).isTrue();
+      replica.executeUpdate(pruned, chain);
+    }
     assertThat(replica.getHeadId()).isEqualTo(ledger.operator.getHeadId());
   }
 

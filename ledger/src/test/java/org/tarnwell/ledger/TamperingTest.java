@@ -83,12 +83,63 @@ final class TamperingTest {
         head.timeMillis());
   }
 
+  private UpdateBody createBody(Entry entry) {
+    return new UpdateBody(List.of(entry), List.of(), ledger.salt, 0, chain.findBlockHash(5), null);
+  }
+
+  @Test
+  void refusesABodyWithoutABlockHash() {
+    assertInvalid(
+        createHeader(1, 5), new UpdateBody(List.of(), List.of(), ledger.salt), "blockHash");
+  }
+
+  @Test
+  void refusesADeliveryWithoutItsProofUnlessTheBodyIsPruned() {
+    peer.applyEntries(peer.createTransfer(0, ledger.getAddress(0), 9));
+    Entry unproven = new Entry.PrunedDelivery(peer.id, peer.createDelivery(ledger).messages());
+    assertThat(EntryChecks.listChecks(unproven, chain)).isNull();
+    assertInvalid(createHeader(1, 5), createBody(unproven), "INVALID");
+  }
+
+  @Test
+  void bodyHashCoversEveryByteOfTheCoreAndTheEvidence() {
+    UpdateBody full = ledger.updates.getLast().body();
+    assertThat(full.pruneEvidence().isPruned()).isTrue();
+    for (UpdateBody body : List.of(full, full.pruneEvidence())) {
+      Update update = new Update(head, TestLedger.NO_SIGNATURE, body);
+      assertThat(update.hasMatchingCore()).isTrue();
+      assertThat(update.hasMatchingBody()).isEqualTo(!body.isPruned());
+      byte[] bytes = Encoding.encodeValue(UpdateBody.class, body);
+      int checkedCount = 0;
+      for (int index = 0; index < bytes.length; index++) {
+        UpdateBody changed;
+        try {
+          changed = Encoding.decodeValue(UpdateBody.class, flipBit(bytes, index));
+        } catch (MalformedException _) {
+          continue;
+        }
+        assertThat(changed.computeHash()).isNotEqualTo(head.bodyHash());
+        checkedCount++;
+      }
+      assertThat(checkedCount).isGreaterThan(bytes.length / 2);
+    }
+    UpdateBody padded =
+        new UpdateBody(
+            full.entries(),
+            full.nonces(),
+            full.salt(),
+            full.upgradeFormat(),
+            full.blockHash(),
+            full.pruneEvidence().evidenceHash());
+    assertThat(padded.computeHash()).isNotEqualTo(head.bodyHash());
+  }
+
   @Test
   void refusesARepeatedOrUnknownUpgrade() {
-    for (int format : List.of(-1, 2, 3, 4)) {
+    for (int format : List.of(-1, 2, 3, 4, 5)) {
       assertInvalid(
           createHeader(1, 5),
-          new UpdateBody(List.of(), List.of(), ledger.salt, format),
+          new UpdateBody(List.of(), List.of(), ledger.salt, format, chain.findBlockHash(5), null),
           "upgradeFormat");
     }
   }
@@ -174,12 +225,9 @@ final class TamperingTest {
             List.of(new Entry.OpeningBalance(ledger.getAddress(9).key(), 1)), null);
     Entry repeated = ledger.updates.getLast().body().entries().getFirst();
     Entry foreign = peer.createTransfer(0, ledger.getAddress(0), 1);
-    assertInvalid(
-        createHeader(1, 5), new UpdateBody(List.of(allocation), List.of(), ledger.salt), "INVALID");
-    assertInvalid(
-        createHeader(1, 5), new UpdateBody(List.of(repeated), List.of(), ledger.salt), "DUPLICATE");
-    assertInvalid(
-        createHeader(1, 5), new UpdateBody(List.of(foreign), List.of(), ledger.salt), "INVALID");
+    assertInvalid(createHeader(1, 5), createBody(allocation), "INVALID");
+    assertInvalid(createHeader(1, 5), createBody(repeated), "DUPLICATE");
+    assertInvalid(createHeader(1, 5), createBody(foreign), "INVALID");
   }
 
   @Test

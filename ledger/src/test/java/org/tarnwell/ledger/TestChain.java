@@ -132,6 +132,11 @@ final class TestChain implements ChainReader {
   }
 
   @Override
+  public Hash findBlockHash(long blockHeight) {
+    return Hashing.hashBytes(("block " + blockHeight).getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Override
   public List<VaultEvent> listVaultEvents(int ledger, long afterHeight, long throughHeight) {
     return events.stream()
         .filter(timed -> timed.height() > afterHeight && timed.height() <= throughHeight)

@@ -42,8 +42,8 @@ final class TestLedger {
   long clockMillis = 1_000_000;
   Hash salt = Hashing.hashBytes(new byte[1]);
 
-  /** Makes the operator propose as a release before format 3 did. */
-  boolean skipsUpgrade;
+  /** Below 4, makes the operator propose as the release with that format did. */
+  int format = LedgerState.NEWEST_FORMAT;
 
   private long requestCount;
 
@@ -110,14 +110,18 @@ final class TestLedger {
   }
 
   UpdateBuilder beginUpdate() {
-    if (skipsUpgrade) {
+    if (format < LedgerState.NEWEST_FORMAT) {
+      int upgradeFormat = format == 3 && !operator.getState().hasFormatThreeRules() ? 3 : 0;
       return new UpdateBuilder(
           operator,
-          chain.getCurrentEpoch(id),
-          chain.getHeight(),
-          clockMillis,
-          salt,
-          0,
+          new UpdateStart(
+              chain.getCurrentEpoch(id),
+              chain.getHeight(),
+              clockMillis,
+              salt,
+              upgradeFormat,
+              null,
+              false),
           chain,
           true);
     }

@@ -16,6 +16,12 @@ public final class Limits {
   /** The most entries, and the most read nonces, in one update. */
   public static final int MAX_UPDATE_ENTRIES = 4096;
 
+  /** The most rows of one MultiTransfer. */
+  public static final int MAX_TRANSFER_ROWS = 256;
+
+  /** The most rows of all MultiTransfer requests in one update. */
+  public static final int MAX_UPDATE_ROWS = 4096;
+
   /** The most unacknowledged credits on a channel before its source defers new debits. */
   public static final int MAX_CHANNEL_BACKLOG = 16_384;
 

@@ -11,6 +11,8 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
 
 /** A chain view built only from blocks, as a node builds it. */
 final class BlockFollower implements ChainReader {
@@ -44,6 +46,13 @@ final class BlockFollower implements ChainReader {
   @Override
   public @Nullable OperatorRecord findOperator(int operator) {
     return operators.get(operator);
+  }
+
+  @Override
+  public @Nullable Hash findBlockHash(long height) {
+    return height < 1 || height > blocks.size()
+        ? null
+        : Hashing.hashRecord(blocks.get((int) height - 1));
   }
 
   @Override

@@ -41,6 +41,7 @@ final class ChainHistory implements ChainReader {
   private final Map<EpochKey, EpochRecord> epochs = new HashMap<>();
   private final Map<Integer, NavigableMap<Long, List<VaultEvent>>> events = new HashMap<>();
   private final Map<Integer, Set<UpdateId>> checkpoints = new HashMap<>();
+  private final List<Hash> blockHashes = new ArrayList<>();
   private long height;
   private long poolBalance;
   private Hash tipHash = Hash.ZERO;
@@ -128,6 +129,11 @@ final class ChainHistory implements ChainReader {
         .toList();
   }
 
+  @Override
+  public @Nullable Hash findBlockHash(long blockHeight) {
+    return blockHeight < 1 || blockHeight > height ? null : blockHashes.get((int) blockHeight - 1);
+  }
+
   private void addBlock(SignedBlock signed) {
     Block block = signed.block();
     Hash hash = Hashing.hashRecord(block);
@@ -142,6 +148,7 @@ final class ChainHistory implements ChainReader {
     }
     height++;
     tipHash = hash;
+    blockHashes.add(hash);
     poolBalance = block.poolBalance();
     block.operators().forEach(operator -> operators.put(operator.id(), operator));
     block.ledgers().forEach(ledger -> ledgers.put(ledger.id(), ledger));

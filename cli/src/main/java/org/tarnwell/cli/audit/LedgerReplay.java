@@ -94,6 +94,11 @@ final class LedgerReplay {
       if (signatureCounts.get(index) < 0) {
         throw createViolation(height, "the update has an invalid signature or body hash");
       }
+      if (chain.conflictsWith(update)) {
+        throw createViolation(
+            height,
+            "the update names another block at chainHeight=" + update.header().chainHeight());
+      }
       signatureCount += signatureCounts.get(index);
       try {
         ledger.executeUpdate(update, chain).results().forEach(this::tallyResult);

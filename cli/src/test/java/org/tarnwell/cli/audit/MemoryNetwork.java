@@ -248,6 +248,13 @@ final class MemoryNetwork implements AuditSource {
     }
 
     @Override
+    public @Nullable Hash findBlockHash(long height) {
+      return height < 1 || height > blocks.size()
+          ? null
+          : Hashing.hashRecord(blocks.get((int) height - 1).block());
+    }
+
+    @Override
     public List<VaultEvent> listVaultEvents(int ledger, long afterHeight, long throughHeight) {
       return blocks.stream()
           .map(SignedBlock::block)

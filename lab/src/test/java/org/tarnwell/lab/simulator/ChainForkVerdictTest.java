@@ -1,10 +1,9 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.lab.simulator.ExpectedViolation.expectViolation;
 
+import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,7 +58,7 @@ class ChainForkVerdictTest {
   }
 
   /** Leaves the members of ledger 0 on one branch, and its operator on the other. */
-  private void forkMembers(Consumer<Block> onOperatorBlock) {
+  private void forkMembers() {
     SignedBlock block = createConflictingBlock(chainSigner);
     BlockPage page = new BlockPage(block.block().height(), List.of(block));
     scenario
@@ -78,31 +77,23 @@ class ChainForkVerdictTest {
                                   .world
                                   .getNode(member)
                                   .postInput(node -> node.onBlocks(page)));
-                  onOperatorBlock.accept(original);
                 }
               }
             });
   }
 
   @Test
-  void announcedForkPreventsTheVerdict() {
+  void updateOfAnotherBranchIsNeitherExecutedNorConvicted() {
     List<String> events = scenario.recordEvents(ledger -> ledger == 0);
     List<PeerMessage.Invalid> verdicts = scenario.recordMessages(PeerMessage.Invalid.class);
-    forkMembers(block -> announceBlock(new SignedBlock(block, chainSigner.signRecord(block))));
-    scenario.simulation.runUntil("an invalid update", 3, () -> events.contains("invalid_update"));
+    forkMembers();
+    scenario.simulation.runUntil(
+        "a mismatch at every member",
+        3,
+        () -> Collections.frequency(events, "block_mismatch") >= scenario.listMembers().size());
 
     assertThat(verdicts).isEmpty();
-    assertThat(events).doesNotContain("freeze");
-  }
-
-  @Test
-  void unannouncedForkConvictsNobody() {
-    forkMembers(_ -> {});
-
-    expectViolation(
-        "unannounced-fork-convicts-operator",
-        "HonestNodesAreNeverConvicted",
-        () -> scenario.simulation.runBlocks(4));
+    assertThat(events).doesNotContain("freeze", "invalid_update");
   }
 
   @ParameterizedTest

@@ -63,14 +63,6 @@ public final class Hashing {
     }
   }
 
-  /** Returns {@link #hashRecord} of the record of type that has this encoding. */
-  public static Hash hashEncoding(Class<? extends Record> type, byte[] encoding) {
-    int domain = DOMAINS.get(type);
-    MessageDigest digest = INSTANCE.get().digest;
-    digest.update((byte) domain);
-    return Hash.wrapArray(digest.digest(encoding));
-  }
-
   /** Returns plain SHA-256, without a domain. Never sign it or use it as a Merkle leaf. */
   public static Hash hashBytes(byte[] bytes) {
     return Hash.wrapArray(INSTANCE.get().digest.digest(bytes));

@@ -51,6 +51,10 @@ public sealed interface Entry {
   @Tag(4)
   record Allocation(List<OpeningBalance> wallets, @Since(3) @Nullable Hash salt) implements Entry {}
 
+  /** A {@link Delivery} without its evidence. Valid only in a pruned body. */
+  @Tag(5)
+  record PrunedDelivery(int source, List<ChannelMessage> messages) implements Entry {}
+
   /** One wallet of an {@link Allocation}. */
   record OpeningBalance(PublicKey key, long balance) {}
 }

@@ -1,5 +1,6 @@
 package org.tarnwell.protocol.update;
 
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Domain;
@@ -25,6 +26,15 @@ public sealed interface Result {
    */
   default Result redact() {
     return this;
+  }
+
+  /** Returns the request that a {@link Rejection} or {@link RowOutcomes} holds, or null. */
+  default @Nullable Request findRequest() {
+    return switch (this) {
+      case Rejection rejection -> rejection.request();
+      case RowOutcomes outcomes -> outcomes.request();
+      default -> null;
+    };
   }
 
   /** What a {@link WalletEntry} and its {@link RedactedEntry} both show. */
@@ -185,4 +195,21 @@ public sealed interface Result {
   @Domain(71)
   record RequestPayment(PublicKey wallet, UUID requestId, Address payer, UUID paymentId)
       implements Result {}
+
+  /**
+   * A MultiTransfer that was not rejected as a whole. It follows the ordinary outcomes of its rows.
+   *
+   * @param rows one for each row of request, in order
+   */
+  @Tag(7)
+  @Domain(92)
+  record RowOutcomes(Request request, List<RowOutcome> rows) implements Result {}
+
+  /**
+   * What happened to one row at its payer's ledger.
+   *
+   * @param reason why the row was rejected; null if it was debited
+   * @param channelSequence that of the row's DEBIT; 0 unless it crosses ledgers
+   */
+  record RowOutcome(@Nullable Reason reason, long channelSequence) {}
 }

@@ -1,30 +1,87 @@
 package org.tarnwell.protocol.update;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.encoding.Since;
 
 /**
- * The inputs of one update.
+ * The inputs of one update. In format 4 they are a core, which suffices to replay the update, and
+ * the {@link UpdateEvidence}. A pruned body holds only the core and the evidence's hash.
  *
  * @param salt the proposer's secret, from which each wallet entry's salt derives; present exactly
  *     if the header has a time
  * @param upgradeFormat the format whose rules apply from this update on; 0 if they do not change
+ * @param blockHash the hash of the block at the header's chain height; present exactly in format 4
+ * @param evidenceHash present exactly if the body is pruned
  */
 @Domain(10)
 public record UpdateBody(
     List<Entry> entries,
     List<ReadNonce> nonces,
     @Since(2) @Nullable Hash salt,
-    @Since(3) int upgradeFormat) {
+    @Since(3) int upgradeFormat,
+    @Since(4) @Nullable Hash blockHash,
+    @Since(4) @Nullable Hash evidenceHash) {
+  /** Creates a body of format 2. */
   public UpdateBody(List<Entry> entries, List<ReadNonce> nonces, @Nullable Hash salt) {
-    this(entries, nonces, salt, 0);
+    this(entries, nonces, salt, 0, null, null);
   }
 
   /** Creates a body of format 1. */
   public UpdateBody(List<Entry> entries, List<ReadNonce> nonces) {
     this(entries, nonces, null);
+  }
+
+  public boolean isPruned() {
+    return evidenceHash != null;
+  }
+
+  /** Returns the header's bodyHash, which {@link #pruneEvidence} does not change. */
+  public Hash computeHash() {
+    if (blockHash == null) {
+      return Hashing.hashRecord(this);
+    }
+    return evidenceHash == null
+        ? Hashing.combineHashes(
+            Hashing.hashRecord(createCore(null)), Hashing.hashRecord(getEvidence()))
+        : Hashing.combineHashes(
+            // Evidence that was added to a pruned body must change the hash.
+            Hashing.hashRecord(
+                new UpdateBody(entries, nonces, salt, upgradeFormat, blockHash, null)),
+            evidenceHash);
+  }
+
+  /** Returns this body if it predates format 4, is pruned or has no evidence. */
+  public UpdateBody pruneEvidence() {
+    UpdateEvidence evidence = getEvidence();
+    return blockHash == null || isPruned() || evidence.isEmpty()
+        ? this
+        : createCore(Hashing.hashRecord(evidence));
+  }
+
+  private UpdateEvidence getEvidence() {
+    List<UpdateEvidence.DeliveryProof> proofs = new ArrayList<>();
+    for (Entry entry : entries) {
+      if (entry instanceof Entry.Delivery delivery) {
+        proofs.add(new UpdateEvidence.DeliveryProof(delivery.proof(), delivery.laterMessages()));
+      }
+    }
+    return new UpdateEvidence(proofs, nonces);
+  }
+
+  private UpdateBody createCore(@Nullable Hash prunedEvidenceHash) {
+    List<Entry> coreEntries = new ArrayList<>(entries.size());
+    for (Entry entry : entries) {
+      coreEntries.add(
+          entry instanceof Entry.Delivery delivery
+              ? new Entry.PrunedDelivery(delivery.getSource(), delivery.messages())
+              : entry);
+    }
+    return new UpdateBody(
+        coreEntries, List.of(), salt, upgradeFormat, blockHash, prunedEvidenceHash);
   }
 }

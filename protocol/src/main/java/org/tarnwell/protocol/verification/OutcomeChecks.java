@@ -46,8 +46,9 @@ public final class OutcomeChecks {
    * sender chose, so it never answers a request of its recipient.
    */
   public static boolean isOutcomeOf(Address wallet, UUID id, Result result) {
-    if (result instanceof Result.Rejection rejection) {
-      return rejection.request().wallet().equals(wallet) && rejection.request().id().equals(id);
+    Request saved = result.findRequest();
+    if (saved != null) {
+      return saved.wallet().equals(wallet) && saved.id().equals(id);
     }
     return result instanceof Result.Posting entry
         && entry.wallet().equals(wallet.key())
@@ -60,10 +61,11 @@ public final class OutcomeChecks {
    * conflict. The expiry and maxFee are not content, and a cancellation conflicts with nothing.
    */
   public static boolean hasSameContent(Request request, Result outcome) {
-    if (outcome instanceof Result.Rejection rejection) {
+    Request saved = outcome.findRequest();
+    if (saved != null) {
       return request.action() instanceof Action.Cancel
-          || rejection.request().action() instanceof Action.Cancel
-          || removeMaxFee(rejection.request().action()).equals(removeMaxFee(request.action()));
+          || saved.action() instanceof Action.Cancel
+          || removeMaxFee(saved.action()).equals(removeMaxFee(request.action()));
     }
     if (!(outcome instanceof Result.Posting entry)) {
       return false;
@@ -87,6 +89,7 @@ public final class OutcomeChecks {
           entry.type() == change.getEntryType()
               && new Address(ledger, change.key()).equals(counterparty);
       case Action.Cancel _ -> true;
+      case Action.MultiTransfer _ -> false;
     };
   }
 
@@ -183,9 +186,13 @@ public final class OutcomeChecks {
   }
 
   private static Action removeMaxFee(Action action) {
-    return action instanceof Action.Transfer transfer
-        ? new Action.Transfer(
-            transfer.recipient(), transfer.amount(), 0, transfer.memo(), transfer.terms())
-        : action;
+    return switch (action) {
+      case Action.Transfer transfer ->
+          new Action.Transfer(
+              transfer.recipient(), transfer.amount(), 0, transfer.memo(), transfer.terms());
+      case Action.MultiTransfer multi ->
+          new Action.MultiTransfer(multi.rows(), 0, multi.nonce(), multi.isAtomic());
+      default -> action;
+    };
   }
 }

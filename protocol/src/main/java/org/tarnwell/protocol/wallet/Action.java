@@ -1,6 +1,10 @@
 package org.tarnwell.protocol.wallet;
 
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -11,6 +15,11 @@ import org.tarnwell.protocol.encoding.Tag;
  * What a {@link Request} asks of its ledger. Constructors refuse values that can never be valid.
  */
 public sealed interface Action {
+  /** Returns the recipient of each transfer that this action makes. */
+  default List<Address> listRecipients() {
+    return List.of();
+  }
+
   /** Opens the signing wallet with a zero balance. */
   @Tag(1)
   record Open() implements Action {}
@@ -34,14 +43,13 @@ public sealed interface Action {
 
     public Transfer {
       requirePositiveAmount(amount);
-      if (maxFee < 0) {
-        throw new IllegalArgumentException("maxFee=" + maxFee + " must not be negative");
-      }
-      int memoBytes = memo.getBytes(StandardCharsets.UTF_8).length;
-      if (memoBytes > Limits.MAX_MEMO_BYTES) {
-        throw new IllegalArgumentException(
-            "memo has " + memoBytes + " bytes; the limit is " + Limits.MAX_MEMO_BYTES);
-      }
+      requireValidMaxFee(maxFee);
+      requireValidMemo(memo);
+    }
+
+    @Override
+    public List<Address> listRecipients() {
+      return List.of(recipient);
     }
   }
 
@@ -120,6 +128,60 @@ public sealed interface Action {
   /** Consumes the id of an expired request with a rejection, so that no repeat of it can apply. */
   @Tag(10)
   record Cancel() implements Action {}
+
+  /**
+   * Executes each row as a {@link Transfer} under the row's id, or no row if the balance does not
+   * cover them all. It is admissible only if no row's id is used.
+   *
+   * @param maxFee per row
+   * @param nonce random; tells apart the requests that concurrent clients sign under one id
+   * @param isAtomic whether the rejection of one row rejects the whole request
+   */
+  @Tag(11)
+  record MultiTransfer(List<Row> rows, long maxFee, UUID nonce, boolean isAtomic)
+      implements Action {
+    public MultiTransfer {
+      if (rows.isEmpty() || rows.size() > Limits.MAX_TRANSFER_ROWS) {
+        throw new IllegalArgumentException(
+            "rows has " + rows.size() + " items, expected 1.." + Limits.MAX_TRANSFER_ROWS);
+      }
+      rows = List.copyOf(rows);
+      requireValidMaxFee(maxFee);
+      Set<UUID> ids = new HashSet<>();
+      for (Row row : rows) {
+        if (!ids.add(row.id())) {
+          throw new IllegalArgumentException("rows repeats id=" + row.id());
+        }
+      }
+    }
+
+    @Override
+    public List<Address> listRecipients() {
+      return rows.stream().map(Row::recipient).toList();
+    }
+  }
+
+  /** One transfer of a {@link MultiTransfer}. */
+  record Row(UUID id, Address recipient, long amount, String memo) {
+    public Row {
+      requirePositiveAmount(amount);
+      requireValidMemo(memo);
+    }
+  }
+
+  private static void requireValidMaxFee(long maxFee) {
+    if (maxFee < 0) {
+      throw new IllegalArgumentException("maxFee=" + maxFee + " must not be negative");
+    }
+  }
+
+  private static void requireValidMemo(String memo) {
+    int memoBytes = memo.getBytes(StandardCharsets.UTF_8).length;
+    if (memoBytes > Limits.MAX_MEMO_BYTES) {
+      throw new IllegalArgumentException(
+          "memo has " + memoBytes + " bytes; the limit is " + Limits.MAX_MEMO_BYTES);
+    }
+  }
 
   private static void requirePositiveAmount(long amount) {
     if (amount <= 0) {

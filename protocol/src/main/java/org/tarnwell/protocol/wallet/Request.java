@@ -1,6 +1,8 @@
 package org.tarnwell.protocol.wallet;
 
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.tarnwell.protocol.crypto.Domain;
 
 /**
@@ -9,4 +11,44 @@ import org.tarnwell.protocol.crypto.Domain;
  * @param expiry the last chain height of a header that may contain the request
  */
 @Domain(1)
-public record Request(Address wallet, UUID id, long expiry, Action action) {}
+public record Request(Address wallet, UUID id, long expiry, Action action) {
+  public Request {
+    if (action instanceof Action.MultiTransfer multi
+        && multi.rows().stream().anyMatch(row -> row.id().equals(id))) {
+      throw new IllegalArgumentException("id=" + id + " must differ from the id of every row");
+    }
+  }
+
+  /** Returns the rows of a MultiTransfer, and none for any other action. */
+  public List<Action.Row> listRows() {
+    return action instanceof Action.MultiTransfer multi ? multi.rows() : List.of();
+  }
+
+  /** Returns the transfers as which the rows execute. */
+  public List<Request> listRowRequests() {
+    if (!(action instanceof Action.MultiTransfer multi)) {
+      return List.of();
+    }
+    return multi.rows().stream()
+        .map(
+            row ->
+                new Request(
+                    wallet,
+                    row.id(),
+                    expiry,
+                    new Action.Transfer(row.recipient(), row.amount(), multi.maxFee(), row.memo())))
+        .toList();
+  }
+
+  /** Returns the ids that this request can consume: its own, then those of its rows. */
+  public List<UUID> listIds() {
+    return action instanceof Action.MultiTransfer multi
+        ? Stream.concat(Stream.of(id), multi.rows().stream().map(Action.Row::id)).toList()
+        : List.of(id);
+  }
+
+  /** Returns what this request counts as in a queue, window or quota: its rows, or else 1. */
+  public int getWeight() {
+    return Math.max(1, listRows().size());
+  }
+}

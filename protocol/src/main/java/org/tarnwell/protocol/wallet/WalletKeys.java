@@ -29,7 +29,8 @@ public record WalletKeys(
           || request.action() instanceof Action.SetRecoveryKey;
     }
     return key.equals(signingKey)
-        && (recoveryKey == null || !request.id().equals(createRecoveryId(request.id())));
+        && (recoveryKey == null
+            || request.listIds().stream().noneMatch(id -> id.equals(createRecoveryId(id))));
   }
 
   public boolean canRead(PublicKey key) {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.wallet.Action;
 
 /** Generates seeded values of any encodable type, and mutations of their encodings. */
 final class RandomValues {
@@ -53,11 +54,15 @@ final class RandomValues {
       case Shape.UnionShape union -> createValue(pickItem(union.variants()), depth);
       case Shape.ListShape list ->
           Stream.generate(() -> createValue(list.item(), depth))
-              .limit(depth > MAX_OPTIONAL_DEPTH ? 0 : random.nextInt(3))
+              .limit(depth > MAX_OPTIONAL_DEPTH && !isRequired(list) ? 0 : random.nextInt(3))
               .toList();
       case Shape.RecordShape record -> createRecord(record, depth + 1);
       case Shape.MapShape _ -> throw new AssertionError(shape);
     };
+  }
+
+  private static boolean isRequired(Shape.ListShape list) {
+    return list.item().equals(Shape.getShape(Action.Row.class));
   }
 
   private Object createRecord(Shape.RecordShape record, int depth) {

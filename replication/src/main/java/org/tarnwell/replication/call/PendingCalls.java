@@ -388,6 +388,10 @@ public final class PendingCalls {
       case INVALID ->
           Answer.Problem.createProblem(
               ProblemCode.MALFORMED, "the request is not valid on this ledger");
+      case ROW_ID_USED ->
+          Answer.Problem.createProblem(
+              ProblemCode.CONFLICT,
+              "the id of a row of request id=" + request.id() + " is already used");
       case RATIONED ->
           Answer.Problem.createProblem(
               ProblemCode.RATIONED,

@@ -43,6 +43,7 @@ public final class ChainView implements ChainReader {
   static final int PAYOUT_ROWS = 9;
   static final int UNTRACKED_HEIGHT_ROW = 10;
   static final int RESIGNATION_ROWS = 11;
+  private static final int BLOCK_HASH_ROWS = 20;
   private static final int WITNESS_SET_ROWS = 12;
   private static final int LOST_MEMBER_ROWS = 13;
 
@@ -51,6 +52,9 @@ public final class ChainView implements ChainReader {
 
   /** The newest block. */
   public record Tip(long height, Hash hash, long poolBalance) {}
+
+  /** The hash of one block, which outlasts the block. */
+  public record BlockHash(Hash value) {}
 
   /** One ledger's events in one block. */
   public record VaultEvents(List<VaultEvent> events) {}
@@ -143,6 +147,10 @@ public final class ChainView implements ChainReader {
                     Table.VAULT_EVENTS.createKey(ledger, block.height()),
                     new VaultEvents(events)));
     rows.putRow(SignedBlock.class, createBlockKey(block.height()), signed);
+    rows.putRow(
+        BlockHash.class,
+        Table.BLOCK.createKey(BLOCK_HASH_ROWS, block.height()),
+        new BlockHash(hash));
     if (block.height() > RELAY_BLOCKS) {
       rows.deleteRow(createBlockKey(block.height() - RELAY_BLOCKS));
     }
@@ -312,6 +320,21 @@ public final class ChainView implements ChainReader {
       blocks.add(block);
     }
     return blocks;
+  }
+
+  @Override
+  public @Nullable Hash findBlockHash(long height) {
+    if (height == tip.height()) {
+      return tip.hash();
+    }
+    BlockHash row =
+        intactRows.findRow(BlockHash.class, Table.BLOCK.createKey(BLOCK_HASH_ROWS, height));
+    if (row != null) {
+      return row.value();
+    }
+    // Releases before format 4 stored no hashes.
+    SignedBlock kept = intactRows.findRow(SignedBlock.class, createBlockKey(height));
+    return kept == null ? null : Hashing.hashRecord(kept.block());
   }
 
   @Override

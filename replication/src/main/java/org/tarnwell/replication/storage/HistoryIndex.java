@@ -53,6 +53,7 @@ public final class HistoryIndex {
     public static @Nullable RequestKey findForResult(Result result) {
       return switch (result) {
         case Result.Rejection rejection -> createKey(rejection.request());
+        case Result.RowOutcomes outcomes -> createKey(outcomes.request());
         case Result.WalletEntry entry when entry.type().isRequestOutcome() ->
             new RequestKey(entry.wallet(), entry.id());
         case Result.RequestPayment payment ->

@@ -16,7 +16,6 @@ import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
@@ -168,10 +167,10 @@ public final class UpdateIngest {
     if (proposal == null) {
       return false;
     }
-    byte[] encodedBody = Encoding.encodeValue(UpdateBody.class, update.body());
-    if (!Hashing.hashEncoding(UpdateBody.class, encodedBody).equals(header.bodyHash())) {
+    if (!update.hasMatchingBody()) {
       return false;
     }
+    byte[] encodedBody = Encoding.encodeValue(UpdateBody.class, update.body());
     lastProposer = proposal.signer();
     validator.onProposal(proposal, sibling == null ? null : sibling.proposal);
     Candidate candidate =
@@ -377,6 +376,17 @@ public final class UpdateIngest {
         || header.chainHeight() > context.chain().getHeight()
         || !log.isNextIn(epoch)
         || getPermission(candidate) != UpdateValidator.Permission.APPEND) {
+      return false;
+    }
+    // It may be valid on the chain that its proposer follows, so there is no verdict.
+    if (context.chain().conflictsWith(candidate.update)) {
+      byParent.remove(header.parent());
+      context
+          .host()
+          .logEvent(
+              "block_mismatch",
+              log.getLedgerId(),
+              "height=%d chain_height=%d".formatted(header.height(), header.chainHeight()));
       return false;
     }
     if (candidate.stage == Stage.VERIFIED && hasUncheckedId(candidate)) {

@@ -202,6 +202,11 @@ class OverviewIndexTest implements ChainReader {
   }
 
   @Override
+  public Hash findBlockHash(long blockHeight) {
+    return null;
+  }
+
+  @Override
   public List<VaultEvent> listVaultEvents(int ledger, long afterHeight, long throughHeight) {
     return List.of();
   }

@@ -10,7 +10,6 @@ import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.crypto.Domain;
-import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Shape;
 import org.tarnwell.protocol.update.Attestation;
@@ -95,7 +94,7 @@ public final class Forger {
       case Update update ->
           signUpdate(
               node,
-              Records.withField(update.header(), "bodyHash", Hashing.hashRecord(update.body())),
+              Records.withField(update.header(), "bodyHash", update.body().computeHash()),
               update.body());
       case SignedRequest signed ->
           signRequest(node, signed.request().wallet().ledger(), signed.request().action());

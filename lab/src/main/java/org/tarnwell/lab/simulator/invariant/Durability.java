@@ -184,8 +184,7 @@ public final class Durability implements SimulationObserver {
     if (update != lastProposal) {
       lastProposal = update;
       Hash hash = Hashing.hashRecord(update.header());
-      if (!proposals.containsKey(hash)
-          && Hashing.hashRecord(update.body()).equals(update.header().bodyHash())) {
+      if (!proposals.containsKey(hash) && update.hasMatchingBody()) {
         proposals.put(hash, update);
         if (!unseenBases.isEmpty() && unseenBases.remove(update.header().computeId())) {
           markCommitted(update.header().computeId(), "the takeover's base");

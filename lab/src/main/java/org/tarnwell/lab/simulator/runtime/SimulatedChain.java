@@ -14,6 +14,8 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.settlement.Chain;
 
@@ -58,6 +60,13 @@ public final class SimulatedChain implements ChainReader {
   @Override
   public @Nullable OperatorRecord findOperator(int operator) {
     return chain.getReader().findOperator(operator);
+  }
+
+  @Override
+  public @Nullable Hash findBlockHash(long height) {
+    return height < 1 || height > blocks.size()
+        ? null
+        : Hashing.hashRecord(blocks.get((int) height - 1).block());
   }
 
   @Override
