@@ -1,6 +1,6 @@
 # After a key rotation on a later ledger, a liquidity release applies twice
 
-**Status:** open. No fix was attempted: it was reproduced after the product's code had been frozen.
+**Status:** fixed.
 
 ## How it showed
 
@@ -16,14 +16,11 @@ This breaks the promise of docs/cli.md that a repeat returns the first outcome a
 `ReleaseCommand.findFormerWallet` asks `AccountKeyOption.loadWallet` for the wallet on each former ledger. The rotated key's file names a wallet on ledger 5 only, so for ledger 1 `readWalletAddress`
 builds the address from the rotated public key. That wallet does not exist, and the members confirm that it has not used the id. `selectWallet` also tries the node's key, but nothing tries the account's.
 
-## Workaround
+## Fix
 
-Repeat with `--ledger` and the key of the first run. The test checks that this changes no balance.
-
-## A fix to try
-
-On a former ledger, look up the wallet of the account key that the chain records for the operator. If the given key cannot read that wallet, send nothing and ask for `--ledger`, as for any failed lookup.
+The lookup on former ledgers guessed which wallet the first run had used, and each guess had a case that it missed. It is deleted. `--id` now needs `--ledger` once the operator has run
+several ledgers, so no default can change between a run and its repeat.
 
 ## Test
 
-`OperatorRepeatIT.releaseIdAppliesOnceAfterAKeyRotationOnALaterLedger`, which is expected to fail.
+`OperatorRepeatIT.releaseIdAppliesOnceAfterAKeyRotationOnALaterLedger`.

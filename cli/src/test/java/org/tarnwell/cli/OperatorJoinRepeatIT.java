@@ -10,7 +10,7 @@ import org.tarnwell.cli.cluster.ClusterSpec;
 
 class OperatorJoinRepeatIT {
   @Test
-  void repeatRefusesOtherAddresses(@TempDir Path directory) throws Exception {
+  void repeatRefusesOptionsThatItCannotApply(@TempDir Path directory) throws Exception {
     try (TestCluster cluster =
         TestCluster.startCluster(
             directory, ClusterSpec.createSpec(4, 3).withBlockIntervalMs(2000))) {
@@ -28,6 +28,14 @@ class OperatorJoinRepeatIT {
       cluster
           .runJoined(join, "--peer-address", peerAddress.replace("127.0.0.1", "localhost"))
           .requireFailure("operator address");
+
+      cluster
+          .runJoined(join, "--fee", 1, "--minimum-headroom", 0, "--quorum-size", 3)
+          .requireSuccess();
+      cluster.runJoined(join, "--fee", 5).requireFailure("fee=1");
+      cluster.runJoined(join, "--minimum-headroom", 1).requireFailure("minimum_headroom=0");
+      cluster.runJoined(join, "--quorum-size", 5).requireFailure("quorum_size=3");
+      cluster.runJoined(join.subList(0, 5), 1L << 50).requireFailure("operator liquidity add");
 
       CommandRun laterRow = cluster.runJoined(address).requireSuccess();
       assertThat(laterRow.getString("api_url")).isEqualTo(apiUrl);

@@ -134,11 +134,13 @@ class OperatorRepeatIT {
                   .requireSuccess()
                   .getValue("chain_height"))
           .isEqualTo(firstHeight);
-      runOperator(resigned, 1, "liquidity release", options).requireSuccess();
-      runOperator(resigned, 1, "liquidity release", "--amount", 1, "--id", new UUID(2, 1))
+      runOperator(resigned, 1, "liquidity release", options).requireFailure("--ledger");
+      runOperator(resigned, 1, "liquidity release --ledger 1", options).requireSuccess();
+      runOperator(
+              resigned, 1, "liquidity release --ledger 1", "--amount", 1, "--id", new UUID(2, 1))
           .requireFailure("different");
-      // An unused id goes to the new ledger.
-      runOperator(resigned, 1, "liquidity release", "--amount", 30, "--id", new UUID(2, 3))
+      runOperator(
+              resigned, 1, "liquidity release --ledger 5", "--amount", 30, "--id", new UUID(2, 3))
           .requireSuccess();
       assertThat(resigned.runWallet("balance", key, "--ledger", 5).getString("balance"))
           .isEqualTo("30");
@@ -157,6 +159,28 @@ class OperatorRepeatIT {
   }
 
   @Test
+  void addedLiquidityIsReportedOnlyOnceTheLedgerHasBookedIt(@TempDir Path parent) throws Exception {
+    try (TestCluster paused = startCluster(parent)) {
+      Path accountKey =
+          paused.processes.getNode(0).getFiles().getKeyFile().resolveSibling("account.key");
+      // The new account has posted nothing, so it can release only what it adds.
+      runOperator(paused, 0, "separate-key", "--account-key", accountKey).requireSuccess();
+      Object[] options = {"--amount", 700, "--id", new UUID(4, 1)};
+      for (int node = 0; node < 4; node++) {
+        paused.processes.getNode(node).pauseProcess();
+      }
+      CommandRun unbooked = runOperator(paused, 0, "liquidity add --timeout 6s", options);
+      for (int node = 0; node < 4; node++) {
+        paused.processes.getNode(node).resumeProcess();
+      }
+
+      assertThat(unbooked.getString("status")).isEqualTo("unknown");
+      runOperator(paused, 0, "liquidity add", options).requireSuccess();
+      runOperator(paused, 0, "liquidity release --ledger 0", options).requireSuccess();
+    }
+  }
+
+  @Test
   void releaseIdAppliesOnceAfterAKeyRotationOnALaterLedger(@TempDir Path parent) throws Exception {
     try (TestCluster rejoined = startLargerCluster(parent)) {
       Path accountKey =
@@ -170,8 +194,7 @@ class OperatorRepeatIT {
       runOperator(rejoined, 1, "join", "--liquidity", 5_000_000, "--quorum-size", 3)
           .requireSuccess();
       runOperator(rejoined, 1, "liquidity release", "--amount", 30).requireSuccess();
-      // Before the rotation, the repeat finds the outcome on ledger 1.
-      runOperator(rejoined, 1, "liquidity release", options).requireSuccess();
+      runOperator(rejoined, 1, "liquidity release", options).requireFailure("--ledger");
       rejoined
           .runWallet("rotate-key", accountKey, "--ledger", 5, "--output", rotatedKey)
           .requireSuccess();
@@ -181,20 +204,19 @@ class OperatorRepeatIT {
           .isEqualTo("700");
       assertThat(rejoined.getBalance(rotatedKey)).isEqualTo("30");
 
-      // Both the first outcome and a refusal are correct, so the exit code is not checked.
       runOperator(
-          rejoined,
-          1,
-          "liquidity release",
-          "--amount",
-          700,
-          "--id",
-          new UUID(3, 1),
-          "--account-key",
-          rotatedKey);
+              rejoined,
+              1,
+              "liquidity release",
+              "--amount",
+              700,
+              "--id",
+              new UUID(3, 1),
+              "--account-key",
+              rotatedKey)
+          .requireFailure("--ledger");
 
-      String balance = rejoined.getBalance(rotatedKey);
-      expectFailure("liquidity-repeat-after-rotation", () -> assertThat(balance).isEqualTo("30"));
+      assertThat(rejoined.getBalance(rotatedKey)).isEqualTo("30");
     }
   }
 

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.tarnwell.client.ChainClient;
@@ -60,6 +61,28 @@ public final class ChainQueries {
                   ? wrapped
                   : new CompletionException(failure);
             });
+  }
+
+  /**
+   * Completes with chainHeight once ledger has committed an update that books that block's changes
+   * to its vault. Fails with TIMEOUT otherwise.
+   */
+  public static CompletableFuture<Long> waitForBlock(
+      NetworkClient client, int ledger, long chainHeight, Duration timeout) {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          while (client.getHead(ledger).join().header().chainHeight() < chainHeight) {
+            if (System.nanoTime() - deadlineNs > 0) {
+              throw new ClientException(
+                  ProblemCode.TIMEOUT,
+                  "ledger=%d has not booked block=%d yet".formatted(ledger, chainHeight));
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+          }
+          return chainHeight;
+        },
+        Thread::startVirtualThread);
   }
 
   /** Returns whether failure, or the cause that it wraps, is a client error with code. */

@@ -2,6 +2,8 @@ package org.tarnwell.cli.operator;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,7 @@ final class LedgerOption {
   }
 
   /** Returns the ledgers that signer's operator ran in an earlier epoch, and no longer runs. */
-  static List<Integer> listFormerLedgers(ChainClient chain, Signer signer) {
+  private static List<Integer> listFormerLedgers(ChainClient chain, Signer signer) {
     return ChainQueries.listRoutes(chain).stream()
         .map(ChainQueries::getCurrentEpoch)
         .filter(current -> !current.operatorKey().equals(signer.getPublicKey()))
@@ -60,6 +62,26 @@ final class LedgerOption {
           "this operator runs ledgers " + operated + ". Choose one with --ledger.");
     }
     return operated.getFirst();
+  }
+
+  /**
+   * Returns the chosen ledger, or else the only one that the operator has ever run. An id applies
+   * once per ledger, so a default that changes would apply a repeat again.
+   */
+  int selectOnlyLedger(NetworkClient client, Signer signer) {
+    if (ledger != null) {
+      return ledger;
+    }
+    // In this order: a ledger that passes on between the two reads is listed twice, not omitted.
+    SortedSet<Integer> ledgers =
+        new TreeSet<>(NetworkSubcommand.listOperatedLedgers(client, signer));
+    ledgers.addAll(listFormerLedgers(client.getChain(), signer));
+    if (ledgers.size() > 1) {
+      throw new CommandException(
+          "nothing was sent: this operator has run ledgers %s, and an id applies once on each. Choose one with --ledger; for a repeat, that of the first run."
+              .formatted(ledgers));
+    }
+    return ledgers.isEmpty() ? selectLedger(client, signer) : ledgers.getFirst();
   }
 
   int selectOperatedLedger(NetworkClient client, Signer signer) {

@@ -6,8 +6,6 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AmountOption;
 import org.tarnwell.cli.common.ChainQueries;
-import org.tarnwell.cli.common.CommandException;
-import org.tarnwell.cli.common.Errors;
 import org.tarnwell.cli.common.IdOption;
 import org.tarnwell.cli.common.Subcommands;
 import org.tarnwell.client.NetworkClient;
@@ -28,7 +26,8 @@ import picocli.CommandLine.Mixin;
 final class LiquidityCommand {
   @Command(
       name = "add",
-      description = "Move funds from the operator's chain account into the ledger's vault.")
+      description =
+          "Move funds from the operator's chain account into the ledger's vault, and wait until the ledger has booked them.")
   static final class AddCommand extends NetworkSubcommand {
     @Mixin private AccountKeyOption accountKey;
     @Mixin private LedgerOption ledgerOption;
@@ -62,7 +61,8 @@ final class LiquidityCommand {
                   id.getId(),
                   account,
                   new AccountOrder.AddLiquidity(ledger, amount.getAmount()),
-                  timeout),
+                  timeout)
+              .thenCompose(height -> ChainQueries.waitForBlock(client, ledger, height, timeout)),
           chainHeight ->
               printResult(
                   new Added(
@@ -101,12 +101,12 @@ final class LiquidityCommand {
     @Override
     int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
         throws IOException {
-      Wallet wallet = findFormerWallet(operator, client, signer);
-      if (wallet == null) {
-        int ledger = ledgerOption.selectLedger(client, signer);
-        wallet =
-            selectWallet(client, signer, accountKey.loadWallet(operator, client, signer, ledger));
-      }
+      int ledger =
+          id.isChosen()
+              ? ledgerOption.selectOnlyLedger(client, signer)
+              : ledgerOption.selectLedger(client, signer);
+      Wallet wallet =
+          selectWallet(client, signer, accountKey.loadWallet(operator, client, signer, ledger));
       RequestResult result;
       try {
         result =
@@ -121,32 +121,6 @@ final class LiquidityCommand {
             "A ledger keeps the headroom that its traffic needs, so only the surplus can be released.");
       }
       return printRequestResult(result);
-    }
-
-    /**
-     * Returns the wallet that has used the id on a ledger that was the default earlier, or null. An
-     * id applies once per wallet, so the present default ledger would apply it again.
-     */
-    private @Nullable Wallet findFormerWallet(
-        OperatorDirectory operator, NetworkClient client, Signer node) throws IOException {
-      if (!id.isChosen() || ledgerOption.isChosen()) {
-        return null;
-      }
-      for (int ledger : LedgerOption.listFormerLedgers(client.getChain(), node)) {
-        try {
-          Wallet wallet =
-              selectWallet(client, node, accountKey.loadWallet(operator, client, node, ledger));
-          if (client.findConfirmedOutcome(wallet.getAddress(), id.getId()).join().isPresent()) {
-            return wallet;
-          }
-        } catch (CompletionException | CommandException failure) {
-          throw new CommandException(
-              "nothing was sent: the lookup of id=%s on the former ledger=%d failed (%s). Choose the ledger with --ledger; for a repeat, that of the first run."
-                  .formatted(id.getId(), ledger, Errors.describeError(failure)),
-              failure);
-        }
-      }
-      return null;
     }
 
     /** An id applies once per wallet, and before separate-key the wallet was the node key's. */

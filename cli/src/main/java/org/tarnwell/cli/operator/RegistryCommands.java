@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -25,6 +26,7 @@ import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.NodeConsent;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -250,17 +252,17 @@ final class RegistryCommands {
         paramLabel = "N",
         converter = Arguments.Amount.class,
         description = "Headroom that stays while you operate the ledger. Default: 0.")
-    private long minimumHeadroom;
+    private @Nullable Long minimumHeadroom;
 
     @Option(
         names = "--fee",
         paramLabel = "N",
         converter = Arguments.Amount.class,
         description = "The fee per transfer, fixed for the ledger's lifetime. Default: 1.")
-    private long fee = LedgerSpec.DEFAULT_FEE;
+    private @Nullable Long fee;
 
     @Option(names = "--quorum-size", paramLabel = "N", description = "3, 5 or 7. Default: 5.")
-    private int quorumSize = 5;
+    private @Nullable Integer quorumSize;
 
     @Mixin private AccountKeyOption accountKey;
     @Mixin private AddressOptions addresses;
@@ -270,7 +272,14 @@ final class RegistryCommands {
     @Override
     int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
         throws IOException, InterruptedException {
-      if (!SeatDraw.isValidQuorumSize(quorumSize) || minimumHeadroom > liquidity) {
+      AccountOrder.OpenLedger opening =
+          new AccountOrder.OpenLedger(
+              Objects.requireNonNullElse(fee, LedgerSpec.DEFAULT_FEE),
+              Objects.requireNonNullElse(minimumHeadroom, 0L),
+              Objects.requireNonNullElse(quorumSize, 5),
+              liquidity);
+      if (!SeatDraw.isValidQuorumSize(opening.quorumSize())
+          || opening.minimumHeadroom() > liquidity) {
         throw createUsageError(
             "--quorum-size must be 3, 5 or 7, and --minimum-headroom at most --liquidity");
       }
@@ -278,7 +287,8 @@ final class RegistryCommands {
       // A ledger whose node is down or reads old blocks is reassigned, and its stake seized.
       AdminClient node = operator.waitForNode();
       // In this order: an opening that applies between the two reads shows as a ledger.
-      UUID openingId = findOpeningId(client.getChain(), account.getPublicKey());
+      List<AccountOrder.Instruction> openings =
+          listOpenings(client.getChain(), account.getPublicKey());
       List<Integer> ledgers = listOperatedLedgers(client, signer);
       if (ledgers.isEmpty()) {
         requireFunds(client.getChain(), account.getPublicKey());
@@ -290,15 +300,12 @@ final class RegistryCommands {
         printDiagnostic("Posting the stake and the liquidity.");
         client
             .getChain()
-            .sendOrder(
-                openingId,
-                account,
-                new AccountOrder.OpenLedger(fee, minimumHeadroom, quorumSize, liquidity),
-                timeout)
+            .sendOrder(createOpeningId(openings.size()), account, opening, timeout)
             .join();
         ledgers = listOperatedLedgers(client, signer);
       } else {
         addresses.requireRegistered(client.getChain(), signer);
+        requireSameTerms(client.getChain().getRoute(ledgers.getLast()).join().ledger(), openings);
         printDiagnostic(
             "This operator runs ledgers " + ledgers + " already, so nothing is posted.");
       }
@@ -332,17 +339,46 @@ final class RegistryCommands {
       }
     }
 
+    /** A repeat posts nothing, so it must fail unless ledger already is as the options say. */
+    private void requireSameTerms(LedgerRecord ledger, List<AccountOrder.Instruction> openings) {
+      if ((fee != null && fee != ledger.fee())
+          || (minimumHeadroom != null && minimumHeadroom != ledger.minimumHeadroom())
+          || (quorumSize != null && quorumSize != ledger.quorumSize())) {
+        throw new CommandException(
+            "the operator already runs ledger=%d, with fee=%d, minimum_headroom=%d and quorum_size=%d, which join cannot change. Nothing was changed."
+                .formatted(
+                    ledger.id(), ledger.fee(), ledger.minimumHeadroom(), ledger.quorumSize()));
+      }
+      // A ledger of the genesis, or an inherited one, has no opening order of this account.
+      long postedLiquidity =
+          !openings.isEmpty() && openings.getLast() instanceof AccountOrder.OpenLedger opening
+              ? opening.liquidity()
+              : ledger.vault().balance();
+      if (liquidity > postedLiquidity) {
+        throw new CommandException(
+            "the operator already runs ledger=%d, so join cannot post liquidity=%d. Use operator liquidity add. Nothing was changed."
+                .formatted(ledger.id(), liquidity));
+      }
+    }
+
     /**
-     * Returns the account's first opening id that has not applied, so that a repeat while an order
-     * is still queued opens no second ledger.
+     * The ids form a sequence, so that a repeat while an order is queued opens no second ledger.
      */
-    private static UUID findOpeningId(ChainClient chain, PublicKey account) {
-      for (int attempt = 0; ; attempt++) {
-        UUID id =
-            UUID.nameUUIDFromBytes(("open-ledger/" + attempt).getBytes(StandardCharsets.UTF_8));
-        if (chain.getOrderStatus(account, id).join().appliedAt() == 0) {
-          return id;
+    private static UUID createOpeningId(int index) {
+      return UUID.nameUUIDFromBytes(("open-ledger/" + index).getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns the account's applied opening orders, oldest first. */
+    private static List<AccountOrder.Instruction> listOpenings(
+        ChainClient chain, PublicKey account) {
+      List<AccountOrder.Instruction> openings = new ArrayList<>();
+      while (true) {
+        AccountOrder.Instruction applied =
+            chain.getOrderStatus(account, createOpeningId(openings.size())).join().instruction();
+        if (applied == null) {
+          return openings;
         }
+        openings.add(applied);
       }
     }
 

@@ -168,8 +168,11 @@ public final class Replica {
         && thresholds.voteThreshold() == thresholds.memberCount()) {
       parts.snapshotter.snapshotHead();
     }
-    stalledTickCount = live.isReady() && live.detector.isCommitOverdue() ? stalledTickCount + 1 : 0;
-    if (stalledTickCount % NodeContext.TICKS_PER_BLOCK == 1) {
+    stalledTickCount =
+        !live.isReady() || live.detector.isCommitOverdue() ? stalledTickCount + 1 : 0;
+    // A restarted replica becomes ready only beside a majority, and normally within a block.
+    if (stalledTickCount > 0
+        && stalledTickCount % NodeContext.TICKS_PER_BLOCK == (live.isReady() ? 1 : 0)) {
       context.leaders().announceStall(context, log.getLedgerId());
     }
     parts.synchronizer.onTick();
