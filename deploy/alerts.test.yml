@@ -79,19 +79,25 @@ tests:
       - {series: 'tarnwell_disk_size_bytes{instance="filling"}', values: 10000x10}
       - {series: 'tarnwell_disk_free_bytes{instance="ample"}', values: 5000-1x10}
       - {series: 'tarnwell_disk_size_bytes{instance="ample"}', values: 10000x10}
-      - {series: 'tarnwell_disk_free_bytes{instance="compacting"}', values: 4000x10}
-      - {series: 'tarnwell_disk_size_bytes{instance="compacting"}', values: 10000x10}
-      - {series: 'tarnwell_store_table_bytes{instance="full"}', values: 0x10}
-      - {series: 'tarnwell_store_table_bytes{instance="filling"}', values: 1000x10}
-      - {series: 'tarnwell_store_table_bytes{instance="ample"}', values: 1000x10}
-      - {series: 'tarnwell_store_table_bytes{instance="compacting"}', values: 4500x10}
     promql_expr_test:
       - expr: *firing
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="TarnwellDiskNearlyFull",instance="full"}', value: 1}
           - {labels: '{alertname="TarnwellDiskNearlyFull",instance="filling"}', value: 1}
-          - {labels: '{alertname="TarnwellDiskNearlyFull",instance="compacting"}', value: 1}
+
+  - name: a disk is full in 10 days or in 20, or has paused the seats
+    interval: 1m
+    input_series:
+      - {series: 'tarnwell_disk_until_full_seconds{instance="soon"}', values: 864000x70}
+      - {series: 'tarnwell_disk_until_full_seconds{instance="later"}', values: 1728000x70}
+      - {series: 'tarnwell_node_problem{instance="paused",kind="seats_paused"}', values: 1x70}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="TarnwellDiskFillsSoon",instance="soon"}', value: 1}
+          - {labels: '{alertname="TarnwellDiskLimitsNode",instance="paused"}', value: 1}
 
   - name: the chain is unreachable, or only restarts
     interval: 5s

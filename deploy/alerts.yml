@@ -102,12 +102,25 @@ groups:
       # A compaction can write a second copy of all table files before it deletes the first.
       - alert: TarnwellDiskNearlyFull
         expr: >
-          tarnwell_disk_free_bytes - tarnwell_store_table_bytes < 0.15 * tarnwell_disk_size_bytes
-          or predict_linear(tarnwell_disk_free_bytes[1h], 6 * 3600) < tarnwell_store_table_bytes
+          tarnwell_disk_free_bytes < 0.15 * tarnwell_disk_size_bytes
+          or predict_linear(tarnwell_disk_free_bytes[1h], 6 * 3600) < 0
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "The data disk of {{ $labels.instance }} is nearly full; a failed write stops the process"
+          summary: "The data disk of {{ $labels.instance }} is nearly full"
+
+      - alert: TarnwellDiskFillsSoon
+        expr: tarnwell_disk_until_full_seconds < 14 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The data disk of {{ $labels.instance }} is full within 14 days"
+
+      - alert: TarnwellDiskLimitsNode
+        expr: tarnwell_node_problem{kind=~"backfill_paused|seats_paused|disk_full"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has paused work for lack of disk space: {{ $labels.kind }}"
 
       - alert: TarnwellChainUnreachable
         expr: tarnwell_chain_connected == 0

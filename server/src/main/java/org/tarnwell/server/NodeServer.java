@@ -1,6 +1,7 @@
 package org.tarnwell.server;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -9,6 +10,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,7 @@ import org.tarnwell.server.runtime.Log;
 import org.tarnwell.server.runtime.ProcessLifecycle;
 import org.tarnwell.server.storage.CorruptStoreException;
 import org.tarnwell.server.storage.DirectoryLock;
+import org.tarnwell.server.storage.DiskBudget;
 import org.tarnwell.server.storage.DurableFiles;
 import org.tarnwell.server.storage.QuarantinedStores;
 import org.tarnwell.server.storage.RocksStore;
@@ -47,6 +51,7 @@ public final class NodeServer {
 
   private static final String STORE_DIRECTORY = DirectoryLock.STORE_DIRECTORY;
   private static final String RESTORED_FILE = "restored";
+  private static final int SPACE_CHECK_INTERVAL_S = 2;
   private static final int WAKES_PER_UPDATE_PERIOD = 16;
 
   private final Path configFile;
@@ -99,19 +104,76 @@ public final class NodeServer {
     }
   }
 
-  /** Starts again with an empty store whenever the store proves corrupt. */
+  /**
+   * Starts again with an empty store whenever the store proves corrupt, and with the same one
+   * whenever a full disk has space again.
+   */
   void serveNode(Function<CoreLoop, @Nullable Throwable> runLoop, Consumer<Throwable> onFailure)
       throws IOException {
     try (DirectoryLock _ = new DirectoryLock(dataDirectory)) {
-      while (true) {
+      boolean hasRunOutOfSpace = false;
+      while (awaitDiskSpace(runLoop, hasRunOutOfSpace)) {
+        hasRunOutOfSpace = false;
         try {
           serveStore(runLoop, onFailure);
           return;
         } catch (CorruptStoreException exception) {
           quarantineStore(exception);
+        } catch (IOException | UncheckedIOException exception) {
+          if (!DiskBudget.isOutOfSpace(exception)) {
+            throw exception;
+          }
+          Log.logWarning("write_failed", String.valueOf(exception.getMessage()));
+          hasRunOutOfSpace = true;
         }
       }
     }
+  }
+
+  /**
+   * Writes nothing, and redeems seized stakes, until the disk has space for a start. Returns false
+   * if the process is stopped first.
+   */
+  private boolean awaitDiskSpace(
+      Function<CoreLoop, @Nullable Throwable> runLoop, boolean hasRunOutOfSpace)
+      throws IOException {
+    long startBytes = DiskBudget.getStartBytes(getLimits());
+    long freeBytes = DiskBudget.measureFreeBytes(dataDirectory);
+    if (!hasRunOutOfSpace && freeBytes >= startBytes) {
+      return true;
+    }
+    Files.deleteIfExists(dataDirectory.resolve(DirectoryLock.ENDPOINT_FILE));
+    Log.logWarning(
+        "disk_full",
+        "data_directory=%s has free_bytes=%d; the node starts once it has %d"
+            .formatted(dataDirectory, freeBytes, startBytes));
+    AtomicBoolean hasSpace = new AtomicBoolean();
+    try (StartupRedeemer _ = new StartupRedeemer(network, signer);
+        CoreLoop loop = new CoreLoop()) {
+      scheduleSpaceCheck(loop, startBytes, hasSpace);
+      if (runLoop.apply(loop) instanceof RuntimeException failure) {
+        throw failure;
+      }
+    }
+    return hasSpace.get();
+  }
+
+  private void scheduleSpaceCheck(CoreLoop loop, long startBytes, AtomicBoolean hasSpace) {
+    loop.runAfter(
+        SPACE_CHECK_INTERVAL_S,
+        TimeUnit.SECONDS,
+        () -> {
+          if (DiskBudget.measureFreeBytes(dataDirectory) >= startBytes) {
+            hasSpace.set(true);
+            loop.stopLoop();
+          } else {
+            scheduleSpaceCheck(loop, startBytes, hasSpace);
+          }
+        });
+  }
+
+  private ResourceLimits getLimits() {
+    return Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS);
   }
 
   private void serveStore(
@@ -131,10 +193,10 @@ public final class NodeServer {
             .withLostOperators(
                 Set.copyOf(Objects.requireNonNullElse(config.lostOperators(), List.of())))
             .withFailoverTimeout(Objects.requireNonNullElse(config.failoverTimeoutMs(), 0) * 1000L);
-    ResourceLimits limits = Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS);
     try (StartupRedeemer redeemer = new StartupRedeemer(network, signer);
         CoreLoop loop = new CoreLoop();
-        RocksStore store = new RocksStore(dataDirectory.resolve(STORE_DIRECTORY), limits, loop);
+        RocksStore store =
+            new RocksStore(dataDirectory.resolve(STORE_DIRECTORY), getLimits(), loop);
         NodeRuntime runtime = new NodeRuntime(loop, configFile, config, settings, store, factory)) {
       loop.setMinWakeInterval(Duration.ofMillis(periodMs).dividedBy(WAKES_PER_UPDATE_PERIOD));
       List<Update> genesis = store.isEmpty() ? GenesisFiles.readUpdates(dataDirectory) : List.of();
@@ -163,6 +225,8 @@ public final class NodeServer {
       Throwable failure = runLoop.apply(loop);
       if (failure instanceof CorruptStoreException corruption) {
         throw corruption;
+      } else if (failure != null && DiskBudget.isOutOfSpace(failure)) {
+        throw new IOException(failure.getMessage(), failure);
       } else if (failure != null) {
         onFailure.accept(failure);
       } else {

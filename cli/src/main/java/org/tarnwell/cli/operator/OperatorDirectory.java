@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.ProcessFiles;
 import org.tarnwell.cli.common.AdminClient;
@@ -16,6 +17,8 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.config.NodeConfig;
+import org.tarnwell.server.config.ResourceLimits;
+import org.tarnwell.server.storage.DiskBudget;
 import org.tarnwell.server.storage.DurableFiles;
 
 /** An operator's directory, and the files that its node configuration names. */
@@ -86,7 +89,19 @@ record OperatorDirectory(ProcessFiles files, NodeConfig config) {
     }
   }
 
+  /** Returns whether the disk lacks the space that a node needs to open its store. */
+  boolean isDiskFull() {
+    return Files.isDirectory(getDataDirectory())
+        && DiskBudget.measureFreeBytes(getDataDirectory())
+            < DiskBudget.getStartBytes(
+                Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS));
+  }
+
   String describeDownNode() {
+    if (isDiskFull()) {
+      return "the node cannot start, because the disk of %s is full; grow it or free space, or run `tarnwell operator resign`"
+          .formatted(getDataDirectory());
+    }
     return "the node is down. Start it with: tarnwell node --config " + files.getConfigFile();
   }
 

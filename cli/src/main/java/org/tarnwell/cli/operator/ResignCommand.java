@@ -7,7 +7,10 @@ import org.tarnwell.cli.common.ChainQueries;
 import org.tarnwell.cli.common.Errors;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.replication.host.DiskLevel;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -24,7 +27,12 @@ final class ResignCommand extends NetworkSubcommand {
   int runCommand(OperatorDirectory operator, NetworkClient client, Signer signer)
       throws IOException, InterruptedException {
     int ledger = ledgerOption.selectOperatedLedger(client, signer);
-    operator.waitForNode().requestResignation(ledger);
+    if (operator.isDiskFull()
+        || operator.waitForNode().getStatus().disk().level() == DiskLevel.FULL) {
+      submitResignation(client, signer, ledger);
+    } else {
+      operator.waitForNode().requestResignation(ledger);
+    }
     printDiagnostic("Handing over ledger " + ledger + ". Keep the node running.");
     EpochRecord epoch =
         ChainQueries.waitForEpoch(
@@ -47,5 +55,16 @@ final class ResignCommand extends NetworkSubcommand {
         new Resigned(ledger, epoch.epoch(), epoch.operator(), epoch.listMembers()),
         "Operator %d now runs ledger %d, in epoch %d. Stop the node only once operator status lists no replica."
             .formatted(epoch.operator(), ledger, epoch.epoch()));
+  }
+
+  /** A node with a full disk runs no ledger, so another participant hands it over. */
+  private static void submitResignation(NetworkClient client, Signer signer, int ledger) {
+    EpochRecord epoch = client.getChain().getRoute(ledger).join().epochs().getFirst();
+    EpochRequest request =
+        new EpochRequest(ledger, epoch.epoch(), epoch.operator(), EpochRequest.Kind.RESIGN);
+    client
+        .getChain()
+        .submitTransaction(new Transaction.RequestEpoch(request, signer.signRecord(request)))
+        .join();
   }
 }

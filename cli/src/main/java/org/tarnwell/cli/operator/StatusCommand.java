@@ -27,6 +27,7 @@ import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.server.admin.AdminStatus;
 import org.tarnwell.server.storage.DirectoryLock;
+import org.tarnwell.server.storage.DiskUsage;
 import org.tarnwell.server.storage.QuarantinedStores;
 import picocli.CommandLine.Command;
 
@@ -35,6 +36,8 @@ import picocli.CommandLine.Command;
     description =
         "Show the operator's account, stakes and replicas. Exits with 1 if anything needs the operator.")
 final class StatusCommand extends NetworkSubcommand {
+  private static final double SECONDS_PER_DAY = 86_400;
+
   /**
    * account and its balance are absent if the chain does not answer, and node if the node does not.
    */
@@ -208,6 +211,12 @@ final class StatusCommand extends NetworkSubcommand {
         new AccountAddress(account.key()).toString(), account.balance(), row, stakes, node);
   }
 
+  private static String formatBytes(long byteCount) {
+    return byteCount < 1e9
+        ? String.format(Locale.ROOT, "%.1f MB", byteCount / 1e6)
+        : String.format(Locale.ROOT, "%.1f GB", byteCount / 1e9);
+  }
+
   private static String formatText(Status status) {
     TextTable summary =
         new TextTable("account", Objects.toString(status.account(), "-"))
@@ -232,6 +241,19 @@ final class StatusCommand extends NetworkSubcommand {
       return summary.toString();
     }
     summary.addRow("node's chain height", node.chainHeight());
+    DiskUsage disk = node.disk();
+    summary
+        .addRow("store size", formatBytes(disk.storeBytes()))
+        .addRow("free disk space", formatBytes(disk.freeBytes()))
+        .addRow(
+            "days until full",
+            disk.secondsUntilFull() == null
+                ? null
+                : String.format(Locale.ROOT, "%.1f", disk.secondsUntilFull() / SECONDS_PER_DAY));
+    disk.ledgers()
+        .forEach(
+            usage ->
+                summary.addRow("size of ledger " + usage.ledger(), formatBytes(usage.bytes())));
     TextTable replicas =
         new TextTable(
             "LEDGER",

@@ -10,8 +10,10 @@ import org.tarnwell.client.KeyFile;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.replication.host.DiskLevel;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.server.admin.AdminStatus;
+import org.tarnwell.server.storage.DiskUsage;
 
 class StatusCommandTest {
   private static List<String> listProblems(boolean isConvicted) {
@@ -60,7 +62,13 @@ class StatusCommandTest {
             divergedLedger == null ? null : List.of(divergedLedger));
     assertThat(
             StatusCommand.listProblems(
-                new AdminStatus(3, 1, List.of(replica), List.of()), hasQuarantinedStore))
+                new AdminStatus(
+                    3,
+                    1,
+                    List.of(replica),
+                    List.of(),
+                    new DiskUsage(DiskLevel.NORMAL, 0, 0, 0, null, List.of())),
+                hasQuarantinedStore))
         .hasSize(expectedText == null ? 0 : 1)
         .allMatch(problem -> problem.contains(expectedText));
   }

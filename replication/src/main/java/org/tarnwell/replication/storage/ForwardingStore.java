@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.replication.host.DiskLevel;
 import org.tarnwell.replication.host.Store;
 
 /** Forwards every call to another store. */
@@ -56,7 +57,12 @@ public abstract class ForwardingStore implements Store {
   }
 
   @Override
-  public boolean hasBackfillSpace() {
-    return delegate.hasBackfillSpace();
+  public DiskLevel getDiskLevel() {
+    return delegate.getDiskLevel();
+  }
+
+  @Override
+  public void purgeLedger(int ledger) {
+    delegate.purgeLedger(ledger);
   }
 }

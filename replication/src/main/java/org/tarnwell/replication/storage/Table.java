@@ -1,6 +1,7 @@
 package org.tarnwell.replication.storage;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.tarnwell.replication.host.Store;
 
 /**
@@ -35,13 +36,34 @@ public enum Table {
   VOID_UPDATE,
   CHANNEL_HEADS,
   CHAIN_LEAD,
-  HANDOVER;
+  HANDOVER,
+  PURGE;
+
+  /**
+   * The tables, keyed by ledger, that hold a copy of a ledger. What the node has signed, and the
+   * updates that a takeover has voided, are not among them.
+   */
+  public static final List<Table> LEDGER_TABLES =
+      List.of(
+          LOG_STATE,
+          HEADER,
+          BODY,
+          CERTIFICATE,
+          SNAPSHOT_MANIFEST,
+          SNAPSHOT_CHUNK,
+          RESULT_BLOCK,
+          INDEX_RUN,
+          INDEX_FILTER,
+          INDEX_PAGE,
+          CHANNEL_HEADS,
+          HANDOVER,
+          PURGE);
 
   /** The length of the ordinal and the id, with which every key starts. */
   public static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
   /**
-   * Returns whether key is in a table that only a rollback ever deletes from, and whose keys
+   * Returns whether key is in a table from which only a rollback or a purge deletes, and whose keys
    * continue with a ledger and a height.
    */
   public static boolean isArchiveKey(byte[] key) {

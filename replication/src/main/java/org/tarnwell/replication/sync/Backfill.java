@@ -13,6 +13,7 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.host.DiskLevel;
 import org.tarnwell.replication.log.Archive;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
@@ -81,7 +82,7 @@ public final class Backfill {
 
   private void requestPage() {
     long height = log.getStorage().getState().backfillHeight();
-    if (height == 0 || log.isClosed() || !context.store().hasBackfillSpace()) {
+    if (height == 0 || log.isClosed() || context.store().getDiskLevel() != DiskLevel.NORMAL) {
       scale.resetFactor();
       return;
     }

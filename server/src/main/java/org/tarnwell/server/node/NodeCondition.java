@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.NodeHealth;
+import org.tarnwell.replication.host.DiskLevel;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.server.admin.AdminStatus;
@@ -31,11 +32,16 @@ final class NodeCondition {
     DISK_STALLED,
     CERTIFICATE_EXPIRY,
     READING_CHAIN,
-    BACKFILL_PAUSED
+    BACKFILL_PAUSED,
+    SEATS_PAUSED,
+    DISK_FULL
   }
 
   private static final String READING_CHAIN_TEXT =
       "this node has a new or restored store, and runs no ledger until it has read the chain";
+
+  private static final String DISK_FULL_TEXT =
+      "the node runs no ledger, because the disk is full; grow it, or run `tarnwell operator resign`";
 
   private static final Duration MAX_WRITE_DELAY = Duration.ofSeconds(5);
 
@@ -109,11 +115,19 @@ final class NodeCondition {
     if (status.isReadingChain()) {
       problems.put(Problem.READING_CHAIN, READING_CHAIN_TEXT);
     }
-    if (status.replicas().stream().anyMatch(replica -> replica.backfillHeight() > 0)
-        && !store.hasBackfillSpace()) {
+    DiskLevel level = store.getDiskLevel();
+    if (level != DiskLevel.NORMAL
+        && status.replicas().stream().anyMatch(replica -> replica.backfillHeight() > 0)) {
       problems.put(
           Problem.BACKFILL_PAUSED,
-          "the node fetches no history, because the disk is nearly full; grow it, or move store-corrupt-* and before-restore-* to another disk");
+          "the node fetches no history, because the disk is nearly full; grow it, or move any store-corrupt-* and before-restore-* to another disk");
+    }
+    if (level == DiskLevel.SEATS_PAUSED) {
+      problems.put(
+          Problem.SEATS_PAUSED,
+          "the node runs only the ledgers that it operates, because the disk is nearly full; grow it");
+    } else if (level == DiskLevel.FULL) {
+      problems.put(Problem.DISK_FULL, DISK_FULL_TEXT);
     }
     return problems;
   }
@@ -148,6 +162,9 @@ final class NodeCondition {
     if (diskStall != null) {
       return diskStall;
     }
+    if (store.getDiskLevel() == DiskLevel.FULL) {
+      return DISK_FULL_TEXT;
+    }
     if (!meshDialed && transport.getPendingDialCount() > 0) {
       return "still dialing peerCount=" + transport.getPendingDialCount();
     }
@@ -176,7 +193,8 @@ final class NodeCondition {
         status.operator(),
         status.chainHeight(),
         Stream.concat(status.replicas().stream(), status.formerReplicas().stream()).toList(),
-        List.copyOf(listProblems().values()));
+        List.copyOf(listProblems().values()),
+        store.measureUsage());
   }
 
   NodeHealth createPublicStatus() {

@@ -9,6 +9,7 @@ import org.tarnwell.protocol.encoding.Shape;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.server.http.MetricsPage;
 import org.tarnwell.server.peer.PeerTransport;
+import org.tarnwell.server.storage.DiskUsage;
 
 /** Converts a node's state to Prometheus samples. */
 final class NodeMetrics {
@@ -84,6 +85,28 @@ final class NodeMetrics {
           "Most unacknowledged messages on one channel",
           replica.channelBacklog(),
           ledger);
+    }
+  }
+
+  static void addDiskUsage(MetricsPage page, DiskUsage usage) {
+    page.addGauge("store_bytes", "Size of the stored rows", usage.storeBytes());
+    page.addGauge(
+        "disk_reserve_bytes",
+        "Free space below which the node pauses its seats",
+        usage.reserveBytes());
+    if (usage.secondsUntilFull() != null) {
+      page.addGauge(
+          "disk_until_full_seconds",
+          "Time until the disk is full, at the store's growth of the last day",
+          usage.secondsUntilFull());
+    }
+    for (DiskUsage.LedgerUsage ledger : usage.ledgers()) {
+      page.addGauge(
+          "ledger_disk_bytes",
+          "Estimated size of the ledger's updates, index and snapshot",
+          ledger.bytes(),
+          "ledger",
+          Integer.toString(ledger.ledger()));
     }
   }
 

@@ -318,6 +318,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
         "core_load_percent",
         "Recent share of time that the core thread ran or was kept from running",
         getLoadPercent());
+    NodeMetrics.addDiskUsage(page, store.measureUsage());
     NodeMetrics.addCalls(page, calls);
     NodeMetrics.addPeers(page, transport.getStatistics());
     page.addGauge("chain_connected", "1 while the chain answers", follower.isConnected() ? 1 : 0);

@@ -1,6 +1,5 @@
 package org.tarnwell.server.storage;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.EOFException;
@@ -12,19 +11,24 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Factory;
-import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.BinaryWriter;
+import org.tarnwell.replication.storage.Table;
 
 /**
- * The append-only files that hold updates for ever. Values are written once, in compressed groups,
- * and the database holds a pointer to each. A group is the CRC32C of its other bytes, its
- * uncompressed length and an LZ4 block. Reads are thread-safe; one thread writes.
+ * The append-only files that hold updates, each those of one ledger. Values are written once, in
+ * compressed groups, and the database holds a pointer to each. A group is the CRC32C of its other
+ * bytes, its uncompressed length and an LZ4 block. Reads are thread-safe; one thread writes.
  */
 final class ArchiveFiles implements AutoCloseable {
   static final String FILE_SUFFIX = ".archive";
@@ -41,6 +45,26 @@ final class ArchiveFiles implements AutoCloseable {
   private static final int POINTER_BYTES = 5 * Integer.BYTES;
   private static final LZ4Factory LZ4 = LZ4Factory.nativeInstance();
 
+  /** The ledger of a file of format 3, which holds the updates of all ledgers. */
+  static final int ANY_LEDGER = -1;
+
+  /**
+   * What the database stores about a file.
+   *
+   * @param size the bytes that the database relies on; 0 for a file that is to be deleted
+   */
+  record FileRow(int ledger, int size) {
+    static FileRow decodeRow(byte[] value) {
+      ByteBuffer fields = ByteBuffer.wrap(value);
+      int size = fields.getInt();
+      return new FileRow(fields.hasRemaining() ? fields.getInt() : ANY_LEDGER, size);
+    }
+
+    byte[] encodeRow() {
+      return ByteBuffer.allocate(2 * Integer.BYTES).putInt(size).putInt(ledger).array();
+    }
+  }
+
   private record GroupId(int fileNumber, int offset, int length) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and the array is never modified.
@@ -55,25 +79,72 @@ final class ArchiveFiles implements AutoCloseable {
   private final BinaryWriter group = new BinaryWriter();
   private final List<Member> members = new ArrayList<>();
   private ByteBuffer compressed = ByteBuffer.allocate(0);
-  private @Nullable FileChannel channel;
-  private int fileNumber;
-  private int fileBytes;
-  private boolean isDirty;
 
-  /**
-   * Writes go to a new file, because a checkpoint may share the existing ones.
-   *
-   * @param fileSizes the size that the database relies on, by file number in ascending order
-   */
-  ArchiveFiles(Path directory, Map<Integer, Integer> fileSizes) throws IOException {
+  /** By file number. A file that grows is ahead of its row in the database until the next batch. */
+  private final NavigableMap<Integer, FileRow> files = new ConcurrentSkipListMap<>();
+
+  /** By ledger, the number of the file that takes its next group. */
+  private final Map<Integer, Integer> currentNumbers = new HashMap<>();
+
+  /** By file number, the files that have grown since the last sync. */
+  private final Map<Integer, FileChannel> writers = new HashMap<>();
+
+  private int groupLedger;
+
+  /** Writes go to new files, because a checkpoint may share the existing ones. */
+  ArchiveFiles(Path directory, Map<Integer, FileRow> storedFiles) throws IOException {
     this.directory = directory;
-    for (Map.Entry<Integer, Integer> file : fileSizes.entrySet()) {
-      fileNumber = file.getKey();
-      fileBytes = file.getValue();
-      Path path = getPath(fileNumber);
-      if (Files.notExists(path) || Files.size(path) < fileBytes) {
+    files.putAll(storedFiles);
+    for (Map.Entry<Integer, FileRow> file : files.entrySet()) {
+      Path path = getPath(file.getKey());
+      int size = file.getValue().size();
+      if (size > 0 && StoreFiles.isMissingOrShorter(path, size)) {
         throw new CorruptStoreException(
-            path, "the file is missing or shorter than size=" + fileBytes, null);
+            path, "the file is missing or shorter than size=" + size, null);
+      }
+    }
+  }
+
+  /** Returns the files that the database relies on. */
+  List<Path> listFiles() {
+    return files.entrySet().stream()
+        .filter(file -> file.getValue().size() > 0)
+        .map(file -> getPath(file.getKey()))
+        .toList();
+  }
+
+  Map<Integer, Long> getBytesByLedger() {
+    return files.values().stream()
+        .filter(row -> row.size() > 0)
+        .collect(Collectors.groupingBy(FileRow::ledger, Collectors.summingLong(FileRow::size)));
+  }
+
+  /** Makes ledger's files obsolete. Returns their new rows, by file number. */
+  Map<Integer, FileRow> releaseFiles(int ledger) {
+    Map<Integer, FileRow> released = new HashMap<>();
+    files.forEach(
+        (number, row) -> {
+          if (row.ledger() == ledger && row.size() > 0) {
+            released.put(number, new FileRow(ledger, 0));
+          }
+        });
+    files.putAll(released);
+    currentNumbers.remove(ledger);
+    return released;
+  }
+
+  /** The rows of {@link #releaseFiles} must be durable. */
+  void deleteObsoleteFiles() throws IOException {
+    for (Map.Entry<Integer, FileRow> file : files.entrySet()) {
+      if (file.getValue().size() == 0 && Files.deleteIfExists(getPath(file.getKey()))) {
+        // An open descriptor would keep the file's blocks allocated.
+        FileChannel reader;
+        synchronized (idleReaders) {
+          reader = idleReaders.remove(file.getKey());
+        }
+        if (reader != null) {
+          reader.close();
+        }
       }
     }
   }
@@ -85,9 +156,11 @@ final class ArchiveFiles implements AutoCloseable {
   /** Adds a value. Its pointer reaches pointerSink in this call or a later one. */
   void addValue(byte[] key, byte[] value, BiConsumer<byte[], byte[]> pointerSink)
       throws IOException {
-    if (group.getLength() + value.length > GROUP_BYTES) {
+    int ledger = key.length < Table.PREFIX_BYTES ? ANY_LEDGER : ByteBuffer.wrap(key).getInt(1);
+    if (ledger != groupLedger || group.getLength() + value.length > GROUP_BYTES) {
       writeGroup(pointerSink);
     }
+    groupLedger = ledger;
     members.add(new Member(key, group.getLength(), value.length));
     group.writeRaw(value);
   }
@@ -107,9 +180,11 @@ final class ArchiveFiles implements AutoCloseable {
                     group.getArray(), 0, group.getLength(), compressed.array(), GROUP_HEADER_BYTES);
     compressed.clear().limit(length).putInt(Integer.BYTES, group.getLength());
     compressed.putInt(0, computeChecksum(compressed));
-    FileChannel target = openChannel();
+    int fileNumber = openWriter();
+    int fileBytes = Objects.requireNonNull(files.get(fileNumber)).size();
+    FileChannel target = Objects.requireNonNull(writers.get(fileNumber));
     while (compressed.hasRemaining()) {
-      target.write(compressed);
+      target.write(compressed, (long) fileBytes + compressed.position());
     }
     for (Member member : members) {
       pointerSink.accept(
@@ -122,36 +197,52 @@ final class ArchiveFiles implements AutoCloseable {
               .putInt(member.length())
               .array());
     }
-    fileBytes = Math.addExact(fileBytes, length);
-    isDirty = true;
+    files.put(fileNumber, new FileRow(groupLedger, Math.addExact(fileBytes, length)));
     members.clear();
     group.resetBuffer();
   }
 
-  private FileChannel openChannel() throws IOException {
-    if (channel == null) {
-      Path path = getPath(++fileNumber);
+  /** Returns the number of the file for the current group, which writers then holds. */
+  private int openWriter() throws IOException {
+    Integer number = currentNumbers.get(groupLedger);
+    if (number == null) {
+      number = files.isEmpty() ? 1 : files.lastKey() + 1;
       // A crash may have left one to which nothing points.
-      Files.deleteIfExists(path);
-      channel = FileChannel.open(path, CREATE_NEW, WRITE);
-      fileBytes = 0;
+      Files.deleteIfExists(getPath(number));
+      Files.createFile(getPath(number));
       DurableFiles.syncPath(directory);
+      files.put(number, new FileRow(groupLedger, 0));
+      currentNumbers.put(groupLedger, number);
     }
-    return channel;
+    if (!writers.containsKey(number)) {
+      writers.put(number, openExisting(number));
+    }
+    return number;
   }
 
-  /** Makes the added values durable. Returns the size of the file that grew, by its number. */
-  Map<Integer, Integer> syncValues(BiConsumer<byte[], byte[]> pointerSink) throws IOException {
+  private FileChannel openExisting(int number) throws IOException {
+    try {
+      return FileChannel.open(getPath(number), WRITE);
+    } catch (NoSuchFileException exception) {
+      throw new CorruptStoreException(getPath(number), "the file is missing", exception);
+    }
+  }
+
+  /** Makes the added values durable. Returns the rows of the files that grew, by their numbers. */
+  Map<Integer, FileRow> syncValues(BiConsumer<byte[], byte[]> pointerSink) throws IOException {
     writeGroup(pointerSink);
-    if (!isDirty) {
-      return Map.of();
+    Map<Integer, FileRow> grown = new HashMap<>();
+    for (int number : List.copyOf(writers.keySet())) {
+      try (FileChannel writer = Objects.requireNonNull(writers.remove(number))) {
+        DurableFiles.syncData(writer, getPath(number));
+      }
+      FileRow row = Objects.requireNonNull(files.get(number));
+      grown.put(number, row);
+      if (row.size() >= MAX_FILE_BYTES) {
+        currentNumbers.remove(row.ledger());
+      }
     }
-    DurableFiles.syncData(openChannel(), getPath(fileNumber));
-    isDirty = false;
-    if (fileBytes >= MAX_FILE_BYTES) {
-      endFile();
-    }
-    return Map.of(fileNumber, fileBytes);
+    return grown;
   }
 
   byte[] readValue(byte[] pointer) throws IOException {
@@ -233,17 +324,16 @@ final class ArchiveFiles implements AutoCloseable {
     return (int) checksum.getValue();
   }
 
-  /** Ends the current file. A later value starts the next. */
-  void endFile() throws IOException {
-    if (channel != null) {
-      channel.close();
-      channel = null;
-    }
+  /** Ends the current files. A later value starts a new one. */
+  void endFiles() {
+    currentNumbers.clear();
   }
 
   @Override
   public void close() throws IOException {
-    endFile();
+    for (FileChannel writer : writers.values()) {
+      writer.close();
+    }
     synchronized (idleReaders) {
       for (FileChannel reader : idleReaders.values()) {
         reader.close();

@@ -19,11 +19,8 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.*;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.DBOptions;
 import org.tarnwell.replication.storage.Table;
 import org.tarnwell.server.config.ResourceLimits;
-import org.tarnwell.server.runtime.DescriptorBudget;
 import org.tarnwell.server.runtime.Log;
 
 /**
@@ -43,12 +40,10 @@ final class Database implements AutoCloseable {
   /** Keys of the pointer family whose first byte is that of no archived table. */
   private static final byte[] APPLIED_SEQUENCE_KEY = {0};
 
-  private static final byte FILE_SIZE_PREFIX = 1;
+  private static final byte FILE_ROW_PREFIX = 1;
 
   private static final int UPDATE_KEY_BYTES = Table.PREFIX_BYTES + Long.BYTES;
   private static final long MIGRATION_BATCH_BYTES = 16 * MIB;
-  private static final int MAX_LOG_FILES = 4;
-  private static final int READ_ONLY_OPEN_FILES = 32;
 
   private enum Mode {
     WRITABLE,
@@ -59,22 +54,11 @@ final class Database implements AutoCloseable {
   /** Marks a deletion in a map of writes, by identity. */
   static final byte[] TOMBSTONE = new byte[0];
 
-  static {
-    RocksDB.loadLibrary();
-    // On a small machine a compaction must not take half the core from the commit path. Flushes
-    // keep their priority, because the lowest one can starve them, and then the log fills.
-    org.rocksdb.Env.getDefault().lowerThreadPoolCPUPriority(org.rocksdb.Priority.LOW);
-  }
-
   private final Path directory;
   private final SyncMarker marker;
-  private final LRUCache cache;
-  private final BloomFilter filter = new BloomFilter(10);
-  private final DBOptions options = new DBOptions();
-  private final ColumnFamilyOptions indexOptions;
-  private final ColumnFamilyOptions pointerOptions;
+  private final RocksOptions options;
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
-  private final WriteOptions syncedWrite = new WriteOptions().setSync(true);
+  private final WriteOptions syncedWrite;
   private final RocksDB rocks;
   private final ArchiveFiles archive;
 
@@ -116,26 +100,16 @@ final class Database implements AutoCloseable {
       throws IOException {
     this.directory = directory;
     this.marker = marker;
-    cache = new LRUCache(limits.getBlockCacheMib() * MIB, 0, false, 0.5);
-    long memtableBytes = limits.getMemtableMib() * MIB;
-    configureOptions(memtableBytes);
-    indexOptions =
-        createFamilyOptions(memtableBytes)
-            .setMemtablePrefixBloomSizeRatio(0.02)
-            .setMemtableWholeKeyFiltering(true);
-    pointerOptions =
-        createFamilyOptions(memtableBytes / 4).setCompressionType(CompressionType.LZ4_COMPRESSION);
     boolean isReadOnly = mode != Mode.WRITABLE;
     boolean hasPointerFamily = !(isReadOnly && marker.isOldVersion());
-    if (isReadOnly) {
-      options.setMaxOpenFiles(READ_ONLY_OPEN_FILES);
-    }
+    options = new RocksOptions(limits, isReadOnly);
+    syncedWrite = new WriteOptions().setSync(true);
     try {
       List<ColumnFamilyDescriptor> descriptors = listFamilies(hasPointerFamily);
       rocks =
           isReadOnly
-              ? RocksDB.openReadOnly(options, directory.toString(), descriptors, families)
-              : RocksDB.open(options, directory.toString(), descriptors, families);
+              ? RocksDB.openReadOnly(options.database, directory.toString(), descriptors, families)
+              : RocksDB.open(options.database, directory.toString(), descriptors, families);
     } catch (RocksDBException exception) {
       throw translateException(exception);
     }
@@ -153,9 +127,15 @@ final class Database implements AutoCloseable {
             "its conversion to format 3 was interrupted; a start with it as data/store resumes that",
             null);
       }
+      if (mode != Mode.DAMAGED) {
+        requireTableFiles();
+      }
       boolean checksFiles = hasPointerFamily && mode != Mode.DAMAGED;
       batchCounter = checksFiles ? new BatchCounter(directory, rocks, families) : null;
-      archive = new ArchiveFiles(directory, checksFiles ? readFileSizes() : Map.of());
+      archive = new ArchiveFiles(directory, checksFiles ? readFileRows() : Map.of());
+      if (!isReadOnly) {
+        archive.deleteObsoleteFiles();
+      }
       if (families.size() > 2 && !isReadOnly) {
         migrateOldRows(families.getLast());
       }
@@ -171,14 +151,14 @@ final class Database implements AutoCloseable {
   private List<ColumnFamilyDescriptor> listFamilies(boolean hasPointerFamily)
       throws RocksDBException {
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
-    descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, indexOptions));
+    descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.indexFamily));
     if (hasPointerFamily) {
-      descriptors.add(new ColumnFamilyDescriptor(POINTER_FAMILY, pointerOptions));
+      descriptors.add(new ColumnFamilyDescriptor(POINTER_FAMILY, options.pointerFamily));
     }
     try (Options defaults = new Options()) {
       if (RocksDB.listColumnFamilies(defaults, directory.toString()).stream()
           .anyMatch(name -> Arrays.equals(name, OLD_FAMILY))) {
-        descriptors.add(new ColumnFamilyDescriptor(OLD_FAMILY, indexOptions));
+        descriptors.add(new ColumnFamilyDescriptor(OLD_FAMILY, options.indexFamily));
       }
     }
     return descriptors;
@@ -303,59 +283,31 @@ final class Database implements AutoCloseable {
     }
   }
 
-  private Map<Integer, Integer> readFileSizes() {
-    Map<Integer, Integer> sizes = new TreeMap<>();
+  /** RocksDB opens only a few table files at a start, and each other one at its first read. */
+  private void requireTableFiles() throws IOException {
+    for (LiveFileMetaData table : rocks.getLiveFilesMetaData()) {
+      Path file = Path.of(table.path(), table.fileName());
+      // A compaction may have deleted the file since it was listed.
+      if (StoreFiles.isMissingOrShorter(file, table.size())
+          && rocks.getLiveFilesMetaData().stream()
+              .anyMatch(live -> live.fileName().equals(table.fileName()))) {
+        throw new CorruptStoreException(
+            file, "the file is missing or shorter than size=" + table.size(), null);
+      }
+    }
+  }
+
+  private Map<Integer, ArchiveFiles.FileRow> readFileRows() {
+    Map<Integer, ArchiveFiles.FileRow> files = new TreeMap<>();
     visitFamilyRows(
         families.get(1),
-        new byte[] {FILE_SIZE_PREFIX},
-        new byte[] {FILE_SIZE_PREFIX + 1},
+        new byte[] {FILE_ROW_PREFIX},
+        new byte[] {FILE_ROW_PREFIX + 1},
         (key, value) -> {
-          sizes.put(ByteBuffer.wrap(key).getInt(1), ByteBuffer.wrap(value).getInt());
+          files.put(ByteBuffer.wrap(key).getInt(1), ArchiveFiles.FileRow.decodeRow(value));
           return true;
         });
-    return sizes;
-  }
-
-  private void configureOptions(long memtableBytes) {
-    options
-        .setCreateIfMissing(true)
-        .setCreateMissingColumnFamilies(true)
-        .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
-        // Overwriting an old log file needs no metadata sync.
-        .setRecycleLogFileNum(MAX_LOG_FILES)
-        .setMaxTotalWalSize(MAX_LOG_FILES * memtableBytes)
-        .setMaxOpenFiles(DescriptorBudget.STORE_FILES.limitCount(1024))
-        .setMaxBackgroundJobs(2)
-        .setMaxFileOpeningThreads(1)
-        .setAllowConcurrentMemtableWrite(false)
-        .setStatsDumpPeriodSec(0)
-        .setStatsPersistPeriodSec(0)
-        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-        .setKeepLogFileNum(4)
-        .setManifestPreallocationSize(64 * 1024);
-  }
-
-  private ColumnFamilyOptions createFamilyOptions(long memtableBytes) {
-    return new ColumnFamilyOptions()
-        .setWriteBufferSize(memtableBytes)
-        .setMaxWriteBufferNumber(3)
-        // Keys, hashes and index pages do not compress. Universal compaction rewrites least.
-        .setCompressionType(CompressionType.NO_COMPRESSION)
-        .setCompactionStyle(CompactionStyle.UNIVERSAL)
-        .setLevel0FileNumCompactionTrigger(8)
-        .setLevel0SlowdownWritesTrigger(32)
-        .setLevel0StopWritesTrigger(48)
-        // Partitioned indexes and filters live in the cache, so memory does not grow with history.
-        .setTableFormatConfig(
-            new BlockBasedTableConfig()
-                .setBlockCache(cache)
-                .setFilterPolicy(filter)
-                .setPartitionFilters(true)
-                .setIndexType(IndexType.kTwoLevelIndexSearch)
-                .setCacheIndexAndFilterBlocks(true)
-                .setCacheIndexAndFilterBlocksWithHighPriority(true)
-                .setPinTopLevelIndexAndFilter(true)
-                .setBlockSize(8 * 1024));
+    return files;
   }
 
   private ColumnFamilyHandle getFamily(byte[] key) {
@@ -381,7 +333,7 @@ final class Database implements AutoCloseable {
   }
 
   long getMemoryBytes() {
-    return sumProperty("rocksdb.size-all-mem-tables") + cache.getUsage();
+    return sumProperty("rocksdb.size-all-mem-tables") + options.cache.getUsage();
   }
 
   byte @Nullable [] readValue(byte[] key) {
@@ -468,6 +420,12 @@ final class Database implements AutoCloseable {
       }
     }
 
+    private void putFileRow(int number, ArchiveFiles.FileRow row) {
+      putPointer(
+          ByteBuffer.allocate(1 + Integer.BYTES).put(FILE_ROW_PREFIX).putInt(number).array(),
+          row.encodeRow());
+    }
+
     void deleteKey(byte[] key) {
       try {
         writes.delete(getFamily(key), key);
@@ -478,16 +436,7 @@ final class Database implements AutoCloseable {
 
     /** Makes the writes durable, as the effect of the log's records through appliedSequence. */
     void commitWrites(long appliedSequence) throws IOException {
-      archive
-          .syncValues(this::putPointer)
-          .forEach(
-              (number, size) ->
-                  putPointer(
-                      ByteBuffer.allocate(1 + Integer.BYTES)
-                          .put(FILE_SIZE_PREFIX)
-                          .putInt(number)
-                          .array(),
-                      ByteBuffer.allocate(Integer.BYTES).putInt(size).array()));
+      archive.syncValues(this::putPointer).forEach(this::putFileRow);
       putPointer(
           APPLIED_SEQUENCE_KEY, ByteBuffer.allocate(Long.BYTES).putLong(appliedSequence).array());
       try {
@@ -504,6 +453,55 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** Atomically deletes ledger's rows of {@link Table#LEDGER_TABLES}, between two batches. */
+  void purgeLedger(int ledger) throws IOException {
+    try (Batch batch = createBatch()) {
+      for (Table table : Table.LEDGER_TABLES) {
+        byte[] fromKey = table.createKey(ledger);
+        batch.writes.deleteRange(getFamily(fromKey), fromKey, table.createKey(ledger + 1));
+      }
+      archive.releaseFiles(ledger).forEach(batch::putFileRow);
+      batch.commitWrites(readAppliedSequence());
+      archive.deleteObsoleteFiles();
+      for (Table table : Table.LEDGER_TABLES) {
+        byte[] fromKey = table.createKey(ledger);
+        // Compactions remove the rows of the table files that other ledgers share.
+        rocks.deleteFilesInRanges(
+            getFamily(fromKey), List.of(fromKey, table.createKey(ledger + 1)), false);
+      }
+    } catch (RocksDBException exception) {
+      throw translateException(exception);
+    }
+  }
+
+  long getTableBytes() {
+    return sumProperty("rocksdb.live-sst-files-size");
+  }
+
+  /** Returns the size of the archive files by ledger, or by {@link ArchiveFiles#ANY_LEDGER}. */
+  Map<Integer, Long> getArchiveBytes() {
+    return archive.getBytesByLedger();
+  }
+
+  /** Estimates the size of ledger's rows in the table files and the write buffers. */
+  long estimateRowBytes(int ledger) {
+    long byteCount = 0;
+    for (Table table : Table.LEDGER_TABLES) {
+      byte[] fromKey = table.createKey(ledger);
+      try (Slice from = new Slice(fromKey);
+          Slice to = new Slice(table.createKey(ledger + 1))) {
+        byteCount +=
+            rocks
+                .getApproximateSizes(
+                    getFamily(fromKey),
+                    List.of(new Range(from, to)),
+                    SizeApproximationFlag.INCLUDE_FILES,
+                    SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+      }
+    }
+    return byteCount;
+  }
+
   /** Writes a copy that opens as a store, between two batches. Large files are hard links. */
   void createCheckpoint(Path target) throws IOException {
     try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
@@ -511,9 +509,8 @@ final class Database implements AutoCloseable {
     } catch (RocksDBException exception) {
       throw new IOException(exception.getMessage(), exception);
     }
-    archive.endFile();
-    for (int number : readFileSizes().keySet()) {
-      Path file = archive.getPath(number);
+    archive.endFiles();
+    for (Path file : archive.listFiles()) {
       Files.createLink(target.resolve(file.getFileName()), file);
     }
     SyncMarker.createFile(target.resolve(SyncMarker.FILE_NAME), readAppliedSequence());
@@ -531,6 +528,7 @@ final class Database implements AutoCloseable {
           directory, String.valueOf(exception.getMessage()), exception);
     }
     UnreadableSectors.throwIfDamaged(directory, exception);
+    StoreFiles.throwIfTableFileMissing(directory, exception);
     return new UncheckedIOException(
         "store=" + directory + " failed: " + exception.getMessage(), new IOException(exception));
   }
@@ -547,9 +545,5 @@ final class Database implements AutoCloseable {
     rocks.close();
     syncedWrite.close();
     options.close();
-    indexOptions.close();
-    pointerOptions.close();
-    filter.close();
-    cache.close();
   }
 }

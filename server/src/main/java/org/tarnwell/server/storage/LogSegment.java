@@ -43,7 +43,7 @@ final class LogSegment {
   /** The writer's position, which other threads read only once the segment is sealed. */
   long nextSequence;
 
-  long endOffset;
+  volatile long endOffset;
 
   /** The offset of the record after the last damage that a reader skipped, or 0. */
   long damageEndOffset;

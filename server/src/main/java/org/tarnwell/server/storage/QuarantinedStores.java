@@ -47,14 +47,8 @@ public final class QuarantinedStores implements AutoCloseable {
     return List.copyOf(stores);
   }
 
-  /**
-   * Returns whether these stores exist, and the free space is less than workingBytes plus a tenth
-   * of their size, which is the reserve for new updates.
-   */
-  boolean isDiskNearlyFull(long workingBytes) {
-    long storedBytes = listDirectories().stream().mapToLong(QuarantinedStores::measureBytes).sum();
-    return storedBytes > 0
-        && liveDirectory.toFile().getUsableSpace() < workingBytes + storedBytes / 10;
+  long measureBytes() {
+    return listDirectories().stream().mapToLong(QuarantinedStores::measureBytes).sum();
   }
 
   private List<Path> listDirectories() {

@@ -18,6 +18,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.replication.host.DiskLevel;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.storage.Table;
 import org.tarnwell.server.config.ResourceLimits;
@@ -44,11 +45,6 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
-  /** What the logs of the engine and of RocksDB, and a flush, can add without any new row. */
-  private static final int WORKING_SPACE_MEMTABLES = 8;
-
-  private static final long SPACE_CHECK_INTERVAL_NANOS = 250_000_000;
-
   private record Batch(
       NavigableMap<byte[], byte[]> writes,
       List<Runnable> callbacks,
@@ -68,7 +64,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private final CoreLoop loop;
   private final StorageEngine engine;
   private final QuarantinedStores quarantined;
-  private final long workingBytes;
+  private final DiskMonitor diskMonitor;
   private final Store tolerantView = new TolerantView();
   private final LatencyHistogram syncLatency = new LatencyHistogram();
   private NavigableMap<byte[], byte[]> writes = createWriteMap();
@@ -82,16 +78,14 @@ public final class RocksStore implements Store, AutoCloseable {
   private boolean unsyncedInEngine;
   private String lastToleratedDamage = "";
   private int abortableReaderCount;
-  private long spaceCheckDueNanos = System.nanoTime();
-  private boolean hasBackfillSpace;
 
   /** Opens or creates the store; throws {@link CorruptStoreException} if synced data is damaged. */
   public RocksStore(Path directory, ResourceLimits limits, CoreLoop loop) throws IOException {
     this.loop = loop;
     quarantined = new QuarantinedStores(directory, loop);
-    workingBytes = ((long) limits.getMemtableMib() << 20) * WORKING_SPACE_MEMTABLES;
     try {
       engine = new StorageEngine(directory, limits, loop::reportFailure);
+      diskMonitor = new DiskMonitor(directory, limits, engine, quarantined::measureBytes);
     } catch (StoreRefusedException refusal) {
       throw refusal;
     } catch (IOException exception) {
@@ -108,9 +102,8 @@ public final class RocksStore implements Store, AutoCloseable {
     return writes.isEmpty() && inFlight == null && engine.isEmpty();
   }
 
-  /** Returns the size of the table files, which a compaction may need once more. */
   public long getTableBytes() {
-    return engine.getDatabase().sumProperty("rocksdb.live-sst-files-size");
+    return engine.getDatabase().getTableBytes();
   }
 
   /** Returns the native memory of the write buffers and the cache. */
@@ -262,12 +255,23 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
-  public boolean hasBackfillSpace() {
-    if (System.nanoTime() - spaceCheckDueNanos >= 0) {
-      hasBackfillSpace = !quarantined.isDiskNearlyFull(workingBytes + getTableBytes());
-      spaceCheckDueNanos = System.nanoTime() + SPACE_CHECK_INTERVAL_NANOS;
+  public DiskLevel getDiskLevel() {
+    return diskMonitor.getLevel();
+  }
+
+  public DiskUsage measureUsage() {
+    try {
+      return diskMonitor.measureUsage();
+    } catch (CorruptStoreException exception) {
+      loop.reportFailure(exception);
+      throw exception;
     }
-    return hasBackfillSpace;
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The engine reports its failure to the loop.
+  public void purgeLedger(int ledger) {
+    syncWrites(() -> engine.purgeLedger(ledger));
   }
 
   private final class TolerantView implements ReadOnlyStore {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -19,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.replication.storage.Table;
 import org.tarnwell.server.config.ResourceLimits;
 
 /**
@@ -280,6 +282,57 @@ final class StorageEngine implements AutoCloseable {
               }
             },
             flusher);
+  }
+
+  /** Deletes ledger's rows of {@link Table#LEDGER_TABLES}, those of all earlier batches too. */
+  CompletableFuture<Void> purgeLedger(int ledger) {
+    return CompletableFuture.runAsync(() -> runOrFail(this::sealSegment), writer)
+        .thenRunAsync(
+            () -> {
+              if (!isClosed) {
+                runOrFail(() -> database.purgeLedger(ledger));
+              }
+            },
+            flusher);
+  }
+
+  /** Returns the size of the stored rows, without preallocated space. */
+  long getStoredBytes() {
+    return database.getTableBytes()
+        + database.getArchiveBytes().values().stream().mapToLong(Long::longValue).sum()
+        + segments.stream().mapToLong(segment -> segment.endOffset).sum();
+  }
+
+  /** Estimates the size of each ledger that has a log, without the archive files of format 3. */
+  Map<Integer, Long> estimateLedgerBytes() {
+    Map<Integer, Long> archiveBytes = database.getArchiveBytes();
+    Map<Integer, Long> sizes = new TreeMap<>();
+    visitRows(
+        Table.LOG_STATE.createKey(0),
+        Table.LOG_STATE.createKey(Integer.MAX_VALUE),
+        (key, _) -> {
+          int ledger = ByteBuffer.wrap(key).getInt(1);
+          sizes.put(
+              ledger,
+              archiveBytes.getOrDefault(ledger, 0L)
+                  + database.estimateRowBytes(ledger)
+                  + countUnflushedBytes(ledger));
+          return true;
+        });
+    return sizes;
+  }
+
+  private long countUnflushedBytes(int ledger) {
+    long byteCount = 0;
+    for (LogSegment segment : segments) {
+      for (Table table : Table.LEDGER_TABLES) {
+        for (LogSegment.Extent extent :
+            segment.extents.subMap(table.createKey(ledger), table.createKey(ledger + 1)).values()) {
+          byteCount += Math.max(0, extent.length());
+        }
+      }
+    }
+    return byteCount;
   }
 
   /** Runs task unless one has failed. Throws the first failure in a CompletionException. */

@@ -7,7 +7,11 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.rocksdb.RocksDBException;
 import org.tarnwell.server.config.ResourceLimits;
 
 /** Checks of a store's files that change none of them. */
@@ -19,6 +23,8 @@ public final class StoreFiles {
   private static final int TYPE_OFFSET = 6;
   private static final int HEADER_BYTES = 7;
   private static final int MAX_MANIFEST_RECORD_TYPE = 4;
+
+  private static final Pattern TABLE_FILE_NAME = Pattern.compile("[0-9]+\\.(?:sst|blob)");
 
   private StoreFiles() {}
 
@@ -41,6 +47,30 @@ public final class StoreFiles {
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(directory, "{CURRENT,*.log,*.sst,*.wal,*.archive}")) {
       return files.iterator().hasNext();
+    }
+  }
+
+  /** Throws if the size cannot be read for another reason, such as the file's permissions. */
+  static boolean isMissingOrShorter(Path file, long minBytes) throws IOException {
+    try {
+      return Files.size(file) < minBytes;
+    } catch (NoSuchFileException _) {
+      return true;
+    }
+  }
+
+  /**
+   * RocksDB reports a missing table file as an I/O error. It counts as damage unless the whole
+   * store is gone, as with an unmounted disk.
+   */
+  static void throwIfTableFileMissing(Path directory, RocksDBException failure) {
+    String message = String.valueOf(failure.getMessage());
+    Matcher name = TABLE_FILE_NAME.matcher(message);
+    if (message.contains("No such file or directory")
+        && name.find()
+        && Files.exists(directory.resolve(SyncMarker.FILE_NAME))) {
+      throw new CorruptStoreException(
+          directory.resolve(name.group()), "the file is missing", failure);
     }
   }
 

@@ -223,7 +223,8 @@ final class WriteAheadLog implements AutoCloseable {
 
   private void writeBuffer(LogSegment segment) throws IOException {
     for (buffer.flip(); buffer.hasRemaining(); ) {
-      segment.endOffset += segment.file.channel().write(buffer, segment.endOffset);
+      long offset = segment.endOffset;
+      segment.endOffset = offset + segment.file.channel().write(buffer, offset);
     }
     buffer.clear();
   }

@@ -206,6 +206,46 @@ class StorageEngineTest {
     }
   }
 
+  @Test
+  void purgeFreesTheFilesOfOneLedgerAndKeepsWhatItSigned() throws IOException {
+    byte[] value = createValue(200_000);
+    try (StorageEngine engine = openEngine()) {
+      for (int height = 1; height <= 5; height++) {
+        for (int ledger = 0; ledger < 3; ledger++) {
+          engine
+              .writeBatch(
+                  Map.of(
+                      Table.BODY.createKey(ledger, height), value,
+                      Table.INDEX_PAGE.createKey(ledger, height), new byte[1],
+                      Table.EPOCH_STATE.createKey(ledger, height), new byte[1],
+                      Table.LOG_STATE.createKey(ledger), new byte[1]),
+                  false)
+              .join();
+        }
+      }
+      assertThat(engine.estimateLedgerBytes())
+          .containsOnlyKeys(0, 1, 2)
+          .allSatisfy((_, byteCount) -> assertThat(byteCount).isBetween(1_000_000L, 1_500_000L));
+      engine.purgeLedger(1).join();
+      assertThat(listFiles(ArchiveFiles.FILE_SUFFIX)).hasSize(2);
+      assertThat(engine.estimateLedgerBytes()).containsOnlyKeys(0, 2);
+      engine.writeBatch(Map.of(Table.BODY.createKey(1, 9), value), true).join();
+      engine.createCheckpoint(root.resolve("copy")).join();
+    }
+    StoreFiles.verifyStore(root.resolve("copy"));
+    try (StorageEngine engine = openEngine()) {
+      for (int height = 1; height <= 5; height++) {
+        assertThat(engine.readValue(Table.BODY.createKey(0, height))).isEqualTo(value);
+        assertThat(engine.readValue(Table.BODY.createKey(2, height))).isEqualTo(value);
+        assertThat(engine.readValue(Table.BODY.createKey(1, height))).isNull();
+        assertThat(engine.readValue(Table.INDEX_PAGE.createKey(1, height))).isNull();
+        assertThat(engine.readValue(Table.INDEX_PAGE.createKey(2, height))).isNotNull();
+        assertThat(engine.readValue(Table.EPOCH_STATE.createKey(1, height))).isNotNull();
+      }
+      assertThat(engine.readValue(Table.BODY.createKey(1, 9))).isEqualTo(value);
+    }
+  }
+
   private List<Path> listFiles(String suffix) throws IOException {
     try (Stream<Path> files = Files.list(root.resolve("store"))) {
       return files.filter(file -> file.toString().endsWith(suffix)).toList();

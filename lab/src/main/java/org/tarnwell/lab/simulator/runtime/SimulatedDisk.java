@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.replication.host.DiskLevel;
 import org.tarnwell.replication.host.Store;
 
 /** An in-memory store that can lose its unsynced writes. */
@@ -26,6 +27,7 @@ public final class SimulatedDisk implements Store {
   private byte @Nullable [] readDamagedKey;
   private long currentEvent;
   private long writtenBytes;
+  private DiskLevel diskLevel = DiskLevel.NORMAL;
 
   public SimulatedDisk() {
     this(new RowPool(0));
@@ -102,6 +104,15 @@ public final class SimulatedDisk implements Store {
   public void moveQuarantinedStores(SimulatedDisk target) {
     target.quarantinedStores.addAll(quarantinedStores);
     quarantinedStores.clear();
+  }
+
+  @Override
+  public DiskLevel getDiskLevel() {
+    return diskLevel;
+  }
+
+  public void setDiskLevel(DiskLevel level) {
+    diskLevel = level;
   }
 
   /** Returns a disk with the current content, all of it durable. */
