@@ -142,6 +142,9 @@ class MainTest {
       value = {
         "operator address --api-url=node.invalid | HOST[:PORT]",
         "operator join --liquidity=1 --peer-address=0.0.0.0:1 | wildcard",
+        "operator address --api-url=https://node.invalid:6000 | browsers",
+        "genesis --chain-host=c.invalid:10080 --operator-hosts=a.invalid | browsers",
+        "genesis --chain-host=c.invalid --operator-hosts=a.invalid:5999 | browsers",
         "cluster up --quorum-size=4 | 3, 5 or 7",
         "genesis --chain-host=c.invalid --operator-hosts=a.invalid | must be within",
         "genesis --chain-host=c.invalid --operator-hosts=a.invalid,a.invalid | shares a port",

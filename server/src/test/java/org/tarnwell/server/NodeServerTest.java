@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPairGenerator;
 import java.security.KeyStore;
 import java.util.Base64;
 import java.util.BitSet;
@@ -48,6 +49,7 @@ import org.tarnwell.server.chain.Overview;
 import org.tarnwell.server.config.ChainConfig;
 import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.config.TlsConfig;
+import org.tarnwell.server.http.HttpListener;
 import org.tarnwell.server.storage.RocksStore;
 import org.tarnwell.server.testing.LoopThread;
 import org.tarnwell.server.testing.Polling;
@@ -293,6 +295,16 @@ class NodeServerTest {
         .isZero();
     KeyStore keys = KeyStore.getInstance(keyStoreFile.toFile(), "password".toCharArray());
     writePem("tls.crt", "CERTIFICATE", keys.getCertificate("mykey").getEncoded());
+    for (String algorithm : List.of("EC", "RSA")) {
+      writePem(
+          "other.key",
+          "PRIVATE KEY",
+          KeyPairGenerator.getInstance(algorithm).generateKeyPair().getPrivate().getEncoded());
+      assertThatThrownBy(
+              () -> HttpListener.loadTls(keyStoreFile, new TlsConfig("tls.crt", "other.key")))
+          .as(algorithm)
+          .hasMessageContaining("is not the key of");
+    }
     writePem("tls.key", "PRIVATE KEY", keys.getKey("mykey", "password".toCharArray()).getEncoded());
     fixture.configureNode(new TlsConfig("tls.crt", "tls.key"), null);
     fixture.startNode();

@@ -121,14 +121,7 @@ class OpenApiTest {
               formatName(constants.type()),
               () -> createObject("type", "string", "enum", constants.names()));
       case Shape.UnionShape union ->
-          defineSchema(
-              formatName(union.type()),
-              () ->
-                  createObject(
-                      "oneOf",
-                      union.variants().stream()
-                          .map(variant -> describeRecord(variant, true))
-                          .toList()));
+          defineSchema(formatName(union.type()), () -> describeUnion(union));
       case Shape.RecordShape record when record.getType() == Address.class ->
           defineSchema("Address", () -> createObject("type", "string", "description", "bech32m"));
       case Shape.RecordShape record -> describeRecord(record, false);
@@ -136,7 +129,23 @@ class OpenApiTest {
     };
   }
 
-  private Object describeRecord(Shape.RecordShape record, boolean variant) {
+  /** Without a discriminator, generated clients try each variant, and drop the others' fields. */
+  private Object describeUnion(Shape.UnionShape union) {
+    Map<String, Object> mapping = new LinkedHashMap<>();
+    List<Object> variants = new ArrayList<>();
+    for (Shape.RecordShape variant : union.variants()) {
+      Map<Object, Object> reference = describeRecord(variant, true);
+      variants.add(reference);
+      mapping.put(variant.getKind(), reference.get("$ref"));
+    }
+    return createObject(
+        "oneOf",
+        variants,
+        "discriminator",
+        createObject("propertyName", "kind", "mapping", mapping));
+  }
+
+  private Map<Object, Object> describeRecord(Shape.RecordShape record, boolean variant) {
     return defineSchema(
         formatName(record.getType()) + (variant ? ".Variant" : ""),
         () -> {
@@ -184,7 +193,7 @@ class OpenApiTest {
     return defineSchema(name, () -> createObject("type", "string", "pattern", "^" + pattern + "$"));
   }
 
-  private Object defineSchema(String name, Supplier<Object> definition) {
+  private Map<Object, Object> defineSchema(String name, Supplier<Object> definition) {
     if (schemas.putIfAbsent(name, "") == null) {
       schemas.put(name, definition.get());
     }

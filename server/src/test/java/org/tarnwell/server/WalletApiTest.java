@@ -211,7 +211,20 @@ class WalletApiTest {
   }
 
   @Test
-  void acceptWithZeroQualityExcludesTheBinaryFormat() throws Exception {
+  void acceptRanksTheFormats() throws Exception {
+    for (String accept :
+        List.of(
+            "application/json, " + BINARY,
+            BINARY + ";q=0.5, application/json",
+            BINARY + ";q=0.5, */*",
+            BINARY + "x")) {
+      assertThat(fetchContentType(accept)).as(accept).isEqualTo("application/json");
+    }
+    for (String accept :
+        List.of(
+            BINARY + ", application/json", "application/json;q=0.9, " + BINARY, "*/*, " + BINARY)) {
+      assertThat(fetchContentType(accept)).as(accept).isEqualTo(BINARY);
+    }
     for (String suffix : List.of(";q=0", " ; Q=0.000 , application/json", ";q=0., */*")) {
       assertThat(fetchContentType(BINARY + suffix)).as(suffix).isEqualTo("application/json");
     }
@@ -385,13 +398,47 @@ class WalletApiTest {
     assertThat(
             ServerFixture.sendRaw(
                 port,
-                "GET /v1/ledgers/3/head HTTP/1.1\r\n\r\nGET /v1/ledgers/0/head HTTP/1.1\r\n\r\nOPTIONS /v1/batch HTTP/1.1\r\nconnection: close\r\n\r\n"))
+                "GET /v1/ledgers/3/head HTTP/1.1\r\n\r\nGET /v1/ledgers/0/head HTTP/1.1\r\n\r\nOPTIONS /v1/batch HTTP/1.1\r\naccess-control-request-method: POST\r\nconnection: close\r\n\r\n"))
         .containsSubsequence(
             "access-control-allow-origin: *",
             "ledger3",
             "ledger0",
             "HTTP/1.1 204",
             "access-control-allow-methods");
+  }
+
+  @Test
+  void refusesAnyNumberOfPipelinedRequestsPastTheLimit() throws Exception {
+    for (int requestCount : new int[] {128, 129, 2000}) {
+      assertThat(ServerFixture.sendRaw(port, "GET /health HTTP/1.1\r\n\r\n".repeat(requestCount)))
+          .as("requestCount=%d", requestCount)
+          .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 429");
+    }
+  }
+
+  @Test
+  void optionsThatIsNoPreflightHasTheStatusOfGet() throws Exception {
+    assertThat(fixture.sendGet(port, "/ready").statusCode()).isEqualTo(503);
+    assertThat(ServerFixture.sendRaw(port, "OPTIONS /ready HTTP/1.0\r\n\r\n"))
+        .startsWith("HTTP/1.1 503");
+    assertThat(ServerFixture.sendRaw(port, "OPTIONS /health HTTP/1.0\r\n\r\n"))
+        .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void eventStreamTakesTheTokenFromTheQuery() throws Exception {
+    fixture.node.callHandler =
+        (call, reply) ->
+            reply.accept(
+                call.call() instanceof Call.Watch
+                    ? Answer.Problem.createProblem(ProblemCode.NOT_OPERATOR, "deposed")
+                    : createPage(List.of()));
+    String path = "/v1/wallets/" + address + "/events";
+    String token = createAuthorization().substring("Bearer ".length());
+
+    assertThat(fixture.sendGet(port, path + "?access_token=" + token).statusCode()).isEqualTo(200);
+    assertThat(fixture.sendGet(port, path + "?access_token=AA").statusCode()).isEqualTo(401);
+    assertThat(fixture.sendGet(port, path).statusCode()).isEqualTo(401);
   }
 
   @Test

@@ -59,6 +59,7 @@ public final class Arguments {
   public static final class ApiUrl implements ITypeConverter<String> {
     @Override
     public String convert(String text) throws Exception {
+      BlockedPorts.requireReachable(text);
       return checkText(text, OperatorAddresses::checkApiUrl);
     }
   }

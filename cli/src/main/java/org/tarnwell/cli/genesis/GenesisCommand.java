@@ -14,6 +14,7 @@ import org.tarnwell.cli.cluster.LedgerSpec;
 import org.tarnwell.cli.cluster.ProtocolOptions;
 import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.BaseCommand;
+import org.tarnwell.cli.common.BlockedPorts;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.cli.common.TextTable;
@@ -94,6 +95,8 @@ public final class GenesisCommand extends BaseCommand {
             .map(text -> Host.parseHost(text.strip(), DEFAULT_PEER_PORT))
             .toList();
     requireDistinctPorts(chain, operators);
+    BlockedPorts.requireReachable(chain.getUrl());
+    operators.forEach(host -> BlockedPorts.requireReachable(host.getNextPort().getUrl()));
     ClusterSpec spec = createSpec();
     if (Files.exists(directory) && FileTrees.listTree(directory.toRealPath()).size() > 1) {
       throw new CommandException(

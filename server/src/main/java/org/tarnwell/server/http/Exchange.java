@@ -26,7 +26,6 @@ public final class Exchange {
       new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
   private static final QueryStringDecoder RELEASED_URI = new QueryStringDecoder("/");
 
-  private static final Pattern ZERO_QUALITY = Pattern.compile("(?i);\\s*q=0(\\.0*)?\\s*(;|$)");
   private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*/?");
 
   private final HttpConnection connection;
@@ -52,21 +51,10 @@ public final class Exchange {
     this.uri = new QueryStringDecoder(removeOrigin(request.uri()));
     this.body = body;
     this.reservedBytes = reservedBytes;
-    String accept = request.headers().get("accept", "");
-    this.responseFormat = acceptsBinary(accept) ? WireFormat.BINARY : WireFormat.JSON;
+    this.responseFormat = AcceptHeader.selectFormat(request.headers().get("accept", ""));
     this.supportsChunks = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
     this.keepAlive = supportsChunks && HttpUtil.isKeepAlive(request);
     this.headOnly = request.method().equals(HttpMethod.HEAD);
-  }
-
-  /** A quality of 0 means "not acceptable" (RFC 9110, section 12.4.2). */
-  private static boolean acceptsBinary(String accept) {
-    for (String range : accept.split(",", -1)) {
-      if (range.contains(WireFormat.BINARY.getMediaType()) && !ZERO_QUALITY.matcher(range).find()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** A server must accept a target in absolute form (RFC 9112, section 3.2.2). */
@@ -74,9 +62,15 @@ public final class Exchange {
     return target.startsWith("/") ? target : ORIGIN.matcher(target).replaceFirst("/");
   }
 
-  /** Returns GET for HEAD, whose response the codec sends without its body. */
+  /**
+   * Returns GET for HEAD, whose response the codec sends without its body. So it does for an
+   * OPTIONS that is no CORS preflight, because HAProxy's health checks use that method.
+   */
   public String getMethod() {
-    return headOnly ? "GET" : request.method().name();
+    boolean isProbe =
+        request.method().equals(HttpMethod.OPTIONS)
+            && !request.headers().contains(HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD);
+    return headOnly || isProbe ? "GET" : request.method().name();
   }
 
   /** Returns the path without percent-decoding; no route needs it. */

@@ -45,6 +45,12 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
   private static final long SLICE_NANOS = 500_000;
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
 
+  /**
+   * The codec closes a connection without an answer beyond this many unanswered requests. It
+   * exceeds what fits into a read of 64 KiB, so that the connection's own limit applies first.
+   */
+  private static final int MAX_DECODED_REQUESTS = 8192;
+
   /** Connections over a limit are told so, until this many of them are open. */
   private static final int MAX_REFUSED_CONNECTIONS = 256;
 
@@ -100,10 +106,13 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
       return null;
     }
     try {
-      return SslContextBuilder.forServer(
-              configFile.resolveSibling(config.certificateFile()).toFile(),
-              configFile.resolveSibling(config.privateKeyFile()).toFile())
-          .build();
+      SslContext context =
+          SslContextBuilder.forServer(
+                  configFile.resolveSibling(config.certificateFile()).toFile(),
+                  configFile.resolveSibling(config.privateKeyFile()).toFile())
+              .build();
+      TlsCheck.requireHandshake(context);
+      return context;
     } catch (IllegalArgumentException exception) {
       throw new IOException("cannot load TLS files: " + exception.getMessage(), exception);
     }
@@ -195,7 +204,8 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
                 new HttpDecoderConfig()
                     .setMaxChunkSize(64 * 1024)
                     .setHeadersFactory(BoundedHeaders.FACTORY)
-                    .setTrailersFactory(BoundedHeaders.FACTORY)),
+                    .setTrailersFactory(BoundedHeaders.FACTORY),
+                MAX_DECODED_REQUESTS),
             connection.getSocket());
   }
 

@@ -36,7 +36,10 @@ final class EventStream {
     this.exchange = exchange;
     this.address = address;
     this.escalate = exchange.parseQueryFlag("escalate");
-    this.credential = WalletApi.parseCredential(exchange);
+    // A browser's EventSource cannot set a header.
+    String token = exchange.parseQueryParameter("access_token", text -> text).orElse(null);
+    this.credential =
+        token == null ? WalletApi.parseCredential(exchange) : WalletApi.parseToken(token);
     // A browser reconnects to the original URL, so the header has precedence.
     String lastEventId = exchange.findHeader("last-event-id");
     this.cursor =

@@ -204,8 +204,12 @@ final class WalletApi {
     if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
       return null;
     }
+    return parseToken(header.substring(BEARER.length()).strip());
+  }
+
+  static Credential parseToken(String token) {
     try {
-      return Credential.parseToken(header.substring(BEARER.length()).strip());
+      return Credential.parseToken(token);
     } catch (IllegalArgumentException | MalformedException exception) {
       throw new ApiException(
           ProblemCode.UNAUTHORIZED, "invalid bearer token: " + exception.getMessage());
