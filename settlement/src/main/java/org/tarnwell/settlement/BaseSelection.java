@@ -12,9 +12,9 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
 
-/** Selects the update from which a frozen ledger resumes, and the length of its report window. */
+/** Selects a base from reports: without endorsements, and for the blocks of formats 2 and 3. */
 final class BaseSelection {
-  /** How certain it is that the base contains every saved update. */
+  /** How certain formats 2 and 3 were that the base contains every saved update. */
   enum Certainty {
     /** Certain, with no timing assumption. */
     DECIDED,
@@ -25,12 +25,30 @@ final class BaseSelection {
 
   private final EpochRecord epoch;
   private final List<Report> reports;
+  private final int minSupporterCount;
 
-  /** The highest lock or certificate, then the longest chain that a majority reports after it. */
+  /** The highest lock or certificate, then the longest chain that enough reports list after it. */
   private final List<UpdateId> path = new ArrayList<>();
 
   /** certified is the highest certificate from outside the reports, or the epoch's start. */
   BaseSelection(EpochRecord epoch, UpdateId certified, List<Report> reports) {
+    this(epoch, certified, reports, epoch.getThresholds().majority());
+  }
+
+  /**
+   * Extends the highest proof by what a majority of the quorum, or every intact report, lists. A
+   * majority of only the reports would let a minority of the quorum forge the base.
+   */
+  static BaseSelection selectFromIntactReports(
+      EpochRecord epoch, UpdateId certified, List<Report> reports) {
+    List<Report> intact = reports.stream().filter(report -> !report.recovered()).toList();
+    return new BaseSelection(
+        epoch, certified, intact, Math.min(intact.size(), epoch.getThresholds().majority()));
+  }
+
+  private BaseSelection(
+      EpochRecord epoch, UpdateId certified, List<Report> reports, int minSupporterCount) {
+    this.minSupporterCount = minSupporterCount;
     this.epoch = epoch;
     this.reports = reports;
     List<ReportedChain> chains =
@@ -54,7 +72,7 @@ final class BaseSelection {
       if (hash != null) {
         UpdateId child = new UpdateId(epoch.ledger(), epoch.epoch(), update.height() + 1, hash);
         if (supporters.stream().filter(chain -> chain.containsUpdate(child)).count()
-            >= epoch.getThresholds().majority()) {
+            >= minSupporterCount) {
           extendPath(child, supporters);
           return;
         }

@@ -84,6 +84,12 @@ public final class Chain {
     lostOperators = operators;
   }
 
+  /** Applies the freeze rule of format 4, whatever {@code FreezeRule.IS_ENDORSED} says. */
+  Chain enableEndorsedRule() {
+    state.isEndorsedRuleEnabled = true;
+    return this;
+  }
+
   /** Returns the state as of the last block. */
   public byte[] createSnapshot() {
     return Encoding.encodeValue(ChainState.Snapshot.class, state.createSnapshot());
@@ -135,7 +141,8 @@ public final class Chain {
 
   /** Blocks list the ledgers that they defer, so no replay depends on this rule or its override. */
   private boolean isAwaitingReports(LedgerState ledger) {
-    return ledger.isWindowOpen()
+    return !state.requiresEndorsements()
+        && ledger.isWindowOpen()
         && ledger.timerStartedAt != 0
         && !lostOperators.containsAll(
             new BaseSelection(ledger.getCurrentEpoch(), ledger.certified, ledger.reports)
@@ -165,8 +172,10 @@ public final class Chain {
       return;
     }
     state.blockVersion = block.version();
-    state.replayedOutcomeLedgers =
-        block.outcomes().stream().map(outcome -> outcome.base().ledger()).toList();
+    if (state.isBeforeFormatFour()) {
+      state.replayedOutcomeLedgers =
+          block.outcomes().stream().map(outcome -> outcome.base().ledger()).toList();
+    }
     for (Transaction transaction : block.transactions()) {
       replayTransaction(transaction, block.height());
     }

@@ -16,6 +16,7 @@ import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.FreezeRule;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.LostMembers;
 import org.tarnwell.protocol.chain.NetworkParameters;
@@ -59,7 +60,8 @@ final class ChainState implements ChainRecords {
       @Since(2) List<OperatorHeight> presences,
       @Since(2) List<OperatorHeight> absences,
       @Since(3) int orderUsage,
-      @Since(3) List<Integer> accountBackedOperators) {}
+      @Since(3) List<Integer> accountBackedOperators,
+      @Since(4) List<Integer> lostOperators) {}
 
   private record EpochKey(int ledger, int epoch) {}
 
@@ -83,6 +85,11 @@ final class ChainState implements ChainRecords {
 
   /** The operators that kept their seats when their redeemed stake was returned. */
   final Set<Integer> accountBackedOperators = new TreeSet<>();
+
+  /** The operators that are declared lost, and convicted or without a presence since. */
+  final Set<Integer> lostOperators = new TreeSet<>();
+
+  boolean isEndorsedRuleEnabled = FreezeRule.IS_ENDORSED;
 
   final SlotFees.Meter orderMeter = new SlotFees.Meter();
 
@@ -126,6 +133,7 @@ final class ChainState implements ChainRecords {
     state.burned = snapshot.burned();
     state.orderMeter.usage = snapshot.orderUsage();
     state.accountBackedOperators.addAll(snapshot.accountBackedOperators());
+    state.lostOperators.addAll(snapshot.lostOperators());
     state.publishedParameters = snapshot.networkParameters();
     snapshot.appliedOrders().forEach(state::addAppliedOrder);
     OperatorHeight.restoreEntries(snapshot.presences(), state.presences);
@@ -160,7 +168,8 @@ final class ChainState implements ChainRecords {
         OperatorHeight.listEntries(presences),
         OperatorHeight.listEntries(absences),
         orderMeter.usage,
-        List.copyOf(accountBackedOperators));
+        List.copyOf(accountBackedOperators),
+        List.copyOf(lostOperators));
   }
 
   boolean isFormatTwo() {
@@ -169,6 +178,10 @@ final class ChainState implements ChainRecords {
 
   boolean isBeforeFormatFour() {
     return blockVersion < 4;
+  }
+
+  boolean requiresEndorsements() {
+    return isEndorsedRuleEnabled && !isBeforeFormatFour();
   }
 
   NetworkParameters getNetworkParameters() {

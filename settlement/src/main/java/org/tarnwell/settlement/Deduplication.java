@@ -1,5 +1,6 @@
 package org.tarnwell.settlement;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -7,7 +8,9 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.EndorsedBase;
 import org.tarnwell.protocol.chain.RevealedSecret;
+import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.update.NodeSignature;
 
@@ -34,9 +37,7 @@ final class Deduplication {
           case Transaction.Equivocation evidence -> List.of(evidence.first().signer());
           case Transaction.InvalidUpdate evidence -> List.of(evidence.verdict());
           case Transaction.Freeze freeze ->
-              describeFirst(
-                  freeze.reports(),
-                  signed -> List.of(signed.report().ledger(), signed.report().epoch()));
+              freeze.isEmpty() ? List.of() : List.of(freeze.getLedger(), freeze.getEpoch());
           case Transaction.AddCertificate addition ->
               List.of(
                   addition.certificate().header().ledger(),
@@ -79,8 +80,7 @@ final class Deduplication {
   static Transaction mergeTransactions(Transaction queued, Transaction submitted) {
     return switch (queued) {
       case Transaction.Freeze first when submitted instanceof Transaction.Freeze second ->
-          new Transaction.Freeze(
-              mergeItems(first.reports(), second.reports(), signed -> signed.report().member()));
+          mergeFreezes(first, second);
       case Transaction.AcceptSeats first when submitted instanceof Transaction.AcceptSeats second ->
           new Transaction.AcceptSeats(
               mergeItems(
@@ -110,6 +110,27 @@ final class Deduplication {
                   signed -> signed.signer() + " " + signed.attestation().kind()));
       default -> submitted;
     };
+  }
+
+  /**
+   * Keeps the higher endorsed base, and each member's first report, an intact one by preference.
+   */
+  private static Transaction.Freeze mergeFreezes(
+      Transaction.Freeze first, Transaction.Freeze second) {
+    List<SignedReport> intactFirst =
+        Stream.concat(first.reports().stream(), second.reports().stream())
+            .sorted(Comparator.comparing(signed -> signed.report().recovered()))
+            .toList();
+    return new Transaction.Freeze(
+        mergeItems(intactFirst, List.of(), signed -> signed.report().member()),
+        getBaseHeight(second) > getBaseHeight(first)
+            ? second.endorsedBase()
+            : first.endorsedBase());
+  }
+
+  private static long getBaseHeight(Transaction.Freeze freeze) {
+    EndorsedBase endorsed = freeze.endorsedBase();
+    return endorsed == null ? -1 : endorsed.endorsement().base().height();
   }
 
   /** Returns the first item with each key, in ascending order of key. */

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.UpdateId;
 
 /** The state transitions of epochs. */
@@ -62,8 +61,8 @@ final class Epochs {
     activateEpoch(ledger, registerEpoch(ledger), base);
   }
 
-  void completeHandover(LedgerState ledger, Header handover) {
-    activateEpoch(ledger, ledger.getEpoch(handover.handoverEpoch()), handover.computeId());
+  void completeHandover(LedgerState ledger, int nextEpoch, UpdateId handover) {
+    activateEpoch(ledger, ledger.getEpoch(nextEpoch), handover);
   }
 
   private void activateEpoch(LedgerState ledger, EpochRecord next, UpdateId start) {
@@ -103,6 +102,9 @@ final class Epochs {
       ledger.pastReports = ledger.reports;
     }
     ledger.reports = List.of();
+    ledger.endorsement = null;
+    ledger.lostMembers = List.of();
+    ledger.completedAt = 0;
     ledger.outcome = null;
     ledger.timerStartedAt = 0;
   }

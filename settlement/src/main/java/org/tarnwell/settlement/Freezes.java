@@ -1,23 +1,24 @@
 package org.tarnwell.settlement;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.EndorsedBase;
+import org.tarnwell.protocol.chain.Endorsement;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Removal;
 import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
 
 /** Freezes an epoch on its members' reports, and resumes the ledger when their window closes. */
 final class Freezes {
-  /** How long a window stays open if too few members report to decide it, but all agree. */
-  static final int CONSISTENT_WINDOW_BLOCKS = 3;
-
   /** The period in which a second contested stall redraws the whole quorum. */
   static final int CONTESTED_PERIOD_BLOCKS = 100;
 
@@ -28,6 +29,7 @@ final class Freezes {
   private final Removals removals;
   private final Vacancies vacancies;
   private final Convictions convictions;
+  private final Bases bases;
 
   Freezes(
       ChainState state,
@@ -44,15 +46,16 @@ final class Freezes {
     this.removals = removals;
     this.vacancies = vacancies;
     this.convictions = convictions;
+    this.bases = new Bases(state, signatures);
   }
 
-  @Nullable Effect prepareFreeze(List<SignedReport> signedReports) {
-    if (signedReports.isEmpty()) {
-      throw new RefusedException("a freeze needs at least one report");
+  @Nullable Effect prepareFreeze(Transaction.Freeze freeze) {
+    if (freeze.isEmpty()) {
+      throw new RefusedException("a freeze needs at least one report, or an endorsed base");
     }
-    Report first = signedReports.getFirst().report();
-    EpochRecord epoch = state.requireStartedEpoch(first.ledger(), first.epoch());
-    LedgerState ledger = state.requireLedger(first.ledger());
+    List<SignedReport> signedReports = freeze.reports();
+    EpochRecord epoch = state.requireStartedEpoch(freeze.getLedger(), freeze.getEpoch());
+    LedgerState ledger = state.requireLedger(freeze.getLedger());
     if (epoch.epoch() != ledger.currentEpoch || ledger.outcome != null) {
       return null;
     }
@@ -64,15 +67,44 @@ final class Freezes {
       signatures.requireValid(
           ReportChecks.listChecks(signed, epoch), "report of member=" + signed.report().member());
     }
-    List<Report> reports = mergeReports(ledger, signedReports);
+    EndorsedBase endorsed = freeze.endorsedBase();
+    if (endorsed != null) {
+      bases.requireValid(endorsed, epoch);
+    }
+    List<Report> reports =
+        state.requiresEndorsements()
+            ? mergeIntactReports(ledger, signedReports)
+            : mergeReports(ledger, signedReports);
     int majority = epoch.getThresholds().majority();
     if (!ledger.isFrozen() && reports.size() < majority) {
       throw new RefusedException(
           "reportCount=" + reports.size() + " is below majority=" + majority);
     }
-    return reports.size() == ledger.reports.size()
-        ? null
-        : Effect.createDeferring(Priority.REPORT, ledger.id, () -> applyReports(ledger, reports));
+    Endorsement offered =
+        endorsed == null || !state.requiresEndorsements() || Bases.findEndorsement(ledger) != null
+            ? null
+            : endorsed.endorsement();
+    Endorsement accepted =
+        offered == null || Bases.voidsCertificate(offered.base(), ledger, reports) ? null : offered;
+    if (accepted != null || !reports.equals(ledger.reports)) {
+      return Effect.createDeferring(
+          Priority.REPORT, ledger.id, () -> applyFreeze(ledger, reports, accepted));
+    }
+    if (offered != null) {
+      throw new RefusedException(
+          "base=" + offered.base() + " would void a certificate on the chain");
+    }
+    return null;
+  }
+
+  /** As mergeReports, but a member's intact report replaces its recovered one. */
+  private static List<Report> mergeIntactReports(
+      LedgerState ledger, List<SignedReport> signedReports) {
+    List<Report> intact =
+        Stream.concat(ledger.reports.stream(), signedReports.stream().map(SignedReport::report))
+            .filter(report -> !report.recovered())
+            .toList();
+    return Deduplication.mergeItems(intact, mergeReports(ledger, signedReports), Report::member);
   }
 
   /** Returns the ledger's reports and signedReports by member; a member's first report stands. */
@@ -81,7 +113,8 @@ final class Freezes {
         ledger.reports, signedReports.stream().map(SignedReport::report).toList(), Report::member);
   }
 
-  private void applyReports(LedgerState ledger, List<Report> reports) {
+  private void applyFreeze(
+      LedgerState ledger, List<Report> reports, @Nullable Endorsement endorsement) {
     if (!ledger.isFrozen()) {
       epochs.freezeEpoch(ledger);
     }
@@ -89,18 +122,62 @@ final class Freezes {
         .filter(report -> !ledger.reports.contains(report))
         .forEach(report -> ledger.removals.remove(report.member()));
     ledger.reports = reports;
-    if (ledger.timerStartedAt == 0
-        && reports.size() >= ledger.getCurrentEpoch().getThresholds().majority()) {
+    if (endorsement != null) {
+      ledger.endorsement = endorsement;
+    }
+    if (endorsement != null
+        || reports.size() >= ledger.getCurrentEpoch().getThresholds().majority()) {
+      startTimer(ledger);
+    }
+    convictions.convictFalseReporters(ledger);
+  }
+
+  private void startTimer(LedgerState ledger) {
+    if (ledger.timerStartedAt == 0) {
       ledger.timerStartedAt = state.getNextHeight();
       requestRemovals(ledger);
     }
-    convictions.convictFalseReporters(ledger);
+  }
+
+  /** Starts the period for certificates once no report is awaited; runs at a block's end. */
+  void recordCompletion(LedgerState ledger) {
+    if (ledger.isWindowOpen()
+        && ledger.completedAt == 0
+        && Bases.listAwaitedMembers(ledger).isEmpty()) {
+      ledger.completedAt = state.getNextHeight();
+      startTimer(ledger);
+    }
+  }
+
+  /**
+   * Returns the removals that expire in this block whatever their deadline, because the ledger
+   * cannot resume without them. One block has published them all, so a running member had the time
+   * to answer, and a coalition must give up a seat to redraw that of a restarting member.
+   */
+  List<Removal> listEarlyRemovals(LedgerState ledger) {
+    return state.requiresEndorsements()
+            && state.getNextHeight() > ledger.timerStartedAt
+            && isAwaitingRemovals(ledger)
+        ? listNonReporterRemovals(ledger)
+        : List.of();
+  }
+
+  /** Returns the pending removals that the window's start found or requested. */
+  private static List<Removal> listNonReporterRemovals(LedgerState ledger) {
+    return ledger.removals.values().stream()
+        .filter(
+            removal ->
+                ledger.isFrozen()
+                    && removal.requestedAt() <= ledger.timerStartedAt
+                    && ledger.getCurrentEpoch().findSeat(removal.member()) != null
+                    && !ledger.hasReport(removal.member()))
+        .toList();
   }
 
   /** Starts to remove the members that have not reported. */
   void requestRemovals(LedgerState ledger) {
     for (int member : ledger.getCurrentEpoch().listMembers()) {
-      if (ledger.reports.stream().noneMatch(report -> report.member() == member)) {
+      if (!ledger.hasReport(member)) {
         removals.requestRemoval(ledger, member);
       }
     }
@@ -112,16 +189,18 @@ final class Freezes {
       return;
     }
     EpochRecord epoch = ledger.getCurrentEpoch();
-    BaseSelection selection = new BaseSelection(epoch, ledger.certified, ledger.reports);
-    if (ledger.outcome == null
-        && state.getNextHeight() < ledger.timerStartedAt + getWindowBlocks(selection)) {
-      return;
-    }
-    if (awaitPresentMajority(ledger)) {
-      return;
-    }
-    UpdateId base = ledger.outcome == null ? selection.getBase() : ledger.outcome.base();
+    Bases.Decision decision = bases.findDecision(ledger);
     Verdict verdict = decideVerdict(epoch, ledger.reports);
+    // A stall that nothing else explains would repeat with the same non-reporter.
+    boolean isAwaitingContestedRemoval =
+        state.requiresEndorsements()
+            && verdict == Verdict.BLAMELESS
+            && isContested(ledger)
+            && !listNonReporterRemovals(ledger).isEmpty();
+    if (decision == null || isAwaitingContestedRemoval || awaitPresentMajority(ledger)) {
+      return;
+    }
+    UpdateId base = decision.base();
     // A contestedAt within this freeze marks its redraw, after which the stall must not count
     // again.
     boolean hasRedrawn = ledger.contestedAt != 0 && ledger.contestedAt >= ledger.timerStartedAt;
@@ -147,10 +226,9 @@ final class Freezes {
             Hash.ZERO,
             ledger.vacancy == null ? List.of() : List.copyOf(ledger.vacancy.ranking),
             epoch.listMembers().stream().filter(ledger.seats::contains).toList(),
-            TakeoverOutcome.BaseSource.TIMEOUT));
-    Header header = ledger.outcome == null ? selection.findBaseHeader() : null;
-    if (header != null && ledger.isHandover(header)) {
-      epochs.completeHandover(ledger, header);
+            decision.source()));
+    if (ledger.isRegistered(decision.handoverEpoch())) {
+      epochs.completeHandover(ledger, decision.handoverEpoch(), base);
     } else {
       epochs.resumeLedger(ledger, base);
     }
@@ -168,7 +246,7 @@ final class Freezes {
             .filter(
                 member ->
                     state.presences.getOrDefault(member, 0L) < ledger.timerStartedAt
-                        && ledger.reports.stream().noneMatch(report -> report.member() == member))
+                        && !ledger.hasReport(member))
             .toList();
     if (2 * unproven.size() < ledger.seats.size()
         || state.replayedOutcomeLedgers.contains(ledger.id)) {
@@ -190,14 +268,6 @@ final class Freezes {
         && resumed.members().size() - newcomers.size() < resumed.getThresholds().voteThreshold()) {
       newcomers.forEach(member -> removals.requestRemoval(ledger, member));
     }
-  }
-
-  private int getWindowBlocks(BaseSelection selection) {
-    return switch (selection.computeCertainty(state::isConvicted)) {
-      case DECIDED -> 0;
-      case CONSISTENT -> CONSISTENT_WINDOW_BLOCKS;
-      case DISPUTED -> state.getNetworkParameters().disputeBlocks();
-    };
   }
 
   /** Returns whether the next epoch would stall again unless pending removals complete first. */

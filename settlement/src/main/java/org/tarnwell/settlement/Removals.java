@@ -79,16 +79,19 @@ final class Removals {
           ledgers.forEach(id -> state.ledgers.get(id).removals.remove(operator.id()));
           if (endsAbsence) {
             state.absences.remove(operator.id());
+            if (!operator.convicted()) {
+              state.lostOperators.remove(operator.id());
+            }
             state.putOperator(operator.withStanding(operator.convicted(), false));
             state.ledgers.forEach(ledger -> ledger.vacatedSeats.remove(operator.id()));
           }
         });
   }
 
-  /** Vacates the seats whose wait has ended; runs at a block's end. */
-  void expireRemovals(LedgerState ledger) {
+  /** Vacates the seats whose wait has ended, and those of earlyRemovals; runs at a block's end. */
+  void expireRemovals(LedgerState ledger, List<Removal> earlyRemovals) {
     for (Removal removal : List.copyOf(ledger.removals.values())) {
-      if (state.getNextHeight() >= removal.deadline()) {
+      if (state.getNextHeight() >= removal.deadline() || earlyRemovals.contains(removal)) {
         OperatorRecord member = state.operators.get(removal.member());
         ledger.removals.remove(member.id());
         Seats.vacateSeat(ledger, member.id());

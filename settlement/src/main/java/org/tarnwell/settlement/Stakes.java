@@ -103,18 +103,25 @@ final class Stakes {
   }
 
   /** Pays out the held stakes that are due, once the ledger has another operator. */
-  void settleHeldStakes(LedgerState ledger, boolean isDeferred) {
+  void settleHeldStakes(
+      LedgerState ledger, boolean isDeferred, Confiscations.NonReporters nonReporters) {
     for (HeldStake held : List.copyOf(ledger.heldStakes)) {
       boolean isConvicted = state.isConvicted(held.operator());
       boolean isDue = isConvicted || (!isDeferred && state.getNextHeight() >= held.deadline());
-      if (!isDue || (ledger.vacancy != null && held.epoch() >= ledger.vacancy.epoch)) {
+      boolean isForfeited =
+          isConvicted
+              || held.status() == StakeRecord.Status.SEIZED
+              || nonReporters.forfeiting().contains(held.operator());
+      if (!isDue
+          || (!isForfeited && nonReporters.blocked().contains(held.operator()))
+          || (ledger.vacancy != null && held.epoch() >= ledger.vacancy.epoch)) {
         continue;
       }
       ledger.heldStakes.remove(held);
       if (isConvicted) {
         forfeitLiquidity(ledger, state.operators.get(held.operator()));
       }
-      if (isConvicted || held.status() == StakeRecord.Status.SEIZED) {
+      if (isForfeited) {
         forfeitStake(ledger, held);
         seats.vacateUnstakedSeats(held.operator());
         vacateWinnersSeat(ledger, held, ledger.getCurrentEpoch().operator());

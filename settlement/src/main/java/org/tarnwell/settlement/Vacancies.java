@@ -55,6 +55,17 @@ final class Vacancies {
     return vacancy;
   }
 
+  /** Vacates every ledger of operator as after its silence. */
+  void deposeOperator(int operator) {
+    for (LedgerState ledger : state.ledgers) {
+      if (!ledger.isForming()
+          && ledger.getCurrentEpoch().operator() == operator
+          && !isDeposed(ledger)) {
+        vacateLedger(ledger, Vacancy.Cause.SILENCE);
+      }
+    }
+  }
+
   @Nullable Effect prepareReveal(Transaction.Reveal reveal) {
     EpochRecord epoch = state.requireEpoch(reveal.ledger(), reveal.epoch());
     VacancyState vacancy = state.requireLedger(reveal.ledger()).vacancy;

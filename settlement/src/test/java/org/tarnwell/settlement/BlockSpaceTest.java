@@ -165,6 +165,8 @@ class BlockSpaceTest {
     Transaction redemption = network.createRedeem(0, 1);
     assertThat(network.commitTransactions(redemption).transactions().subList(0, 2))
         .containsExactly(new Transaction.AddCertificate(certificates.getLast()), redemption);
+    network.submitValid(
+        new Transaction.Freeze(List.of(), network.endorseBase(FLOODING_LEDGER, headers.getLast())));
     network.createBlocks((int) (deadline - network.getHeight()));
 
     assertThat(network.sumStakeEvents(StakeEvent.Kind.RETURNED, 0)).isEqualTo(TestNetwork.STAKE);

@@ -62,7 +62,6 @@ class ChainPropertyTest {
     }
     appliedTypes.addAll(
         List.of(
-            Transaction.DeclareLost.class,
             Transaction.Order.class,
             Transaction.Claim.class,
             Transaction.Rotation.class,
@@ -150,7 +149,7 @@ class ChainPropertyTest {
             ledger, height, TestNetwork.IDLE_TOTALS, Hash.ZERO, current.pendingEpoch());
     long id = random.nextInt(1000);
     FraudVerdict verdict = new FraudVerdict(header.computeId());
-    return switch (random.nextInt(150) == 0 ? 16 + random.nextInt(2) : random.nextInt(16)) {
+    return switch (random.nextInt(100) == 0 ? 16 + random.nextInt(3) : random.nextInt(16)) {
       case 0 ->
           network.createAnchor(
               ledger, height, random.nextInt(3000), random.nextInt(3000), random.nextInt(3000));
@@ -164,7 +163,10 @@ class ChainPropertyTest {
                       report
                           .withProof(random.nextBoolean() ? network.lockHeader(header) : null)
                           .withRecovered(random.nextInt(10) == 0)
-                          .withVerdict(Verdict.values()[random.nextInt(3) / 2])));
+                          .withVerdict(Verdict.values()[random.nextInt(3) / 2])),
+              random.nextBoolean()
+                  ? null
+                  : network.endorseBase(ledger, random.nextBoolean() ? null : header));
       case 3, 4 -> new Transaction.AddCertificate(network.certifyHeader(header));
       case 5 ->
           network.createRequest(
@@ -203,6 +205,11 @@ class ChainPropertyTest {
         yield new Transaction.TopUp(topUp, network.getSigner(epoch.operator()).signRecord(topUp));
       }
       case 16 -> network.createEquivocation(ledger, epoch.epoch(), member, Attestation.Kind.VOTE);
+      case 17 ->
+          network.createDeclaration(
+              epoch.listMembers().subList(0, 1 + random.nextInt(3)),
+              random.nextInt(4) == 0,
+              random.nextBoolean());
       default -> network.createVerdict(verdict, epoch.operator(), member);
     };
   }

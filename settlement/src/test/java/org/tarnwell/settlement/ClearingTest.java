@@ -56,6 +56,7 @@ class ClearingTest {
     assertThat(network.getBalance(50)).isEqualTo(70);
     assertThat(network.chain.getPayout(0, withdrawal.proof().result().computeHash()).paid())
         .isTrue();
+    network.createBlocks(Bases.CERTIFICATE_BLOCKS);
     network.commitPresences(0);
 
     assertThat(network.getOutcome(0).base().height()).isEqualTo(4);
@@ -65,7 +66,7 @@ class ClearingTest {
   void refusesPayoutsBeyondTheBase() {
     List<Transaction> payouts =
         List.of(network.createWithdrawal(0, 1, 50, 70), network.createAnchor(0, 1, 70, 0, 1000));
-    network.commitTransactions(new Transaction.Freeze(network.createReports(0, 5, Verdict.FRAUD)));
+    network.commitTransactions(network.createFreeze(0, 5, Verdict.FRAUD));
 
     payouts.forEach(network::submitInvalid);
     assertThat(network.getLedger(0).vault().balance())

@@ -124,6 +124,9 @@ class CoalitionTest {
       if (ledger.pendingEpoch() != 0 && ledger.takeover() == null) {
         submitTransaction(network.createHandover(id));
       }
+      if (ledger.takeover() != null) {
+        submitTransaction(new Transaction.Freeze(List.of(), network.endorseBase(id, null)));
+      }
       Vacancy vacancy = ledger.vacancy();
       if (vacancy != null && vacancy.rankedAt() == 0) {
         epoch.listMembers().stream()

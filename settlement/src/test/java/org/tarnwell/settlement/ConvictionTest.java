@@ -132,14 +132,15 @@ class ConvictionTest {
     IntStream.range(6, 100)
         .forEach(ledger -> congested.submitValid(congested.createAnchor(ledger, 1, 100, 0, 1000)));
     Header first = congested.createHeader(0, 1);
-    Header second = congested.createHeader(0, 1, TestNetwork.IDLE_TOTALS, congested.networkId, 0);
     Block block =
         congested.commitTransactions(
-            new Transaction.Freeze(
+            congested.createFreeze(
                 congested.createReports(
                     0,
                     3,
-                    report -> report.withVotes(List.of(report.getMember() == 3 ? second : first)))),
+                    report ->
+                        report.withVotes(report.getMember() == 3 ? List.of() : List.of(first))),
+                first),
             congested.createEquivocation(0, 1, 0, Attestation.Kind.PROPOSE),
             congested.createEquivocation(0, 1, 4, Attestation.Kind.VOTE),
             congested.createEquivocation(0, 1, 5, Attestation.Kind.VOTE));

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Block;
@@ -53,13 +54,16 @@ class EpochTest {
     assertThat(network.getLedger(0).stake()).isEqualTo(TestNetwork.STAKE);
   }
 
-  @Test
-  void activatesOnAVotedHandoverAndKeepsTheVerdict() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void activatesOnAVotedHandoverAndKeepsTheVerdict(boolean isEndorsed) {
     renewEpoch();
     network.commitTransactions(
         new Transaction.Freeze(
             network.createReports(
-                0, 5, report -> report.withVotes(List.of(handover)).withVerdict(Verdict.FRAUD))));
+                0, 5, report -> report.withVotes(List.of(handover)).withVerdict(Verdict.FRAUD)),
+            isEndorsed ? network.endorseBase(0, handover) : null));
+    network.createBlocks(isEndorsed ? 0 : Bases.CERTIFICATE_BLOCKS);
     assertThat(network.getLedger(0).currentEpoch()).isEqualTo(2);
     assertThat(network.getCurrentEpoch(0).start()).isEqualTo(handover.computeId());
     assertThat(network.getVacancy(0).cause()).isEqualTo(Vacancy.Cause.FRAUD);

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,7 +49,10 @@ class Format1MigrationTest {
 
   static Chain restoreChain(TestNetwork network, Bytes snapshot) {
     return Chain.restoreChain(
-        snapshot.getArray(), network.chainSigner, new Verifier(network.scheme, network.networkId));
+            snapshot.getArray(),
+            network.chainSigner,
+            new Verifier(network.scheme, network.networkId))
+        .enableEndorsedRule();
   }
 
   /**
@@ -136,11 +138,14 @@ class Format1MigrationTest {
                       || transaction instanceof Transaction.Claim
                       || transaction instanceof Transaction.Rotation)
           .forEach(network::submitInvalid);
-      // The fixture's members send no more reports.
-      network.chain.configureLostOperators(
-          IntStream.range(0, network.chain.getSummary().operatorCount())
-              .boxed()
-              .collect(Collectors.toSet()));
+      for (LedgerRecord old : before) {
+        if (old.takeover() != null) {
+          network.submitValid(
+              new Transaction.Freeze(
+                  network.createReports(
+                      old.id(), network.listMembers(old.id()).size(), Verdict.BLAMELESS)));
+        }
+      }
       network.createBlocks(31);
 
       for (LedgerRecord old : before) {
@@ -148,7 +153,7 @@ class Format1MigrationTest {
         EpochRecord epoch = network.getEpoch(old.id(), old.currentEpoch());
         assertThat(network.getLedger(old.id()))
             .isEqualTo(network.chain.getReader().findLedger(old.id()));
-        if (takeover != null && takeover.reporters().size() >= epoch.getThresholds().majority()) {
+        if (takeover != null) {
           assertThat(epoch.state()).isEqualTo(EpochRecord.State.ENDED);
         }
         if (takeover != null && takeover.outcome() != null) {

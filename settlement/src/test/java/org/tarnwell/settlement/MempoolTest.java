@@ -118,7 +118,7 @@ class MempoolTest {
     Transaction freeze = network.createFreeze(0, 5, Verdict.BLAMELESS);
     network.commitTransactions(freeze, freeze, freeze);
     assertThat(network.commitTransactions(freeze).transactions()).isEmpty();
-    assertThat(network.scheme.getVerificationCount()).isEqualTo(5);
+    assertThat(network.scheme.getVerificationCount()).isEqualTo(5 + 3);
   }
 
   @Test

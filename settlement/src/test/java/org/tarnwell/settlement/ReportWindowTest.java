@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hash;
@@ -20,21 +21,61 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 
 class ReportWindowTest {
+  /** Longer than every timeout of the chain. */
+  private static final int WAIT_BLOCKS = 100;
+
+  /** Two dead members look the same as two slow ones behind two liars. */
   @ParameterizedTest
-  @CsvSource({
-    "3,3,0,0", "5,5,0,0", "7,7,0,0", "5,4,0,0", "7,6,0,0", "3,2,0,3", "7,5,0,3", "5,3,0,3",
-    "7,4,0,3", "5,5,1,0", "5,5,2,3", "5,4,1,3", "3,3,2,3"
-  })
-  void closesAgreeingReportsAfterTheirWindow(
-      int quorumSize, int reportCount, int recoveredCount, int expectedBlocks) {
+  @CsvSource({"3,2,0", "5,3,0", "5,4,0", "7,4,0", "7,6,0", "3,3,1", "5,5,1", "5,4,4", "7,7,3"})
+  void closesOnNoTimeoutWhileAnIntactReportIsMissing(
+      int quorumSize, int reportCount, int recoveredCount) {
     TestNetwork network = TestNetwork.createNetwork(quorumSize);
-    network.submitValid(
+    network.commitTransactions(
         new Transaction.Freeze(
             network.createReports(
                 0,
                 reportCount,
                 report -> report.withRecovered(report.getMember() <= recoveredCount))));
-    assertThat(network.countBlocksUntilClose(0)).isEqualTo(1 + expectedBlocks);
+    network.createBlocks(WAIT_BLOCKS);
+    assertThat(network.getLedger(0).takeover()).isNotNull();
+
+    Header locked = network.createHeader(0, 1);
+    network.commitTransactions(
+        new Transaction.Freeze(
+            network.createReports(
+                0, quorumSize, report -> report.withProof(network.lockHeader(locked)))));
+    network.createBlocks(Bases.CERTIFICATE_BLOCKS);
+    network.commitPresences(0);
+    assertThat(network.getOutcome(0).base()).isEqualTo(locked.computeId());
+  }
+
+  @Test
+  void waitsForTheReportsOfConvictedMembers() {
+    TestNetwork network = TestNetwork.createNetwork(5);
+    network.commitTransactions(
+        network.createEquivocation(0, 1, 4, Attestation.Kind.VOTE),
+        network.createEquivocation(0, 1, 5, Attestation.Kind.VOTE),
+        new Transaction.Freeze(network.createReports(0, 3, Verdict.BLAMELESS)));
+    network.createBlocks(WAIT_BLOCKS);
+    assertThat(network.getLedger(0).takeover()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 7})
+  void closesWithoutEndorsementsThreeBlocksAfterTheLastIntactReport(int quorumSize) {
+    TestNetwork network = TestNetwork.createNetwork(quorumSize);
+    List<Header> votes = List.of(network.createHeader(0, 1));
+    network.commitTransactions(
+        new Transaction.Freeze(
+            network.createReports(
+                0,
+                quorumSize,
+                report -> report.withVotes(report.getMember() == 1 ? votes : List.of()))));
+
+    assertThat(network.countBlocksUntilClose(0)).isEqualTo(3);
+    assertThat(network.getOutcome(0).baseSource())
+        .isEqualTo(TakeoverOutcome.BaseSource.ALL_REPORTS);
+    assertThat(network.getOutcome(0).base().height()).isZero();
   }
 
   @Test
@@ -43,34 +84,16 @@ class ReportWindowTest {
     Header saved = network.createHeader(0, 1);
     network.commitTransactions(
         new Transaction.Freeze(
-            List.of(
-                network.beginReport(0, 1).withVotes(List.of(saved)).signReport(),
-                network.beginReport(0, 2).signReport())));
-    network.createBlocks(29);
-    assertThat(network.getLedger(0).removals()).isEmpty();
-    network.commitTransactions(new Transaction.AddCertificate(network.certifyHeader(saved)));
-    assertThat(network.getLedger(0).removals()).hasSizeGreaterThanOrEqualTo(2);
-    assertThat(network.commitPresences(0).outcomes()).hasSize(1);
-    assertThat(network.getOutcome(0).base()).isEqualTo(saved.computeId());
-  }
+            network.createReports(
+                0,
+                3,
+                report -> report.withVotes(report.getMember() == 1 ? List.of(saved) : List.of()))));
+    network.createBlocks(Bases.CERTIFICATE_BLOCKS - 1);
 
-  @ParameterizedTest
-  @CsvSource({"false,30", "true,6"})
-  void keepsADisputedWindowOpenUntilDisputeBlocksPassOrAReportDecidesIt(
-      boolean hasLastReport, int expectedBlocks) {
-    TestNetwork network = TestNetwork.createNetwork(5);
-    List<Header> votes = List.of(network.createHeader(0, 1));
-    List<SignedReport> reports =
-        network.createReports(
-            0, 5, report -> report.withVotes(report.getMember() == 1 ? votes : List.of()));
-    long frozenAt =
-        network.commitTransactions(new Transaction.Freeze(reports.subList(0, 4))).height();
-    network.createBlocks(5);
-    if (hasLastReport) {
-      network.submitValid(new Transaction.Freeze(reports.subList(4, 5)));
-    }
-    network.countBlocksUntilClose(0);
-    assertThat(network.getOutcome(0).closedAt()).isEqualTo(frozenAt + expectedBlocks);
+    network.commitTransactions(new Transaction.AddCertificate(network.certifyHeader(saved)));
+    assertThat(network.getOperator(2).convicted()).isTrue();
+    network.commitPresences(0);
+    assertThat(network.getOutcome(0).base()).isEqualTo(saved.computeId());
   }
 
   @Test
@@ -94,6 +117,7 @@ class ReportWindowTest {
                     .signReport(),
                 network.beginReport(0, 4).signReport(),
                 network.beginReport(0, 5).signReport())));
+    network.countBlocksUntilClose(0);
     assertThat(network.getOutcome(0).base()).isEqualTo(headers.get(2).computeId());
   }
 
@@ -104,34 +128,36 @@ class ReportWindowTest {
     network.commitTransactions(anchor);
     network.commitTransactions(
         new Transaction.Freeze(network.createReports(0, 5, Verdict.BLAMELESS)));
+    network.createBlocks(Bases.CERTIFICATE_BLOCKS);
     network.commitPresences(0);
 
     assertThat(network.getOutcome(0).base()).isEqualTo(anchor.certificate().header().computeId());
   }
 
   @Test
-  void staysOpenWhileATimelyReportIsQueued() {
-    TestNetwork network = new TestNetwork(12, 5, 1, 1);
+  void staysOpenWhileATimelyCertificateIsQueued() {
+    TestNetwork network = new TestNetwork(40, 5, 1, 1);
+    Header saved = network.createHeader(0, 1);
     network.commitTransactions(
-        new Transaction.Freeze(network.createReports(0, 3, Verdict.BLAMELESS)));
-    network.createBlocks(2);
-    Header locked = network.createHeader(0, 1);
-    network.submitValid(
         new Transaction.Freeze(
-            List.of(network.beginReport(0, 5).withProof(network.lockHeader(locked)).signReport())));
+            network.createReports(
+                0,
+                5,
+                report -> report.withVotes(report.getMember() <= 2 ? List.of(saved) : List.of()))));
+    network.createBlocks(2);
+    network.submitValid(new Transaction.AddCertificate(network.certifyHeader(saved)));
     for (int ledger = 6; ledger <= 8; ledger++) {
       network.submitValid(network.createEquivocation(ledger, 1, ledger, Attestation.Kind.PROPOSE));
     }
+
     assertThat(network.countBlocksUntilClose(0)).isEqualTo(4);
-    assertThat(network.getOutcome(0).base()).isEqualTo(locked.computeId());
+    assertThat(network.getOutcome(0).base()).isEqualTo(saved.computeId());
   }
 
   @Test
   void defersDeadlinesForOneBlockAfterARestart() {
     TestNetwork network = TestNetwork.createNetwork(5);
-    network.commitTransactions(
-        new Transaction.Freeze(network.createReports(0, 3, Verdict.BLAMELESS)));
-    network.createBlocks(2);
+    network.commitTransactions(network.createFreeze(0, 3, Verdict.BLAMELESS));
     network.chain = network.restoreChain();
     assertThat(network.countBlocksUntilClose(0)).isEqualTo(2);
   }
@@ -153,7 +179,7 @@ class ReportWindowTest {
     TestNetwork network = TestNetwork.createNetwork(5);
     List<SignedReport> reports = new ArrayList<>(network.createReports(0, 4, Verdict.FRAUD));
     reports.add(network.beginReport(0, 5).withSecret(Hash.ZERO).signReport());
-    network.commitTransactions(new Transaction.Freeze(reports));
+    network.commitTransactions(network.createFreeze(reports, null));
     assertThat(network.getVacancy(0).ranking()).containsExactlyInAnyOrder(1, 2, 3, 4);
   }
 

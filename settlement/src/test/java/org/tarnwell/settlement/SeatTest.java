@@ -75,12 +75,15 @@ class SeatTest {
         .isEmpty();
   }
 
+  /**
+   * While enough members to commit are present, the stall is contested and the full wait applies.
+   */
   @ParameterizedTest
-  @CsvSource({"5,3", "7,5", "7,4", "3,2"})
-  void resumesWithTheDeadMembersReplacedThreeBlocksAfterTheFreeze(int quorumSize, int liveCount) {
+  @CsvSource({"5,3,1", "7,5,1", "7,4,1", "3,2,1", "5,4,3", "7,6,3"})
+  void resumesWithTheDeadMembersReplaced(int quorumSize, int liveCount, int expectedBlocks) {
     TestNetwork stalled = new TestNetwork(40, quorumSize, 50, 1);
     stalled.commitTransactions(stalled.createFreeze(0, liveCount, Verdict.BLAMELESS));
-    assertThat(stalled.countBlocksUntilClose(0)).isEqualTo(3);
+    assertThat(stalled.countBlocksUntilClose(0)).isEqualTo(expectedBlocks);
     assertThat(stalled.listMembers(0))
         .hasSize(quorumSize)
         .filteredOn(member -> member <= quorumSize)
@@ -90,11 +93,40 @@ class SeatTest {
   @Test
   void keepsTheSeatOfAMemberThatAFreezeLeftOut() {
     network.commitTransactions(network.createFreeze(0, 4, Verdict.BLAMELESS));
-    assertThat(network.getLedger(0).currentEpoch()).isEqualTo(2);
     network.createBlocks(2);
     network.commitTransactions(network.createPresence(5));
+    assertThat(network.getLedger(0).currentEpoch()).isEqualTo(2);
     network.createBlocks(5);
     assertThat(network.listSeats(0)).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void resumesAtOnceIfFraudExplainsAFreezeThatOneMemberMisses() {
+    network.commitTransactions(network.createFreeze(0, 4, Verdict.FRAUD));
+    assertThat(network.getLedger(0).currentEpoch()).isEqualTo(2);
+    network.createBlocks(2);
+    assertThat(network.listSeats(0)).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  /** Member 5 is restarting, and member 4 withholds its report in order to shorten 5's wait. */
+  @Test
+  void givesARestartingMemberThreeBlocksUnlessTheWithholderGivesUpItsSeat() {
+    network.commitTransactions(network.createFreeze(0, 3, Verdict.BLAMELESS));
+    network.commitTransactions(network.createPresence(4));
+    network.createBlock();
+    network.commitTransactions(network.createPresence(5));
+    assertThat(network.getLedger(0).currentEpoch()).isEqualTo(2);
+    assertThat(network.listSeats(0)).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void shortensNoEarlierRemovalInTheBlockThatLeavesOutARunningMember() {
+    network.commitTransactions(network.createAccuse(0, 5, Accusation.Kind.ABSENCE));
+    network.commitTransactions(network.createFreeze(0, 3, Verdict.BLAMELESS));
+    network.commitTransactions(network.createPresence(4));
+    network.commitTransactions(network.createPresence(5));
+    assertThat(network.listSeats(0)).containsExactly(1, 2, 3, 4, 5);
+    assertThat(network.getLedger(0).takeover()).isNull();
   }
 
   @Test
@@ -113,9 +145,10 @@ class SeatTest {
     int redrawnAtStall = 0;
     for (int stall = 1; stall <= 3 && redrawnAtStall == 0; stall++) {
       network.commitTransactions(
-          new Transaction.Freeze(
+          network.createFreeze(
               network.createReports(
-                  0, 5, report -> report.withRecovered(isRecovered && report.getMember() == 1))));
+                  0, 5, report -> report.withRecovered(isRecovered && report.getMember() == 1)),
+              null));
       if (!network.getLedger(0).removals().isEmpty()) {
         network.commitPresences(0);
       }
@@ -137,7 +170,7 @@ class SeatTest {
                 0, 4, report -> report.withVotes(report.getMember() == 1 ? votes : List.of()))));
     network.createBlocks(29);
     assertThat(listChallengedMembers(network)).isEmpty();
-    network.createBlock();
+    network.commitTransactions(new Transaction.Freeze(List.of(), network.endorseBase(0, null)));
     assertThat(listChallengedMembers(network)).hasSizeGreaterThanOrEqualTo(3);
     assertThat(network.commitPresences(0).outcomes()).hasSize(1);
     assertThat(network.listMembers(0)).filteredOn(member -> member <= 5).hasSizeLessThan(3);
@@ -270,8 +303,8 @@ class SeatTest {
     small.commitTransactions(small.createRequest(2, 2, EpochRequest.Kind.RESIGN));
     small.reassignLedger(2);
     List<SignedReport> reports = small.createReports(0, 3, Verdict.BLAMELESS);
-    small.commitTransactions(new Transaction.Freeze(reports.subList(1, 3)));
-    small.createBlocks(Removals.WAIT_BLOCKS);
+    small.commitTransactions(small.createFreeze(reports.subList(1, 3), null));
+    small.createBlock();
     List<Integer> down = listChallengedMembers(small);
     assertThat(down).hasSize(2).doesNotContain(1, 2, 3);
 
@@ -304,13 +337,14 @@ class SeatTest {
     ChainState state =
         ChainState.restoreState(
             Encoding.decodeValue(ChainState.Snapshot.class, network.chain.createSnapshot()));
+    state.blockVersion = 3;
     state.replayedOutcomeLedgers = List.of(0);
     TransactionExecutor executor =
         new TransactionExecutor(
             state,
             network.chainSigner,
             new Verifier(new HashSignatureScheme(), network.chainSigner.getNetworkId()));
-    Transaction freeze = network.createFreeze(0, 5, Verdict.BLAMELESS);
+    Transaction freeze = new Transaction.Freeze(network.createReports(0, 5, Verdict.BLAMELESS));
     Objects.requireNonNull(executor.prepareEffect(freeze)).action().run();
     Block block = executor.finishBlock(0, List.of(freeze), List.of(), null);
 

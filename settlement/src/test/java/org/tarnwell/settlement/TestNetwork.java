@@ -10,14 +10,18 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.EndorsedBase;
+import org.tarnwell.protocol.chain.Endorsement;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.LossDeclaration;
 import org.tarnwell.protocol.chain.MemberPresence;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.OrderRequest;
@@ -106,7 +110,9 @@ final class TestNetwork {
     genesis =
         new Genesis(
             Genesis.VERSION, networkId, 1000, blockCapacity, STAKE, operators, accounts, ledgers);
-    chain = Chain.createChain(genesis, chainSigner, new Verifier(scheme, networkId));
+    chain =
+        Chain.createChain(genesis, chainSigner, new Verifier(scheme, networkId))
+            .enableEndorsedRule();
     createBlock();
   }
 
@@ -125,7 +131,8 @@ final class TestNetwork {
 
   Chain restoreChain() {
     return Chain.restoreChain(
-        chain.createSnapshot(), chainSigner, new Verifier(new HashSignatureScheme(), networkId));
+            chain.createSnapshot(), chainSigner, new Verifier(new HashSignatureScheme(), networkId))
+        .enableEndorsedRule();
   }
 
   Block createBlock() {
@@ -334,8 +341,27 @@ final class TestNetwork {
         .toList();
   }
 
+  /** Returns reports and a majority's endorsement of the epoch's start. */
   Transaction.Freeze createFreeze(int ledger, int reportCount, Verdict verdict) {
-    return new Transaction.Freeze(createReports(ledger, reportCount, verdict));
+    return createFreeze(createReports(ledger, reportCount, verdict), null);
+  }
+
+  /** Returns reports and a majority's endorsement of base, which is null for the epoch's start. */
+  Transaction.Freeze createFreeze(List<SignedReport> reports, @Nullable Header base) {
+    return new Transaction.Freeze(reports, endorseBase(reports.getFirst().report().ledger(), base));
+  }
+
+  EndorsedBase endorseBase(int ledger, @Nullable Header base) {
+    EpochRecord epoch = getCurrentEpoch(ledger);
+    Endorsement endorsement = Endorsement.createEndorsement(epoch, base);
+    return new EndorsedBase(
+        endorsement, signByMembers(epoch, epoch.getThresholds().majority(), endorsement));
+  }
+
+  Transaction.DeclareLost createDeclaration(
+      List<Integer> operators, boolean isWithheld, boolean isForced) {
+    LossDeclaration declaration = new LossDeclaration(operators, isWithheld, isForced, getHeight());
+    return new Transaction.DeclareLost(declaration, chainSigner.signRecord(declaration));
   }
 
   SignedAccusation createAccusation(

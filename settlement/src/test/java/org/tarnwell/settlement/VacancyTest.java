@@ -212,13 +212,14 @@ class VacancyTest {
     for (int index = 0; index < 4; index++) {
       int lastAccuser = network.listMembers(0).get(1);
       network.commitTransactions(
-          new Transaction.Freeze(
+          network.createFreeze(
               network.createReports(
                   0,
                   5,
                   report ->
                       report.withVerdict(
-                          report.getMember() <= lastAccuser ? Verdict.FRAUD : Verdict.BLAMELESS))));
+                          report.getMember() <= lastAccuser ? Verdict.FRAUD : Verdict.BLAMELESS)),
+              null));
     }
     assertThat(network.getCurrentEpoch(0).epoch()).isEqualTo(5);
     assertThat(network.getCurrentEpoch(0).operator()).isZero();

@@ -1,0 +1,165 @@
+package org.tarnwell.settlement;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LossDeclaration;
+import org.tarnwell.protocol.chain.LostMembers;
+import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.update.Thresholds;
+
+/** Applies the administrator's declarations that operators are lost, which end a freeze's wait. */
+final class Declarations {
+  /** How long after it was signed a declaration can apply. */
+  static final int EXPIRY_BLOCKS = 10;
+
+  private final ChainState state;
+  private final SignatureCache signatures;
+  private final Epochs epochs;
+  private final Vacancies vacancies;
+  private final Convictions convictions;
+
+  Declarations(
+      ChainState state,
+      SignatureCache signatures,
+      Epochs epochs,
+      Vacancies vacancies,
+      Convictions convictions) {
+    this.state = state;
+    this.signatures = signatures;
+    this.epochs = epochs;
+    this.vacancies = vacancies;
+    this.convictions = convictions;
+  }
+
+  @Nullable Effect prepareDeclaration(Transaction.DeclareLost transaction) {
+    if (!state.requiresEndorsements()) {
+      throw new RefusedException(
+          ProblemCode.UNAVAILABLE, "the chain's freeze rule takes no declarations");
+    }
+    LossDeclaration declaration = transaction.declaration();
+    signatures.requireValid(state.parameters.chainKey(), declaration, transaction.signature());
+    List<Integer> operators = declaration.operators();
+    if (operators.isEmpty() || !operators.equals(operators.stream().sorted().distinct().toList())) {
+      throw new RefusedException("expected ascending operator ids: operators=" + operators);
+    }
+    operators.forEach(state::requireOperator);
+    long height = state.getHeight();
+    if (declaration.chainHeight() > height || declaration.chainHeight() < height - EXPIRY_BLOCKS) {
+      throw new RefusedException(
+          "chainHeight=%d must be from %d to %d"
+              .formatted(declaration.chainHeight(), height - EXPIRY_BLOCKS, height));
+    }
+    List<Integer> affected =
+        operators.stream()
+            .filter(
+                id ->
+                    !state.lostOperators.contains(id)
+                        || (declaration.withheld() && !state.isConvicted(id)))
+            .toList();
+    if (affected.isEmpty()) {
+      return null;
+    }
+    if (!declaration.withheld()) {
+      affected.forEach(id -> requireNoPresenceAfter(id, declaration.chainHeight()));
+    }
+    if (!declaration.forced()) {
+      requireEnoughSurvivors(affected);
+    }
+    return Effect.createEffect(
+        Priority.EVIDENCE,
+        0,
+        () -> affected.forEach(id -> declareLost(id, declaration.withheld())));
+  }
+
+  /** Anyone can resubmit a declaration, which must not hit an operator that has returned. */
+  private void requireNoPresenceAfter(int operator, long signedAt) {
+    long presentAt = state.presences.getOrDefault(operator, 0L);
+    if (presentAt > signedAt) {
+      throw new RefusedException(
+          "operator=%d proved its presence at height=%d, after the declaration's chainHeight=%d"
+              .formatted(operator, presentAt, signedAt));
+    }
+  }
+
+  /**
+   * Refuses to leave an epoch so few members that a commit can lack them all. A pending epoch
+   * counts, because it commits before its handover reaches the chain.
+   */
+  private void requireEnoughSurvivors(List<Integer> operators) {
+    List<String> risks = new ArrayList<>();
+    for (LedgerState ledger : state.ledgers) {
+      for (EpochRecord epoch : ledger.listOpenEpochs()) {
+        Thresholds thresholds = epoch.getThresholds();
+        int requiredCount = thresholds.memberCount() - thresholds.voteThreshold() + 1;
+        boolean isCurrent = epoch.epoch() == ledger.currentEpoch;
+        List<Integer> survivors =
+            epoch.listMembers().stream()
+                .filter(
+                    member ->
+                        (isCurrent && ledger.hasIntactReport(member))
+                            || !(operators.contains(member)
+                                || state.lostOperators.contains(member)
+                                || (isCurrent && ledger.lostMembers.contains(member))))
+                .toList();
+        if (!ledger.isForming()
+            && !Collections.disjoint(epoch.listMembers(), operators)
+            && survivors.size() < requiredCount) {
+          risks.add(
+              "ledger=%d epoch=%d would keep members=%s and needs %d"
+                  .formatted(ledger.id, epoch.epoch(), survivors, requiredCount));
+        }
+      }
+    }
+    if (!risks.isEmpty()) {
+      throw new RefusedException(
+          ProblemCode.CONFLICT,
+          "the declaration can lose completed payments: " + String.join("; ", risks));
+    }
+  }
+
+  private void declareLost(int id, boolean isWithholder) {
+    state.lostOperators.add(id);
+    state.absences.put(id, state.getNextHeight());
+    OperatorRecord operator = state.operators.get(id);
+    state.putOperator(operator.withStanding(operator.convicted(), true));
+    if (isWithholder) {
+      convictions.convictOperator(id);
+    }
+    vacancies.deposeOperator(id);
+    for (LedgerState ledger : state.ledgers) {
+      ledger.removals.remove(id);
+      Seats.vacateSeat(ledger, id);
+      // At once, because a presence in this block would end the declaration.
+      recordLostMembers(ledger);
+    }
+  }
+
+  /**
+   * Freezes the current epoch if too few members remain to do so, and records a frozen epoch's lost
+   * members. They stay lost in it: a node that lost only its disk proves its presence at once.
+   */
+  void recordLostMembers(LedgerState ledger) {
+    EpochRecord epoch = ledger.getCurrentEpoch();
+    List<Integer> lost =
+        epoch.listMembers().stream()
+            .filter(
+                member ->
+                    state.lostOperators.contains(member) || ledger.lostMembers.contains(member))
+            .toList();
+    if (epoch.state() == EpochRecord.State.ACTIVE
+        && epoch.members().size() - lost.size() < epoch.getThresholds().majority()) {
+      epochs.freezeEpoch(ledger);
+    }
+    if (ledger.isFrozen() && !lost.equals(ledger.lostMembers)) {
+      ledger.lostMembers = lost;
+      state.blockLostMembers.removeIf(
+          earlier -> earlier.ledger() == ledger.id && earlier.epoch() == epoch.epoch());
+      state.blockLostMembers.add(new LostMembers(ledger.id, epoch.epoch(), lost));
+    }
+  }
+}

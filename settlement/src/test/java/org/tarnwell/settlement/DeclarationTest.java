@@ -1,0 +1,208 @@
+package org.tarnwell.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.LostMembers;
+import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.chain.StakeEvent;
+import org.tarnwell.protocol.chain.TakeoverOutcome.BaseSource;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.UpdateId;
+
+class DeclarationTest {
+  private final TestNetwork network = new TestNetwork(40, 5, 50, 1);
+  private final Header first = network.createHeader(0, 1);
+
+  private Block declareLost(Integer... operators) {
+    return network.commitTransactions(network.createDeclaration(List.of(operators), false, false));
+  }
+
+  private void commitReports(SignedReport... reports) {
+    network.commitTransactions(new Transaction.Freeze(List.of(reports)));
+  }
+
+  private SignedReport createReport(int member, Header... votes) {
+    return network.beginReport(0, member).withVotes(List.of(votes)).signReport();
+  }
+
+  private void runUntilResumed() {
+    for (int count = 0; network.getLedger(0).takeover() != null; count++) {
+      assertThat(count).isLessThan(10);
+      network.commitPresences(0);
+    }
+  }
+
+  @Test
+  void freezesAnEpochWithoutAMajorityAndWaitsForEverySurvivor() {
+    assertThat(declareLost(1, 2).lostMembers()).isEmpty();
+    assertThat(network.getLedger(0).takeover()).isNull();
+    assertThat(declareLost(3).lostMembers()).contains(new LostMembers(0, 1, List.of(1, 2, 3)));
+    assertThat(network.getCurrentEpoch(0).state()).isEqualTo(EpochRecord.State.FROZEN);
+
+    commitReports(createReport(4));
+    network.createBlocks(20);
+    assertThat(network.getLedger(0).takeover()).isNotNull();
+    commitReports(network.beginReport(0, 5).withProof(network.lockHeader(first)).signReport());
+    runUntilResumed();
+
+    assertThat(network.getOutcome(0).base()).isEqualTo(first.computeId());
+    assertThat(network.getOutcome(0).baseSource()).isEqualTo(BaseSource.DECLARATION);
+    assertThat(network.listMembers(0)).hasSize(5).contains(4, 5).doesNotContain(1, 2, 3);
+  }
+
+  @Test
+  void extendsTheProofByWhatEverySurvivorLists() {
+    declareLost(1, 2, 3);
+    commitReports(createReport(4, first), createReport(5, first, network.createHeader(0, 2)));
+    runUntilResumed();
+
+    assertThat(network.getOutcome(0).base()).isEqualTo(first.computeId());
+  }
+
+  @Test
+  void letsNoTwoLiarsOfThreeSurvivorsForgeTheBase() {
+    declareLost(1, 2);
+    commitReports(createReport(3), createReport(4, first), createReport(5, first));
+    runUntilResumed();
+
+    assertThat(network.getOutcome(0).base()).isEqualTo(UpdateId.createOrigin(0));
+  }
+
+  @Test
+  void takesCertificatesForThreeBlocks() {
+    declareLost(1, 2, 3);
+    commitReports(createReport(4), createReport(5));
+    network.createBlocks(Bases.CERTIFICATE_BLOCKS - 1);
+    network.commitTransactions(new Transaction.AddCertificate(network.certifyHeader(first)));
+    runUntilResumed();
+
+    assertThat(network.getOutcome(0).base()).isEqualTo(first.computeId());
+  }
+
+  @Test
+  void prefersAnEndorsedBase() {
+    declareLost(1, 2);
+    commitReports(createReport(3, first), createReport(4), createReport(5));
+    network.commitTransactions(new Transaction.Freeze(List.of(), network.endorseBase(0, first)));
+
+    assertThat(network.getOutcome(0).base()).isEqualTo(first.computeId());
+  }
+
+  @Test
+  void keepsMembersWithoutADiskLostInTheFrozenEpochOnly() {
+    network.commitTransactions(
+        new Transaction.Freeze(
+            network.createReports(
+                0,
+                5,
+                report ->
+                    report.getMember() <= 3
+                        ? report.withRecovered(true)
+                        : report.withVotes(List.of(first)))));
+    declareLost(1, 2, 3);
+    network.commitTransactions(
+        network.createPresence(1), network.createPresence(2), network.createPresence(3));
+    runUntilResumed();
+    assertThat(network.getOutcome(0).base()).isEqualTo(first.computeId());
+
+    // Ledger 37 has the members 38, 39, 0, 1 and 2.
+    network.commitTransactions(
+        new Transaction.Freeze(
+            network.createReports(37, 5, Verdict.BLAMELESS).stream()
+                .filter(signed -> !Set.of(1, 2).contains(signed.report().member()))
+                .toList()));
+    network.createBlocks(20);
+    assertThat(network.getLedger(37).takeover()).isNotNull();
+  }
+
+  @Test
+  void freezesAPendingEpochOfLostMembersWhenItsHandoverArrives() {
+    network.commitTransactions(network.createRequest(0, 4, EpochRequest.Kind.RENEW));
+    Transaction handover = network.createHandover(0);
+    declareLost(1, 2, 3);
+
+    assertThat(network.commitTransactions(handover).lostMembers())
+        .containsExactly(new LostMembers(0, 2, List.of(1, 2, 3)));
+    assertThat(network.getEpoch(0, 2).state()).isEqualTo(EpochRecord.State.FROZEN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,2", "5,3", "7,5"})
+  void needsForceIfACommitCanLackEverySurvivor(int quorumSize, int maxLostCount) {
+    TestNetwork sized = new TestNetwork(40, quorumSize, 50, 1);
+    sized.commitTransactions(
+        sized.createDeclaration(
+            IntStream.rangeClosed(1, maxLostCount).boxed().toList(), false, false));
+    List<Integer> next = List.of(maxLostCount + 1);
+
+    assertThat(sized.chain.submitTransaction(sized.createDeclaration(next, false, false)))
+        .matches(problem -> problem.code() == ProblemCode.CONFLICT)
+        .matches(problem -> problem.detail().contains("can lose completed payments: ledger=0 "));
+    assertThat(sized.commitTransactions(sized.createDeclaration(next, false, true)).transactions())
+        .hasSize(1);
+  }
+
+  @Test
+  void resumesAtTheLastAnchorWithoutAnySurvivor() {
+    Transaction.Anchor anchor = network.createAnchor(0, 9, 10, 0, 1000);
+    network.commitTransactions(anchor);
+    network.commitTransactions(network.createDeclaration(List.of(1, 2, 3, 4, 5), false, true));
+    runUntilResumed();
+
+    assertThat(network.getOutcome(0).base()).isEqualTo(anchor.certificate().header().computeId());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false,FORFEITED", "false,true,RETURNED", "true,true,FORFEITED"})
+  void seizesAStakeThatOnlyAnOperatorThatWithheldNothingRedeems(
+      boolean isWithheld, boolean redeems, StakeEvent.Kind expectedKind) {
+    network.commitTransactions(network.createDeclaration(List.of(1), isWithheld, false));
+    assertThat(network.sumStakeEvents(StakeEvent.Kind.SEIZED, 1)).isEqualTo(TestNetwork.STAKE);
+    if (redeems) {
+      network.chain.submitTransaction(network.createRedeem(1, 1));
+    }
+    network.reassignLedger(1);
+    network.createBlocks(Stakes.HOLD_BLOCKS);
+
+    assertThat(network.sumStakeEvents(expectedKind, 1)).isEqualTo(TestNetwork.STAKE);
+  }
+
+  @Test
+  void appliesNoResubmittedDeclarationToAnOperatorThatReturned() {
+    Transaction declaration = network.createDeclaration(List.of(1), false, false);
+    network.commitTransactions(declaration);
+    assertThat(network.commitTransactions(declaration).transactions()).isEmpty();
+    network.commitTransactions(network.createPresence(1));
+
+    network.submitInvalid(declaration);
+    assertThat(network.getOperator(1).absent()).isFalse();
+  }
+
+  @Test
+  void refusesInvalidDeclarations() {
+    Transaction.DeclareLost valid = network.createDeclaration(List.of(1), false, false);
+    assertThat(
+            network.submitInvalid(
+                new Transaction.DeclareLost(
+                    valid.declaration(), network.getSigner(2).signRecord(valid.declaration()))))
+        .isEqualTo(ProblemCode.BAD_SIGNATURE);
+    for (List<Integer> operators :
+        List.of(List.<Integer>of(), List.of(2, 1), List.of(1, 1), List.of(-1), List.of(40))) {
+      network.submitInvalid(network.createDeclaration(operators, false, true));
+    }
+    network.createBlocks(Declarations.EXPIRY_BLOCKS + 1);
+    network.submitInvalid(valid);
+  }
+}
