@@ -158,7 +158,7 @@ final class TakeoverFinder {
 
   private static @Nullable Integer findLedger(Transaction transaction) {
     return switch (transaction) {
-      case Transaction.Freeze freeze -> freeze.reports().getFirst().report().ledger();
+      case Transaction.Freeze freeze -> freeze.getLedger();
       case Transaction.Claim claim -> claim.configuration().configuration().ledger();
       case Transaction.AddCertificate addition -> addition.certificate().header().ledger();
       case Transaction.Accuse accuse -> accuse.accusations().getFirst().accusation().ledger();

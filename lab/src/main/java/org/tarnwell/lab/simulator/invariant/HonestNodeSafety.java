@@ -13,7 +13,6 @@ import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
-import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
@@ -180,8 +179,7 @@ public final class HonestNodeSafety implements SimulationObserver {
   private int requireCapturedFreeze(Block block, int convicted) {
     for (Transaction transaction : block.transactions()) {
       if (transaction instanceof Transaction.Freeze freeze && model.isExposed(convicted)) {
-        Report report = freeze.reports().getFirst().report();
-        EpochRecord epoch = world.getChain().getEpoch(report.ledger(), report.epoch());
+        EpochRecord epoch = world.getChain().getEpoch(freeze.getLedger(), freeze.getEpoch());
         if (model.isCaptured(epoch.ledger()) && epoch.listParticipants().contains(convicted)) {
           return epoch.ledger();
         }
