@@ -30,8 +30,8 @@ import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.update.UpdateId;
 
 /**
- * No honest member that can sync and reach the chain loses its seat, except in a redraw of the
- * whole quorum. Each other removal would be a free draw, and so a step towards a Byzantine
+ * No honest member that can write, sync and reach the chain loses its seat, except in a redraw of
+ * the whole quorum. Each other removal would be a free draw, and so a step towards a Byzantine
  * majority.
  */
 public final class SeatRetention implements SimulationObserver {
@@ -86,7 +86,10 @@ public final class SeatRetention implements SimulationObserver {
   @Override
   public void onBlock(Block block) {
     for (SimulatedNode node : world.getNodes()) {
-      if (block.height() > 1 && (!node.canReachChain() || node.isDiskStalled())) {
+      if (block.height() > 1
+          && (!node.canReachChain()
+              || node.isDiskStalled()
+              || node.getDisk().getDiskLevel().pausesSeats())) {
         cutOffHeights[node.getId()] = block.height();
       }
     }
