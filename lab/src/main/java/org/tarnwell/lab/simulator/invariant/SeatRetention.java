@@ -160,10 +160,8 @@ public final class SeatRetention implements SimulationObserver {
       case Transaction.Anchor anchor -> findEpoch(anchor.certificate().header().computeId());
       case Transaction.Withdrawal withdrawal ->
           findEpoch(withdrawal.proof().header().certificate().header().computeId());
-      case Transaction.Freeze freeze -> {
-        Report report = freeze.reports().getFirst().report();
-        yield world.getChain().findEpoch(report.ledger(), report.epoch());
-      }
+      case Transaction.Freeze freeze ->
+          world.getChain().findEpoch(freeze.getLedger(), freeze.getEpoch());
       default -> null;
     };
   }
