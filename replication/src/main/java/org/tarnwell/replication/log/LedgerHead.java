@@ -32,6 +32,7 @@ import org.tarnwell.protocol.wallet.WalletState;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.DamagedUpdates;
+import org.tarnwell.replication.storage.DroppedUpdates;
 import org.tarnwell.replication.storage.HistoryIndex;
 import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.Location;
@@ -53,6 +54,7 @@ public final class LedgerHead implements LogView {
   private final LedgerLog log;
   private final DamagedUpdates damagedUpdates;
   private final SnapshotStore snapshots;
+  private final DroppedUpdates droppedUpdates;
 
   /** The uncertified executions and the newest certified one. */
   private final NavigableMap<Long, Execution> recent = new TreeMap<>();
@@ -76,6 +78,7 @@ public final class LedgerHead implements LogView {
     this.log = new LedgerLog(context.store(), ledgerId, createIndexSeed(context));
     this.damagedUpdates = log.getDamagedUpdates();
     this.snapshots = new SnapshotStore(context.store(), ledgerId);
+    this.droppedUpdates = new DroppedUpdates(context.store(), ledgerId);
     this.lastCommitMicros = context.getTimeMicros();
   }
 
@@ -214,6 +217,9 @@ public final class LedgerHead implements LogView {
 
   /** Removes the updates above height. The caller must {@link #loadState} afterwards. */
   public void truncateLog(long height) {
+    for (long dropped = Math.max(height, getFinalHeight()) + 1; dropped <= getHeight(); dropped++) {
+      droppedUpdates.addUpdate(getStoredUpdate(dropped));
+    }
     SnapshotManifest manifest = snapshots.findManifest();
     if (manifest != null && manifest.header().height() > height) {
       snapshots.deleteSnapshot();
@@ -245,6 +251,10 @@ public final class LedgerHead implements LogView {
 
   public LedgerLog getStorage() {
     return log;
+  }
+
+  public DroppedUpdates getDroppedUpdates() {
+    return droppedUpdates;
   }
 
   public SnapshotStore getSnapshots() {

@@ -37,7 +37,12 @@ public enum Table {
   CHANNEL_HEADS,
   CHAIN_LEAD,
   HANDOVER,
-  PURGE;
+  PURGE,
+  DROPPED_HEADER,
+  DROPPED_BODY,
+  EVIDENCE,
+  RECENT_CERTIFICATE,
+  SCRUB;
 
   /**
    * The tables, keyed by ledger, that hold a copy of a ledger. What the node has signed, and the
@@ -57,6 +62,12 @@ public enum Table {
           INDEX_PAGE,
           CHANNEL_HEADS,
           HANDOVER,
+          DROPPED_HEADER,
+          DROPPED_BODY,
+          EVIDENCE,
+          RECENT_CERTIFICATE,
+          SCRUB,
+          SOURCE_CERTIFICATE,
           PURGE);
 
   /** The length of the ordinal and the id, with which every key starts. */

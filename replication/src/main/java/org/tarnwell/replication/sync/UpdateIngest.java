@@ -379,7 +379,8 @@ public final class UpdateIngest {
       return false;
     }
     // It may be valid on the chain that its proposer follows, so there is no verdict.
-    if (context.chain().conflictsWith(candidate.update)) {
+    if (header.chainHeight() >= ledger.getChainHeight()
+        && context.chain().conflictsWith(candidate.update)) {
       byParent.remove(header.parent());
       context
           .host()
