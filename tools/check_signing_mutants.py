@@ -20,7 +20,7 @@ class Mutant:
     replacement: str
     source_file: str = "consensus/SigningRules.java"
     module: str = "replication"
-    test: str = "SigningRulesTest"
+    test: str = "*RulesTest"
 
 
 MUTANTS = (
@@ -70,8 +70,8 @@ MUTANTS = (
     Mutant("report a fork as the proof's extension", "|| (parent != null && !header.parent().equals(parent.hash()))", ""),
     Mutant("report the next epoch's updates", "|| header.epoch() != record.epoch()", ""),
     Mutant("lower a verdict", "compareTo(observed.verdict()) >= 0", "compareTo(observed.verdict()) == 0"),
-    Mutant("send signatures before their sync", "context.host().syncStore(() -> sendSignatures(ready));", "sendSignatures(ready);", "replica/EpochSession.java", "lab", "SyncBeforeSendTest"),
-    Mutant("send a report before its sync", "if (ready.hasSignatures()) {", "if (ready.report() != null) { sendSignatures(ready); } else if (ready.hasSignatures()) {", "replica/EpochSession.java", "lab", "SyncBeforeSendTest"),
+    Mutant("send signatures before their sync", "member.sendEcho(ready.echo());", "member.sendEcho(ready.echo()); sendSignatures(ready);", "replica/EpochSession.java", "lab", "SyncBeforeSendTest"),
+    Mutant("send a report before its sync", "if (ready.needsSync()) {", "if (ready.report() != null) { sendSignatures(ready); } else if (ready.needsSync()) {", "replica/EpochSession.java", "lab", "SyncBeforeSendTest"),
 )
 
 

@@ -61,7 +61,7 @@ MUTANTS = {
         Edit("SigningRules", "needsChecks = log.getCheckedHeight() < log.getId().height();", ""),
     ],
     "send signatures before their sync": [
-        Edit("EpochSession", "syncStore(() -> sendSignatures(ready))", "scheduleTask(0, () -> sendSignatures(ready))"),
+        Edit("EpochSession", "member.sendEcho(ready.echo());", "member.sendEcho(ready.echo()); context.host().scheduleTask(0, () -> sendSignatures(ready));"),
     ],
     # Defects that reviews found in the first release.
     "a majority removes a member that is present": [

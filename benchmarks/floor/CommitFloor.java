@@ -16,9 +16,9 @@ import javax.crypto.spec.SecretKeySpec;
  * signature checks, hashes, encryption and syncs on dummy data, and nothing else. See docs/performance.md.
  */
 public final class CommitFloor {
-  static final int PORT = 9400, MEMBER_COUNT = 5;
+  static final int PORT = 9400, MEMBER_COUNT = 5, ECHO_COUNT = MEMBER_COUNT / 2;
   static final byte HELLO = 0, REQUEST = 1, READ = 2, PROPOSAL = 3, PREVOTE = 4, DELIVERY = 5,
-      ANSWER = 6, LOCK = 7, COSIGNATURE = 8, OPTIONS = 9;
+      ANSWER = 6, LOCK = 7, COSIGNATURE = 8, OPTIONS = 9, ECHO = 10;
   static final int ENTRY_BYTES = 250, PROOF_BYTES = 900, HASHES_PER_ENTRY = 30;
 
   public static void main(String[] arguments) throws Exception {
@@ -130,16 +130,20 @@ public final class CommitFloor {
 
     void flush() throws GeneralSecurityException {
       for (Iterator<Link> iterator = dirtyLinks.iterator(); iterator.hasNext(); ) {
-        Link link = iterator.next();
-        crypto.encrypt(link.output.position());
-        try {
-          link.channel.write(link.output.flip());
-          link.output.compact();
-        } catch (IOException closed) {
-          link.output.clear();
-        }
-        if (link.output.position() == 0) iterator.remove();
+        if (writeLink(iterator.next())) iterator.remove();
       }
+    }
+
+    /** Returns whether nothing is left to write. */
+    boolean writeLink(Link link) throws GeneralSecurityException {
+      crypto.encrypt(link.output.position());
+      try {
+        link.channel.write(link.output.flip());
+        link.output.compact();
+      } catch (IOException closed) {
+        link.output.clear();
+      }
+      return link.output.position() == 0;
     }
 
     void poll(long timeoutNanos) throws Exception {
@@ -190,12 +194,17 @@ public final class CommitFloor {
     long lockTime = Long.MAX_VALUE;
   }
 
+  record UpdateId(int operator, long height) {}
+
   static final class Node extends Endpoint {
     final int index;
     final int[] members;
     final FileChannel log;
     final ByteBuffer record = ByteBuffer.allocateDirect(1 << 20);
     final TreeMap<Long, Update> unsaved = new TreeMap<>();
+    final Map<Integer, int[]> membersByOperator = new HashMap<>();
+    /** How many of an update's proposal and echoes have arrived, until all have. */
+    final Map<UpdateId, Integer> arrivalCounts = new HashMap<>();
     List<Entry> waiting = new ArrayList<>();
     long height, lastProposalTime, logOffset, intervalNanos, hedgeNanos;
     boolean sendsBeforeSync, skipsPeerChecks;
@@ -264,7 +273,7 @@ public final class CommitFloor {
       long signedCount = update.entries.stream().filter(Entry::signed).count();
       execute(entryCount);
       for (int member : members) {
-        send(links.get(member), PROPOSAL, 300 + entryCount * ENTRY_BYTES, height, entryCount, signedCount);
+        send(links.get(member), PROPOSAL, 300 + entryCount * ENTRY_BYTES, height, index, entryCount, signedCount);
       }
     }
 
@@ -290,12 +299,15 @@ public final class CommitFloor {
           waiting.add(new Entry(first, (int) frame.getLong(), (int) frame.getLong(), type == REQUEST));
         }
         case PROPOSAL -> {
+          UpdateId id = new UpdateId((int) frame.getLong(), first);
+          sendEchoes(id);
           int entryCount = (int) frame.getLong();
           int share = (int) ((frame.getLong() * 3 + first % MEMBER_COUNT) / MEMBER_COUNT);
           crypto.verify(share + (skipsPeerChecks ? 0 : 1));
           execute(entryCount);
-          send(link, PREVOTE, 100, first);
+          countArrival(id);
         }
+        case ECHO -> countArrival(new UpdateId((int) frame.getLong(), first));
         case LOCK -> {
           crypto.verify(3);
           execute(0);
@@ -315,6 +327,27 @@ public final class CommitFloor {
         }
         default -> throw new IOException("unknown frame type " + type);
       }
+    }
+
+    /** An echo needs no sync, so it leaves at once unless its link holds frames that wait for one. */
+    void sendEchoes(UpdateId id) throws GeneralSecurityException {
+      int[] seats = membersByOperator.computeIfAbsent(id.operator(), operator -> drawMembers(hosts.size(), operator));
+      int seat = 0;
+      while (seats[seat] != index) seat++;
+      for (int offset = 1; offset <= ECHO_COUNT; offset++) {
+        Link link = links.get(seats[Math.floorMod(seat - offset, MEMBER_COUNT)]);
+        boolean isIdle = link != null && !dirtyLinks.contains(link);
+        send(link, ECHO, 32, id.height(), id.operator());
+        if (isIdle && writeLink(link)) dirtyLinks.remove(link);
+      }
+    }
+
+    /** The prevote waits for a sync after the last echo. */
+    void countArrival(UpdateId id) {
+      if (arrivalCounts.merge(id, 1, Integer::sum) <= ECHO_COUNT) return;
+      arrivalCounts.remove(id);
+      unsyncedBytes += 100;
+      send(links.get(id.operator()), PREVOTE, 100, id.height());
     }
 
     void save(long savedHeight) {

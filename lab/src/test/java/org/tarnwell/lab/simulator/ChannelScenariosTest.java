@@ -43,7 +43,6 @@ class ChannelScenariosTest {
     ScriptedLeader leader = createLeader();
     Scenario scenario = leader.scenario;
     List<String> events = scenario.recordEvents(ledger -> ledger == HONEST_LEDGER);
-    scenario.world.getNode(HONEST_LEDGER).addSyncDelayMicros(30_000);
     // The padded proof must arrive before any that the source's members send.
     SimulatedNetwork.MessageFilter filter =
         (_, _, message) ->
@@ -60,6 +59,7 @@ class ChannelScenariosTest {
     }
     PeerMessage.Deliver padded = leader.branch.listOutboundDeliveries(credits).getFirst();
     assertThat(padded.delivery().proof().header().ancestors()).hasSize(ancestorCount);
+    scenario.world.getNode(HONEST_LEDGER).addSyncDelayMicros(30_000);
     startEscalations(leader);
     scenario.simulation.runBlocks(0.1);
     scenario

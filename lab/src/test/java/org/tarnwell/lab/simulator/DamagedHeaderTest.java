@@ -77,6 +77,7 @@ class DamagedHeaderTest {
             recipient == 2
                 && !(message instanceof PeerMessage.Propose)
                 && !(message instanceof PeerMessage.Status)
+                && !(message instanceof PeerMessage.Echo)
                 && !(message instanceof PeerMessage.History));
     Call submit = new Call.Submit(ForgottenIdTest.signPayment(scenario));
     member.receiveCall(new LedgerCall(0, true, submit), _ -> {});

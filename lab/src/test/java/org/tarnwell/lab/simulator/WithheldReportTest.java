@@ -45,16 +45,20 @@ class WithheldReportTest {
     scenario.simulation.runBlocks(0.02);
     UpdateId parent = scenario.getCommittedHead();
     List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
-    // Member 2 hides the update from its own log. Member 3 receives only heartbeats.
+    // Member 2 hides the update from its own log. Member 3 receives only heartbeats and echoes.
     scenario.dropMessages(
         (sender, recipient, message) ->
             message instanceof PeerMessage.Suspect
                 || (sender == 0 && recipient == 2)
-                || (recipient == 3 && !(message instanceof PeerMessage.Status)));
+                || (recipient == 3
+                    && !(message instanceof PeerMessage.Status
+                        || message instanceof PeerMessage.Echo)));
     SimulatedRequest payment = scenario.payLocally();
     scenario.simulation.runBlocks(0.005);
     PeerMessage.Propose proposal = proposals.getFirst();
     UpdateId update = proposal.update().header().computeId();
+    scenario.injectMessage(2, 1, new PeerMessage.Echo(0, update));
+    scenario.simulation.runBlocks(0.005);
     scenario.dropMessages((sender, recipient, _) -> sender == 0 || recipient == 0);
     scenario.faults.wipeDisks(List.of(1), 0.01);
     List<PeerMessage.Reports> reports = scenario.recordMessages(PeerMessage.Reports.class);

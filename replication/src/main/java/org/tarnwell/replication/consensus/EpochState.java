@@ -17,6 +17,7 @@ import org.tarnwell.replication.message.ViewCertificate;
  * @param freeze non-null once it has stopped voting for good
  * @param maxSignedHeight how far it may have signed updates that it has since dropped; else 0
  * @param view null in view 0
+ * @param echoes null in a row that an earlier format stored
  */
 public record EpochState(
     boolean hasLostState,
@@ -25,38 +26,57 @@ public record EpochState(
     @Nullable Freeze freeze,
     @Nullable SignedReport report,
     long maxSignedHeight,
-    @Since(2) @Nullable ViewCertificate view) {
-  public static final EpochState INITIAL = new EpochState(false, false, null, null, null, 0, null);
+    @Since(2) @Nullable ViewCertificate view,
+    @Since(4) @Nullable Echoes echoes) {
+  public static final EpochState INITIAL =
+      new EpochState(false, false, null, null, null, 0, null, null);
 
   /** What the member had observed when it froze. Only format 1 filled notVoting. */
   public record Freeze(
       Verdict verdict, @Nullable UpdateId invalidUpdate, List<Integer> notVoting) {}
 
+  /**
+   * How far a member has used echoes.
+   *
+   * @param prevotedHeight the log's updates through this height had all their echoes
+   * @param maxHeight it has echoed nothing above this height
+   */
+  public record Echoes(long prevotedHeight, long maxHeight) {}
+
+  EpochState withEchoes(Echoes next) {
+    return new EpochState(
+        hasLostState, isResigning, proof, freeze, report, maxSignedHeight, view, next);
+  }
+
   EpochState withLostState() {
-    return new EpochState(true, isResigning, proof, freeze, report, maxSignedHeight, view);
+    return new EpochState(true, isResigning, proof, freeze, report, maxSignedHeight, view, echoes);
   }
 
   EpochState withResigning() {
-    return new EpochState(hasLostState, true, proof, freeze, report, maxSignedHeight, view);
+    return new EpochState(hasLostState, true, proof, freeze, report, maxSignedHeight, view, echoes);
   }
 
   EpochState withProof(QuorumProof next) {
-    return new EpochState(hasLostState, isResigning, next, freeze, report, maxSignedHeight, view);
+    return new EpochState(
+        hasLostState, isResigning, next, freeze, report, maxSignedHeight, view, echoes);
   }
 
   EpochState withFreeze(Freeze next) {
-    return new EpochState(hasLostState, isResigning, proof, next, report, maxSignedHeight, view);
+    return new EpochState(
+        hasLostState, isResigning, proof, next, report, maxSignedHeight, view, echoes);
   }
 
   EpochState withReport(SignedReport next) {
-    return new EpochState(hasLostState, isResigning, proof, freeze, next, maxSignedHeight, view);
+    return new EpochState(
+        hasLostState, isResigning, proof, freeze, next, maxSignedHeight, view, echoes);
   }
 
   EpochState withMaxSignedHeight(long next) {
-    return new EpochState(hasLostState, isResigning, proof, freeze, report, next, view);
+    return new EpochState(hasLostState, isResigning, proof, freeze, report, next, view, echoes);
   }
 
   EpochState withView(ViewCertificate next) {
-    return new EpochState(hasLostState, isResigning, proof, freeze, report, maxSignedHeight, next);
+    return new EpochState(
+        hasLostState, isResigning, proof, freeze, report, maxSignedHeight, next, echoes);
   }
 }

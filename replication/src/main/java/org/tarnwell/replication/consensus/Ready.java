@@ -5,12 +5,15 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
 
 /**
  * The effects that the signing rules call for. The caller writes state in the current event, and
  * lets no signature leave the node before that and the log are synced.
  *
  * @param state null if it is unchanged
+ * @param echo a new echo, which leaves at once
+ * @param needsSync whether the caller must sync, and then call {@link SigningRules#onSynced}
  * @param needsChecks whether a vote or a report waits for the log's unchecked signatures
  */
 public record Ready(
@@ -18,8 +21,6 @@ public record Ready(
     List<Update> proposals,
     List<SignedAttestation> attestations,
     @Nullable SignedReport report,
-    boolean needsChecks) {
-  public boolean hasSignatures() {
-    return !proposals.isEmpty() || !attestations.isEmpty() || report != null;
-  }
-}
+    @Nullable UpdateId echo,
+    boolean needsSync,
+    boolean needsChecks) {}

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Report;
@@ -45,6 +47,7 @@ public final class SigningRules {
   private final ViewCertificate initialView;
   private final Map<Attestation.Kind, Long> attestedHeights = new EnumMap<>(Attestation.Kind.class);
   private final List<Update> proposals = new ArrayList<>();
+  private final EchoTracker echoes;
 
   private EpochRecord record;
   private EpochState state;
@@ -55,6 +58,8 @@ public final class SigningRules {
   private long certifiedHeight;
   private long lockRequestedHeight;
   private long proposalFloorHeight;
+  private boolean hasStoredEchoLimit;
+  private @Nullable UpdateId sentEcho;
 
   /**
    * This node's newest proposals, above this height, have no other member's vote yet. It neither
@@ -75,8 +80,12 @@ public final class SigningRules {
     thresholds = record.getThresholds();
     isMember = record.findSeat(self) != null;
     initialView = ViewCertificate.createInitial(record.epoch());
-    state = stored;
     storedState = stored;
+    // Before format 4, a member prevoted every update of its log.
+    long headHeight = log.getId().epoch() >= record.epoch() ? log.getId().height() : 0;
+    state =
+        stored.echoes() != null ? stored : stored.withEchoes(new EpochState.Echoes(headHeight, 0));
+    echoes = new EchoTracker(record, self, log, getEchoState().maxHeight());
     certifiedHeight = log.getCertifiedHeight();
     explainedHeight = log.getId().height();
     if (stored.report() != null) {
@@ -144,6 +153,29 @@ public final class SigningRules {
   /** Returns the height of the highest certificate; the epoch's start counts as one. */
   public long getCertifiedHeight() {
     return Math.max(certifiedHeight, getStartHeight());
+  }
+
+  /** Returns the height through which this member has prevoted the updates of its log. */
+  public long getPrevotedHeight() {
+    return getEchoState().prevotedHeight();
+  }
+
+  private EpochState.Echoes getEchoState() {
+    return Objects.requireNonNull(state.echoes());
+  }
+
+  private void setPrevotedHeight(long height) {
+    state = state.withEchoes(new EpochState.Echoes(height, getEchoState().maxHeight()));
+  }
+
+  /** Returns the members that wait for the echoes of this one. */
+  public List<Integer> listEchoRecipients() {
+    return echoes.listRecipients();
+  }
+
+  /** Returns the last echo, unless its update is committed. */
+  public @Nullable UpdateId findOpenEcho() {
+    return sentEcho != null && sentEcho.height() > getCertifiedHeight() ? sentEcho : null;
   }
 
   private long getStartHeight() {
@@ -267,6 +299,48 @@ public final class SigningRules {
     return true;
   }
 
+  /** Applies an unchecked proposal from peer. Returns the echo to send, if any. */
+  public @Nullable UpdateId echoProposal(int peer, Header header) {
+    return isMember && canAttest() && peer == getLeader() && echoes.echoHeader(header)
+        ? takeEcho()
+        : null;
+  }
+
+  private @Nullable UpdateId takeEcho() {
+    UpdateId last = echoes.findLastEcho();
+    if (last == null || last.equals(sentEcho) || last.height() <= getCertifiedHeight()) {
+      return null;
+    }
+    sentEcho = last;
+    return last;
+  }
+
+  /** Applies another member's echo. Returns whether this node may now sign more. */
+  public boolean applyEcho(int peer, UpdateId update) {
+    return echoes.addPeerEcho(peer, update) && update.height() <= log.getId().height();
+  }
+
+  /** Applies the completed sync of a state that {@link #getState} returned. */
+  public void onSynced(EpochState synced) {
+    UpdateId proof = findProofId(synced);
+    if (proof != null) {
+      echoes.applySyncedState(proof, Objects.requireNonNull(synced.echoes()).maxHeight());
+    }
+  }
+
+  /** Returns the highest proof of source, or else the epoch's start if that is known. */
+  private @Nullable UpdateId findProofId(EpochState source) {
+    if (source.proof() != null) {
+      return source.proof().header().computeId();
+    }
+    Certificate handover = log.findCertificate();
+    return record.start() == null
+            && handover != null
+            && handover.header().handoverEpoch() == record.epoch()
+        ? handover.header().computeId()
+        : record.start();
+  }
+
   public void requestLock(long throughHeight) {
     lockRequestedHeight = Math.max(lockRequestedHeight, throughHeight);
   }
@@ -306,6 +380,11 @@ public final class SigningRules {
   public void recordTruncation() {
     supportedHeight = Long.MAX_VALUE;
     state = state.withMaxSignedHeight(Math.max(state.maxSignedHeight(), explainedHeight));
+  }
+
+  /** Must follow, in the same event, the removal of the log's updates above height. */
+  public void onLogTruncated(long height) {
+    setPrevotedHeight(Math.min(getPrevotedHeight(), height));
   }
 
   /** Leaves the current leader for a later, verified view. Returns whether it did. */
@@ -395,6 +474,8 @@ public final class SigningRules {
   public Ready takeReady() {
     List<SignedAttestation> attestations = new ArrayList<>();
     SignedReport report = null;
+    UpdateId echo = null;
+    boolean needsSync = false;
     boolean needsChecks = false;
     // A later leader has extended this node's proposals.
     if (log.getId().height() > getAttestedHeight(Attestation.Kind.PROPOSE)) {
@@ -405,19 +486,44 @@ public final class SigningRules {
       if (frozen.isReportDue() && !needsChecks && canReport()) {
         report = signReport(frozen.freeze());
       }
-    } else if (isMember && canAttest() && log.getId().epoch() == record.epoch()) {
-      needsChecks = signDueAttestations(attestations);
+    } else if (isMember && canAttest()) {
+      echoes.echoLog();
+      echo = takeEcho();
+      needsChecks = log.getId().epoch() == record.epoch() && signDueAttestations(attestations);
+      needsSync = raiseEchoLimit(!attestations.isEmpty());
     }
+    needsSync |= !proposals.isEmpty() || !attestations.isEmpty() || report != null;
     Ready ready =
         new Ready(
             state.equals(storedState) ? null : state,
             List.copyOf(proposals),
             attestations,
             report,
+            echo,
+            needsSync,
             needsChecks);
     storedState = state;
     proposals.clear();
     return ready;
+  }
+
+  /**
+   * Stores how far this member may echo after the next sync: once per process, and then with each
+   * signature. Returns whether it did.
+   */
+  private boolean raiseEchoLimit(boolean isSigning) {
+    if ((hasStoredEchoLimit && !isSigning)
+        || (state.proof() == null && findProofId(state) == null)
+        || !echoes.canResumeAt(getProofHeight())) {
+      return false;
+    }
+    hasStoredEchoLimit = true;
+    long signedHeight =
+        Math.max(
+            getAttestedHeight(Attestation.Kind.PREVOTE), getAttestedHeight(Attestation.Kind.VOTE));
+    long limit = Math.max(getProofHeight(), signedHeight) + EchoTracker.MAX_UPDATES_PAST_SYNC;
+    state = state.withEchoes(new EpochState.Echoes(getPrevotedHeight(), limit));
+    return true;
   }
 
   /**
@@ -436,10 +542,15 @@ public final class SigningRules {
                 proofHeight + Limits.MAX_UNCERTIFIED_UPDATES,
                 getCertifiedHeight() + MAX_UPDATES_PAST_CERTIFICATE));
     lastHeight = Math.min(lastHeight, supportedHeight);
+    // Unanimity is impossible without this member's echoes. Its vote makes the others vote too.
+    if (!echoes.canResumeAt(getProofHeight())) {
+      requestLock(lastHeight);
+    }
     long voteHeight = Math.min(lastHeight, lockRequestedHeight);
     signThrough(Attestation.Kind.VOTE, Math.min(voteHeight, log.getCheckedHeight()), signed);
     if (!needsVote(lastHeight)) {
-      signThrough(Attestation.Kind.PREVOTE, lastHeight, signed);
+      signThrough(
+          Attestation.Kind.PREVOTE, Math.min(lastHeight, echoes.computeEchoedHeight()), signed);
     }
     if (holdsProof) {
       signThrough(Attestation.Kind.COSIGN, getProofHeight(), signed);
@@ -474,6 +585,9 @@ public final class SigningRules {
   private SignedAttestation signAttestation(Attestation.Kind kind, UpdateId update) {
     attestedHeights.put(kind, update.height());
     explainedHeight = Math.max(explainedHeight, update.height());
+    if (kind == Attestation.Kind.PREVOTE) {
+      setPrevotedHeight(Math.max(getPrevotedHeight(), update.height()));
+    }
     Attestation attestation = new Attestation(kind, update);
     return new SignedAttestation(attestation, self, signer.signRecord(attestation));
   }

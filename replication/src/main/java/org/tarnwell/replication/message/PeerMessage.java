@@ -68,6 +68,13 @@ public sealed interface PeerMessage {
   @Tag(53)
   record ProposalTags(int ledger, Bytes tags) implements PeerMessage {}
 
+  /**
+   * Tells the preceding seats that the sender, a member, has received update. Its later echoes
+   * descend from it, unless a proof rules it out.
+   */
+  @Tag(80)
+  record Echo(int ledger, UpdateId update) implements PeerMessage {}
+
   /** Asks the members to take the locked path for the updates up to throughHeight. */
   @Tag(40)
   record RequestLock(int ledger, int epoch, long throughHeight) implements PeerMessage {}

@@ -154,8 +154,16 @@ final class EpochSession {
     if (ready.state() != null) {
       rows.putRow(EpochState.class, createKey(), ready.state());
     }
-    if (ready.hasSignatures()) {
-      context.host().syncStore(() -> sendSignatures(ready));
+    member.sendEcho(ready.echo());
+    if (ready.needsSync()) {
+      EpochState written = rules.getState();
+      context
+          .host()
+          .syncStore(
+              () -> {
+                rules.onSynced(written);
+                sendSignatures(ready);
+              });
     }
     if (ready.needsChecks()) {
       log.getUncheckedSignatures().startChecks(parts.writer::onChecked);
@@ -396,6 +404,7 @@ final class EpochSession {
       heartbeats.broadcastStatus();
       fraud.repeatEvidence();
       member.shareAttestation();
+      member.sendEcho(rules.findOpenEcho());
       failover.requestLeadIfDue();
       recovery.pollQuarantinedStores();
       recovery.pollOutsideHolders();

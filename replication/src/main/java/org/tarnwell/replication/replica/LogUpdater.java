@@ -137,6 +137,7 @@ final class LogUpdater implements LogWriter {
         .host()
         .logEvent("rollback", log.getLedgerId(), "from=" + log.getHeight() + " to=" + height);
     log.truncateLog(height);
+    sessions.listSessions().forEach(session -> session.rules.onLogTruncated(log.getHeight()));
     parts.pendingCalls.failAll("the node rolled back uncommitted updates");
     reloadState();
   }

@@ -54,6 +54,13 @@ final class MemberSession {
     members = rules.getRecord().listMembers();
   }
 
+  void sendEcho(@Nullable UpdateId echo) {
+    if (echo != null) {
+      context.broadcastMessage(
+          rules.listEchoRecipients(), new PeerMessage.Echo(log.getLedgerId(), echo));
+    }
+  }
+
   void sendAttestation(SignedAttestation signed) {
     Attestation.Kind kind = signed.attestation().kind();
     newest.put(kind, signed);

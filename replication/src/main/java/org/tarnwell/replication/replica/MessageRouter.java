@@ -2,6 +2,7 @@ package org.tarnwell.replication.replica;
 
 import java.util.function.Consumer;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Passes each type of peer message to the part of a replica that handles it. */
@@ -42,6 +43,10 @@ record MessageRouter(ReplicaParts parts) {
       case PeerMessage.SilenceCount count -> {
         parts.timers.onSilenceCount(peer, count);
         return false;
+      }
+      case PeerMessage.Echo echo -> {
+        EpochSession session = parts.sessions.findSession(echo.update().epoch());
+        return session != null && session.rules.applyEcho(peer, echo.update());
       }
       case PeerMessage.Propose propose -> {
         if (isParticipant) {
@@ -129,12 +134,17 @@ record MessageRouter(ReplicaParts parts) {
   }
 
   private void onPropose(int peer, PeerMessage.Propose propose) {
+    Header header = propose.update().header();
+    routeToEpoch(
+        peer,
+        header.epoch(),
+        session -> session.member.sendEcho(session.rules.echoProposal(peer, header)));
     if (propose.certificate() != null) {
       parts.writer.offerProof(propose.certificate());
     }
     parts.synchronizer.offerPushedUpdate(
         peer, propose.update(), peer, parts.inboundTags.takeProposalTags(peer));
-    routeToEpoch(peer, propose.update().header().epoch(), session -> session.onLeaderMessage(peer));
+    routeToEpoch(peer, header.epoch(), session -> session.onLeaderMessage(peer));
   }
 
   private void routeToEpoch(int peer, int epoch, Consumer<EpochSession> handler) {

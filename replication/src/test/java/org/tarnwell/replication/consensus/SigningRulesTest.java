@@ -6,6 +6,7 @@ import static org.tarnwell.protocol.update.Attestation.Kind.COSIGN;
 import static org.tarnwell.protocol.update.Attestation.Kind.PREVOTE;
 import static org.tarnwell.protocol.update.Attestation.Kind.VOTE;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -86,34 +87,57 @@ class SigningRulesTest {
   }
 
   private SigningRules createRules(int self, EpochState stored) {
+    return createRules(log, self, stored);
+  }
+
+  static SigningRules createRules(MemoryLog log, int self, EpochState stored) {
     SigningRules created =
         new SigningRules(createRecord(EpochRecord.State.ACTIVE), self, SIGNER, log, stored);
     created.applyHandshake(new Handshake(4, false, false));
     return created;
   }
 
-  private static ViewCertificate createView(int view) {
+  static ViewCertificate createView(int view) {
     return new ViewCertificate(1, view, List.of());
   }
 
-  private static QuorumProof createLock(Header header) {
+  static QuorumProof createLock(Header header) {
     return new QuorumProof.Lock(header, List.of());
   }
 
-  private static Header createForkedHeader(long height) {
+  static Header createForkedHeader(long height) {
     return MemoryLog.createHeader(1, height, Hash.ZERO, 9, 0);
   }
 
-  private static List<Long> listHeights(long first, long last) {
-    return LongStream.rangeClosed(first, last).boxed().toList();
+  static List<Long> listHeights(Ready ready, Attestation.Kind kind) {
+    return listHeights(ready.attestations(), kind);
   }
 
-  private List<Long> takeHeights(Attestation.Kind kind) {
-    return rules.takeReady().attestations().stream()
+  private static List<Long> listHeights(List<SignedAttestation> signed, Attestation.Kind kind) {
+    return signed.stream()
         .map(SignedAttestation::attestation)
         .filter(attestation -> attestation.kind() == kind)
         .map(attestation -> attestation.update().height())
         .toList();
+  }
+
+  static List<Long> listHeights(long first, long last) {
+    return LongStream.rangeClosed(first, last).boxed().toList();
+  }
+
+  /** Returns what the rules sign if the following seats echo the log and every sync completes. */
+  private List<SignedAttestation> takeAttestations() {
+    List.of(2, 3).forEach(peer -> rules.applyEcho(peer, log.getId()));
+    List<SignedAttestation> signed = new ArrayList<>();
+    for (Ready ready = rules.takeReady(); ready.needsSync(); ready = rules.takeReady()) {
+      signed.addAll(ready.attestations());
+      rules.onSynced(rules.getState());
+    }
+    return signed;
+  }
+
+  private List<Long> takeHeights(Attestation.Kind kind) {
+    return listHeights(takeAttestations(), kind);
   }
 
   private Update signProposal(Header header) {
@@ -138,19 +162,19 @@ class SigningRulesTest {
   @Test
   void prevotesEachUpdateOfItsLogOnce() {
     log.appendUpdates(2, 0);
-    assertThat(rules.takeReady().attestations())
+    assertThat(takeAttestations())
         .map(SignedAttestation::attestation)
         .containsExactly(
             new Attestation(PREVOTE, log.getHeader(1).computeId()),
             new Attestation(PREVOTE, log.getId()));
-    assertThat(rules.takeReady().hasSignatures()).isFalse();
+    assertThat(rules.takeReady().needsSync()).isFalse();
   }
 
   @Test
   void attestsNothingWithoutASeat() {
     rules = createRules(0, EpochState.INITIAL);
     log.appendUpdates(1, 0);
-    assertThat(rules.takeReady().attestations()).isEmpty();
+    assertThat(takeAttestations()).isEmpty();
     assertThat(takeReport()).isNull();
   }
 
@@ -158,6 +182,7 @@ class SigningRulesTest {
   void attestsNoUpdateOfAnotherEpoch() {
     log.appendHeader(log.createNext(0, 0, 0));
     log.appendUpdates(1, 0);
+    rules.applyProof(createLock(log.getHeader(1)));
     assertThat(takeHeights(PREVOTE)).containsExactly(2L);
   }
 
@@ -171,7 +196,7 @@ class SigningRulesTest {
     rules.applyProof(createLock(log.getHeader(1)));
     assertThat(rules.canPropose()).isTrue();
     stop.action.accept(rules);
-    assertThat(rules.takeReady().attestations()).isEmpty();
+    assertThat(takeAttestations()).isEmpty();
     assertThatThrownBy(() -> signProposal(log.createNext(1, 0, 0)))
         .isInstanceOf(IllegalStateException.class);
   }
@@ -182,7 +207,7 @@ class SigningRulesTest {
     stop.action.accept(rules);
     restartNode(1);
     log.appendUpdates(1, 0);
-    assertThat(rules.takeReady().attestations()).isEmpty();
+    assertThat(takeAttestations()).isEmpty();
   }
 
   @Test
@@ -243,7 +268,8 @@ class SigningRulesTest {
   void opensNoWindowOnAProofOfAnotherFork() {
     log.appendUpdates(50, 0);
     rules.applyProof(createLock(createForkedHeader(10)));
-    assertThat(takeHeights(PREVOTE)).isEqualTo(listHeights(1, 32));
+    rules.requestLock(50);
+    assertThat(takeHeights(VOTE)).isEqualTo(listHeights(1, 32));
   }
 
   @ParameterizedTest
@@ -275,7 +301,7 @@ class SigningRulesTest {
     rules.startView(rules.createSuffix());
     log.appendUpdates(2, 1);
     rules.requestLock(4);
-    assertThat(rules.takeReady().attestations()).isEmpty();
+    assertThat(takeAttestations()).isEmpty();
     assertThat(rules.canPropose()).isFalse();
     log.appendUpdates(2, 1);
     assertThat(takeHeights(VOTE)).containsExactly(4L);
@@ -371,7 +397,7 @@ class SigningRulesTest {
     assertThat(rules.isExplained(createForkedHeader(1).computeId())).isFalse();
     log.appendUpdates(1, 0);
     assertThat(rules.isExplained(log.getId())).isFalse();
-    rules.takeReady();
+    takeAttestations();
     UpdateId dropped = log.getId();
     assertThat(rules.isExplained(dropped)).isTrue();
     rules.recordTruncation();
@@ -424,7 +450,7 @@ class SigningRulesTest {
     EpochState stored = Objects.requireNonNull(ready.state());
     SignedReport report = Objects.requireNonNull(ready.report());
     assertThat(stored.report()).isEqualTo(report);
-    assertThat(ready.hasSignatures()).isTrue();
+    assertThat(ready.needsSync()).isTrue();
     assertThat(takeReport()).isNull();
     rules = createRules(1, stored);
     assertThat(takeReport()).isNull();

@@ -193,6 +193,7 @@ public final class Branch {
     Execution execution = builder.finishUpdate(readNonces, handoverEpoch);
     executions.put(execution.id().height(), execution);
     broadcastMessage(new PeerMessage.Propose(epoch.ledger(), signUpdate(execution), null));
+    broadcastAsAccomplices(new PeerMessage.Echo(epoch.ledger(), execution.id()));
     coalition.onProposal(leader, execution.id());
     return execution;
   }
@@ -256,6 +257,14 @@ public final class Branch {
     coalition.getWorld().getChain().listParticipants(epoch.ledger()).stream()
         .filter(this::hasRecipient)
         .forEach(recipient -> coalition.sendMessage(leader, recipient, message));
+  }
+
+  private void broadcastAsAccomplices(PeerMessage message) {
+    for (int accomplice : coalition.listAccomplices(epoch)) {
+      epoch.listMembers().stream()
+          .filter(audience::test)
+          .forEach(recipient -> coalition.sendMessage(accomplice, recipient, message));
+    }
   }
 
   /** Makes a heartbeat of the leader's production code describe this branch. */

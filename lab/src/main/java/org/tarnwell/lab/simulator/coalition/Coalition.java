@@ -496,6 +496,7 @@ public final class Coalition implements Interceptor {
     boolean isFrequent =
         message instanceof PeerMessage.Status
             || message instanceof PeerMessage.Attest
+            || message instanceof PeerMessage.Echo
             || message instanceof PeerMessage.Beacon;
     if (!isFrequent || world.getRandom().nextInt(SAMPLE_RATIO) == 0) {
       samples.addSample(message);

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
@@ -86,7 +87,13 @@ final class CoalitionVoter {
               case OTHER_MEMBERS -> recipient != proposal.proposer();
               case EVERYONE -> true;
             };
-        if (isRecipient && schedule.audience().containsNode(recipient)) {
+        if (!schedule.audience().containsNode(recipient)) {
+          continue;
+        }
+        if (schedule.kind() == Attestation.Kind.PREVOTE) {
+          coalition.sendMessage(member, recipient, new PeerMessage.Echo(id.ledger(), id));
+        }
+        if (isRecipient) {
           coalition.sendMessage(member, recipient, message);
         }
       }

@@ -59,6 +59,7 @@ public record Rule(
       List.of(
           PeerMessage.Status.class,
           PeerMessage.Propose.class,
+          PeerMessage.Echo.class,
           PeerMessage.Attest.class,
           PeerMessage.Certified.class,
           PeerMessage.Beacon.class,

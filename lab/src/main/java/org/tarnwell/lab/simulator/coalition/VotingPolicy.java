@@ -19,7 +19,8 @@ public record VotingPolicy(List<Schedule> schedules, boolean signsForks) {
   }
 
   /**
-   * One kind of attestation. A kind without a schedule is withheld.
+   * One kind of attestation. A kind without a schedule is withheld. Echoes go with prevotes, to the
+   * whole audience.
    *
    * @param periodMicros 0 to attest at once; else the time per update, from the oldest on
    */

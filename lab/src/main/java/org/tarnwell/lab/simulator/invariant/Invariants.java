@@ -33,7 +33,14 @@ public final class Invariants {
     world
         .getObservers()
         .addAll(
-            List.of(honestNodeSafety, solvency, durability, atomicity, progress, seatRetention));
+            List.of(
+                honestNodeSafety,
+                solvency,
+                durability,
+                atomicity,
+                progress,
+                seatRetention,
+                new PrevoteChain(world, model)));
   }
 
   public Durability getDurability() {
