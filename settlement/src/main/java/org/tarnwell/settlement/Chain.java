@@ -17,6 +17,7 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.StakeRecord;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
@@ -56,18 +57,33 @@ public final class Chain {
     this.mempool = new Mempool(state, executor);
   }
 
-  /** Returns a chain at height 0; throws IllegalArgumentException if genesis is invalid. */
+  /** As the overload with an archive, which it keeps in memory. */
   public static Chain createChain(Genesis genesis, Signer chainSigner, Verifier verifier) {
-    Chain chain = new Chain(GenesisLoader.createState(genesis, chainSigner), chainSigner, verifier);
+    return createChain(genesis, ChainArchive.createInMemory(), chainSigner, verifier);
+  }
+
+  /** Returns a chain at height 0; throws IllegalArgumentException if genesis is invalid. */
+  public static Chain createChain(
+      Genesis genesis, ChainArchive emptyArchive, Signer chainSigner, Verifier verifier) {
+    Chain chain =
+        new Chain(
+            GenesisLoader.createState(genesis, chainSigner, emptyArchive), chainSigner, verifier);
     chain.configureParameters(genesis.getEffectiveParameters());
     return chain;
   }
 
-  /** Returns the chain that {@link #createSnapshot} saved, with an empty mempool. */
+  /** As the overload with an archive, for a chain that has archived nothing. */
   public static Chain restoreChain(byte[] snapshot, Signer chainSigner, Verifier verifier) {
+    return restoreChain(snapshot, ChainArchive.createInMemory(), chainSigner, verifier);
+  }
+
+  /** Returns the chain that {@link #createSnapshot} saved beside archive, with an empty mempool. */
+  public static Chain restoreChain(
+      byte[] snapshot, ChainArchive archive, Signer chainSigner, Verifier verifier) {
     Chain chain =
         new Chain(
-            ChainState.restoreState(Encoding.decodeValue(ChainState.Snapshot.class, snapshot)),
+            ChainState.restoreState(
+                Encoding.decodeValue(ChainState.Snapshot.class, snapshot), archive),
             chainSigner,
             verifier);
     chain.isMempoolLost = true;
@@ -90,7 +106,16 @@ public final class Chain {
     return this;
   }
 
-  /** Returns the state as of the last block. */
+  /**
+   * Moves applied orders, paid withdrawals and past epochs from memory to the archive. Earlier
+   * snapshots then no longer restore, so the caller must store a new one atomically with those
+   * writes.
+   */
+  public void archiveRecords() {
+    state.archiveRecords();
+  }
+
+  /** Returns the state as of the last block, without the archived records. */
   public byte[] createSnapshot() {
     return Encoding.encodeValue(ChainState.Snapshot.class, state.createSnapshot());
   }
@@ -244,6 +269,26 @@ public final class Chain {
     return new ChainFact.Route(state.getHeight(), found.toRecord(), epochs, operators);
   }
 
+  /** Returns null unless the ledger, which must exist, is frozen. */
+  public @Nullable FreezeStatus findFreezeStatus(int ledger) {
+    LedgerState found = state.ledgers.get(ledger);
+    return found.isFrozen() ? FreezeStatus.createStatus(found) : null;
+  }
+
+  /**
+   * Returns the witnesses of the current epoch of ledger, which must exist, or null if it has none
+   * yet.
+   */
+  public @Nullable WitnessSet findWitnessSet(int ledger) {
+    LedgerState found = state.ledgers.get(ledger);
+    return found.witnessSets.get(found.currentEpoch);
+  }
+
+  /** Describes each epoch that could lose commits if operators were declared lost. */
+  public List<String> listLossRisks(List<Integer> operators) {
+    return Declarations.listRisks(state, operators);
+  }
+
   public ChainFact.@Nullable Epoch findEpochFact(int ledger, int epoch) {
     EpochRecord found = state.findEpoch(ledger, epoch);
     return found == null ? null : new ChainFact.Epoch(state.getHeight(), found);
@@ -264,7 +309,7 @@ public final class Chain {
   }
 
   public ChainFact.OrderStatus getOrderStatus(PublicKey account, UUID id) {
-    AppliedOrder order = state.appliedOrders.get(new AppliedOrder.Key(account, id));
+    AppliedOrder order = state.appliedOrders.findOrder(new AppliedOrder.Key(account, id));
     return order == null
         ? new ChainFact.OrderStatus(state.getHeight(), account, id, 0, null)
         : new ChainFact.OrderStatus(
@@ -276,13 +321,13 @@ public final class Chain {
    * returns the status of id in the account of wallet's key, which is then no such deposit.
    */
   public ChainFact.OrderStatus getDepositStatus(Address wallet, UUID id) {
-    AppliedOrder deposit = state.firstDeposits.get(new AppliedOrder.DepositKey(wallet, id));
+    AppliedOrder deposit =
+        state.appliedOrders.findFirstDeposit(new AppliedOrder.DepositKey(wallet, id));
     return getOrderStatus(deposit == null ? wallet.key() : deposit.key().account(), id);
   }
 
   public ChainFact.Payout getPayout(int ledger, Hash entryHash) {
-    boolean isPaid =
-        state.hasLedger(ledger) && state.ledgers.get(ledger).paidWithdrawals.contains(entryHash);
+    boolean isPaid = state.hasLedger(ledger) && state.ledgers.get(ledger).isPaid(entryHash);
     return new ChainFact.Payout(state.getHeight(), ledger, entryHash, isPaid);
   }
 }

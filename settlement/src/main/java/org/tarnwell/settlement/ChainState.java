@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
-import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -61,7 +60,8 @@ final class ChainState implements ChainRecords {
       @Since(2) List<OperatorHeight> absences,
       @Since(3) int orderUsage,
       @Since(3) List<Integer> accountBackedOperators,
-      @Since(4) List<Integer> lostOperators) {}
+      @Since(4) List<Integer> lostOperators,
+      @Since(4) long archivedHeight) {}
 
   private record EpochKey(int ledger, int epoch) {}
 
@@ -72,10 +72,8 @@ final class ChainState implements ChainRecords {
   final List<StakeEvent> blockStakeEvents = new ArrayList<>();
   final List<WitnessSet> blockWitnessSets = new ArrayList<>();
   final List<LostMembers> blockLostMembers = new ArrayList<>();
-  final Map<AppliedOrder.Key, AppliedOrder> appliedOrders = new LinkedHashMap<>();
-
-  /** An index of appliedOrders. Blocks of release 0.3.0 may hold several deposits with one key. */
-  final Map<AppliedOrder.DepositKey, AppliedOrder> firstDeposits = new HashMap<>();
+  final ArchivedRecords archive;
+  final AppliedOrders appliedOrders;
 
   /** The height at which each operator last proved its presence. */
   final SortedMap<Integer, Long> presences = new TreeMap<>();
@@ -116,17 +114,24 @@ final class ChainState implements ChainRecords {
   private long height;
   private Hash lastBlockHash = Hash.ZERO;
 
-  ChainState(Parameters parameters) {
+  ChainState(Parameters parameters, ChainArchive archive) {
+    this.archive = new ArchivedRecords(archive);
+    this.appliedOrders = new AppliedOrders(this.archive);
     this.parameters = parameters;
   }
 
-  static ChainState restoreState(Snapshot snapshot) {
+  static ChainState restoreState(Snapshot snapshot, ChainArchive archive) {
     if (snapshot.version() < OLDEST_SNAPSHOT_VERSION || snapshot.version() > SNAPSHOT_VERSION) {
       throw new MalformedException(
           "chain snapshot has version=%d; expected %d to %d"
               .formatted(snapshot.version(), OLDEST_SNAPSHOT_VERSION, SNAPSHOT_VERSION));
     }
-    ChainState state = new ChainState(snapshot.parameters());
+    ChainState state = new ChainState(snapshot.parameters(), archive);
+    if (state.archive.getHeight() != snapshot.archivedHeight()) {
+      throw new MalformedException(
+          "chain snapshot needs the archive of height=%d, but it has height=%d"
+              .formatted(snapshot.archivedHeight(), state.archive.getHeight()));
+    }
     state.height = snapshot.height();
     state.lastBlockHash = snapshot.lastBlockHash();
     state.poolBalance = snapshot.poolBalance();
@@ -135,12 +140,14 @@ final class ChainState implements ChainRecords {
     state.accountBackedOperators.addAll(snapshot.accountBackedOperators());
     state.lostOperators.addAll(snapshot.lostOperators());
     state.publishedParameters = snapshot.networkParameters();
-    snapshot.appliedOrders().forEach(state::addAppliedOrder);
+    snapshot.appliedOrders().forEach(state.appliedOrders::addOrder);
     OperatorHeight.restoreEntries(snapshot.presences(), state.presences);
     OperatorHeight.restoreEntries(snapshot.absences(), state.absences);
     snapshot.accounts().forEach(state::putAccount);
     snapshot.operators().forEach(state::putOperator);
-    snapshot.ledgers().forEach(ledger -> state.ledgers.add(LedgerState.restoreState(ledger)));
+    snapshot
+        .ledgers()
+        .forEach(ledger -> state.ledgers.add(LedgerState.restoreState(ledger, state.archive)));
     if (state.height == 0) {
       state.blockVaultEvents.addAll(snapshot.genesisVaultEvents());
       state.ledgers.forEach(ledger -> state.putEpoch(ledger.getCurrentEpoch()));
@@ -164,12 +171,22 @@ final class ChainState implements ChainRecords {
         List.copyOf(blockVaultEvents),
         publishedParameters,
         burned,
-        List.copyOf(appliedOrders.values()),
+        appliedOrders.listRecentOrders(),
         OperatorHeight.listEntries(presences),
         OperatorHeight.listEntries(absences),
         orderMeter.usage,
         List.copyOf(accountBackedOperators),
-        List.copyOf(lostOperators));
+        List.copyOf(lostOperators),
+        archive.getHeight());
+  }
+
+  /** The import of format 1 reads past epochs from memory, so they stay there until it ends. */
+  void archiveRecords() {
+    if (publishedParameters != null) {
+      appliedOrders.archiveOrders();
+      ledgers.forEach(LedgerState::archiveRecords);
+      archive.putHeight(height);
+    }
   }
 
   boolean isFormatTwo() {
@@ -325,14 +342,6 @@ final class ChainState implements ChainRecords {
         new AccountState(key, account.balance() + amount, account.nonce(), account.lastOrder()));
   }
 
-  void addAppliedOrder(AppliedOrder order) {
-    appliedOrders.put(order.key(), order);
-    if (order.instruction() instanceof AccountOrder.Deposit deposit) {
-      firstDeposits.putIfAbsent(
-          new AppliedOrder.DepositKey(deposit.wallet(), order.key().id()), order);
-    }
-  }
-
   void putOperator(OperatorRecord operator) {
     operatorIds.put(operator.getAccountKey(), operator.id());
     if (operator.id() == operators.size()) {
@@ -345,12 +354,7 @@ final class ChainState implements ChainRecords {
   }
 
   void putEpoch(EpochRecord epoch) {
-    List<EpochRecord> epochs = ledgers.get(epoch.ledger()).epochs;
-    if (epoch.epoch() > epochs.size()) {
-      epochs.add(epoch);
-    } else {
-      epochs.set(epoch.epoch() - 1, epoch);
-    }
+    ledgers.get(epoch.ledger()).putEpoch(epoch);
     changedEpochs.put(new EpochKey(epoch.ledger(), epoch.epoch()), epoch);
   }
 

@@ -67,8 +67,11 @@ final class Declarations {
     if (!declaration.withheld()) {
       affected.forEach(id -> requireNoPresenceAfter(id, declaration.chainHeight()));
     }
-    if (!declaration.forced()) {
-      requireEnoughSurvivors(affected);
+    List<String> risks = declaration.forced() ? List.of() : listRisks(state, affected);
+    if (!risks.isEmpty()) {
+      throw new RefusedException(
+          ProblemCode.CONFLICT,
+          "the declaration can lose completed payments: " + String.join("; ", risks));
     }
     return Effect.createEffect(
         Priority.EVIDENCE,
@@ -87,10 +90,10 @@ final class Declarations {
   }
 
   /**
-   * Refuses to leave an epoch so few members that a commit can lack them all. A pending epoch
-   * counts, because it commits before its handover reaches the chain.
+   * Describes the epochs that would keep so few members that a commit can lack them all. A pending
+   * epoch counts, because it commits before its handover reaches the chain.
    */
-  private void requireEnoughSurvivors(List<Integer> operators) {
+  static List<String> listRisks(ChainState state, List<Integer> operators) {
     List<String> risks = new ArrayList<>();
     for (LedgerState ledger : state.ledgers) {
       for (EpochRecord epoch : ledger.listOpenEpochs()) {
@@ -110,16 +113,12 @@ final class Declarations {
             && !Collections.disjoint(epoch.listMembers(), operators)
             && survivors.size() < requiredCount) {
           risks.add(
-              "ledger=%d epoch=%d would keep members=%s and needs %d"
+              "ledger=%d epoch=%d keeps only members=%s, and needs %d to hold every commit"
                   .formatted(ledger.id, epoch.epoch(), survivors, requiredCount));
         }
       }
     }
-    if (!risks.isEmpty()) {
-      throw new RefusedException(
-          ProblemCode.CONFLICT,
-          "the declaration can lose completed payments: " + String.join("; ", risks));
-    }
+    return risks;
   }
 
   private void declareLost(int id, boolean isWithholder) {

@@ -47,7 +47,8 @@ final class Format1Migration {
     Map<Integer, LedgerRecord> previous = new HashMap<>();
     for (LedgerRecord record : block.ledgers()) {
       if (!state.hasLedger(record.id())) {
-        state.ledgers.add(new LedgerState(record, UpdateId.createOrigin(record.id())));
+        state.ledgers.add(
+            new LedgerState(record, UpdateId.createOrigin(record.id()), state.archive));
       } else {
         LedgerState ledger = state.ledgers.get(record.id());
         previous.put(record.id(), ledger.published);

@@ -97,7 +97,8 @@ final class Formation {
                 0,
                 new Vault(opening.liquidity(), 0, 0, 0, 0),
                 null),
-            origin);
+            origin,
+            state.archive);
     state.ledgers.add(ledger);
     ledger.seats =
         draw.drawOperators(ledger, List.of(operator.id()), memberCount).stream().sorted().toList();

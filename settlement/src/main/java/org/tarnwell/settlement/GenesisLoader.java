@@ -14,7 +14,7 @@ import org.tarnwell.protocol.crypto.Signer;
 final class GenesisLoader {
   private GenesisLoader() {}
 
-  static ChainState createState(Genesis genesis, Signer chainSigner) {
+  static ChainState createState(Genesis genesis, Signer chainSigner, ChainArchive archive) {
     if (genesis.version() != Genesis.VERSION) {
       throw new IllegalArgumentException(
           "genesis has version=" + genesis.version() + "; expected " + Genesis.VERSION);
@@ -32,7 +32,8 @@ final class GenesisLoader {
                 chainSigner.getPublicKey(),
                 genesis.blockCapacity(),
                 genesis.stakeAmount(),
-                sumSupply(genesis)));
+                sumSupply(genesis)),
+            archive);
     for (GenesisOperator operator : genesis.operators()) {
       if (state.findOperatorByKey(operator.key()) != null
           || (operator.account() != null && state.findOperatorByKey(operator.account()) != null)) {
@@ -125,7 +126,8 @@ final class GenesisLoader {
                 state.parameters.stakeAmount(),
                 vault,
                 null),
-            ledger.start()));
+            ledger.start(),
+            state.archive));
     state.putEpoch(
         new EpochRecord(
             id,

@@ -39,7 +39,7 @@ final class Orders {
   @Nullable Effect prepareOrder(Transaction.SubmitOrder transaction) {
     OrderRequest order = transaction.order();
     AppliedOrder.Key key = new AppliedOrder.Key(order.account(), order.id());
-    AppliedOrder applied = state.appliedOrders.get(key);
+    AppliedOrder applied = state.appliedOrders.findOrder(key);
     if (applied != null) {
       requireSameInstruction(applied.instruction(), order);
       return null;
@@ -69,7 +69,7 @@ final class Orders {
           action.run();
           state.burnAvailableFee(order.account(), fee);
           state.orderMeter.countTransaction();
-          state.addAppliedOrder(new AppliedOrder(key, height, order.instruction()));
+          state.appliedOrders.addOrder(new AppliedOrder(key, height, order.instruction()));
         });
   }
 
@@ -172,9 +172,11 @@ final class Orders {
    */
   static void requireUnusedDepositId(ChainState state, OrderRequest order) {
     if (order.instruction() instanceof AccountOrder.Deposit deposit
-        && state.firstDeposits.containsKey(
-            new AppliedOrder.DepositKey(deposit.wallet(), order.id()))
-        && !state.appliedOrders.containsKey(new AppliedOrder.Key(order.account(), order.id()))) {
+        && state.appliedOrders.findFirstDeposit(
+                new AppliedOrder.DepositKey(deposit.wallet(), order.id()))
+            != null
+        && state.appliedOrders.findOrder(new AppliedOrder.Key(order.account(), order.id()))
+            == null) {
       throw new RefusedException(
           ProblemCode.CONFLICT,
           "another account has deposited id=%s into wallet=%s"

@@ -96,7 +96,7 @@ final class Payouts {
     }
     PublicKey account = entry.counterparty().key();
     Hash entryHash = entry.computeHash();
-    if (ledger.paidWithdrawals.contains(entryHash)) {
+    if (ledger.isPaid(entryHash)) {
       return null;
     }
     if (entry.amount() > ledger.vault.balance()) {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.AccountOrder;
@@ -21,12 +22,14 @@ import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.LiquidityTopUp;
+import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.Attestation;
@@ -67,6 +70,58 @@ class ChainPropertyTest {
             Transaction.Rotation.class,
             Transaction.AcceptSeat.class));
     assertThat(appliedTypes).containsExactlyInAnyOrder(Transaction.class.getPermittedSubclasses());
+  }
+
+  /** Repeats of old orders, payouts and epochs' transactions must meet the archived records. */
+  @Test
+  void archivingChainAnswersAndSignsAsOneThatKeepsEverythingInMemory() {
+    for (int seed = 0; seed < 6; seed++) {
+      Random random = new Random(seed);
+      TestNetwork network = new TestNetwork(OPERATOR_COUNT, 3 + 2 * (seed % 3), 50, seed);
+      network.checksReplay = false;
+      Verifier verifier = new Verifier(network.scheme, network.networkId);
+      ChainArchive archive = ChainArchive.createInMemory();
+      byte[] snapshot = network.chain.createSnapshot();
+      List<Transaction> submitted = new ArrayList<>();
+      for (int blockIndex = 0; blockIndex < 60; blockIndex++) {
+        network.chain = network.restoreChain();
+        Chain archiving =
+            Chain.restoreChain(snapshot, archive, network.chainSigner, verifier)
+                .enableEndorsedRule();
+        for (int index = 0; index < 8; index++) {
+          submitted.add(createTransaction(network, random));
+          for (Transaction transaction :
+              List.of(submitted.getLast(), submitted.get(random.nextInt(submitted.size())))) {
+            assertThat(archiving.submitTransaction(transaction))
+                .isEqualTo(network.chain.submitTransaction(transaction));
+          }
+        }
+        assertThat(archiving.createBlock(0).block()).isEqualTo(network.createBlock());
+        archiving.archiveRecords();
+        snapshot = archiving.createSnapshot();
+        for (Transaction transaction : submitted) {
+          assertThat(queryEffect(archiving, transaction))
+              .isEqualTo(queryEffect(network.chain, transaction));
+        }
+      }
+      byte[] lastSnapshot = snapshot;
+      assertThat(lastSnapshot.length).isLessThan(network.chain.createSnapshot().length);
+      assertThatThrownBy(() -> Chain.restoreChain(lastSnapshot, network.chainSigner, verifier))
+          .hasMessageContaining("needs the archive");
+    }
+  }
+
+  private static @Nullable ChainFact queryEffect(Chain chain, Transaction transaction) {
+    return switch (transaction) {
+      case Transaction.SubmitOrder(OrderRequest order, _) ->
+          order.instruction() instanceof AccountOrder.Deposit deposit
+              ? chain.getDepositStatus(deposit.wallet(), order.id())
+              : chain.getOrderStatus(order.account(), order.id());
+      case Transaction.ApprovePayout payout ->
+          chain.getPayout(payout.ledger(), payout.entry().computeHash());
+      case Transaction.Freeze freeze -> chain.findEpochFact(freeze.getLedger(), freeze.getEpoch());
+      default -> null;
+    };
   }
 
   private static void submitCorrupted(TestNetwork network, Transaction transaction, Random random) {

@@ -73,11 +73,23 @@ class DepositIdTest {
   }
 
   @Test
+  void refusesTheIdOfAnArchivedDeposit() {
+    network.checksReplay = false;
+    network.commitTransactions(createDeposit(1, wallet, 40));
+    network.chain.archiveRecords();
+
+    assertThat(network.submitInvalid(createDeposit(2, wallet, 40))).isEqualTo(ProblemCode.CONFLICT);
+    assertThat(network.commitTransactions(createDeposit(1, wallet, 40)).transactions()).isEmpty();
+    assertThat(network.chain.getDepositStatus(wallet, ID).account()).isEqualTo(network.getKey(1));
+  }
+
+  @Test
   void replaysAnEarlierReleasesBlockWithBothDeposits() {
     network.createBlock();
     ChainState state =
         ChainState.restoreState(
-            Encoding.decodeValue(ChainState.Snapshot.class, network.chain.createSnapshot()));
+            Encoding.decodeValue(ChainState.Snapshot.class, network.chain.createSnapshot()),
+            ChainArchive.createInMemory());
     TransactionExecutor executor =
         new TransactionExecutor(
             state, network.chainSigner, new Verifier(network.scheme, network.networkId));

@@ -336,7 +336,8 @@ class SeatTest {
     network.commitTransactions(network.createFreeze(0, 5, Verdict.BLAMELESS));
     ChainState state =
         ChainState.restoreState(
-            Encoding.decodeValue(ChainState.Snapshot.class, network.chain.createSnapshot()));
+            Encoding.decodeValue(ChainState.Snapshot.class, network.chain.createSnapshot()),
+            ChainArchive.createInMemory());
     state.blockVersion = 3;
     state.replayedOutcomeLedgers = List.of(0);
     TransactionExecutor executor =

@@ -7,6 +7,9 @@ import java.util.Arrays;
 
 /** A growable big-endian output buffer. Reusable through {@link #resetBuffer}; not thread-safe. */
 public final class BinaryWriter {
+  /** The largest array that every JVM allocates. */
+  private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
+
   static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   static final VarHandle LONG_VIEW =
@@ -81,7 +84,8 @@ public final class BinaryWriter {
   private int reserveBytes(int count) {
     int offset = length;
     if (count > array.length - offset) {
-      array = Arrays.copyOf(array, Math.max(Math.addExact(offset, count), array.length * 2));
+      int doubledLength = (int) Math.min(2L * array.length, MAX_ARRAY_LENGTH);
+      array = Arrays.copyOf(array, Math.max(Math.addExact(offset, count), doubledLength));
     }
     length = offset + count;
     return offset;
