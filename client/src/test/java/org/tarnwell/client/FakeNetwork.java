@@ -213,8 +213,7 @@ final class FakeNetwork implements AutoCloseable {
           createProblem(ProblemCode.NOT_FOUND);
       case Call.GetHead _, Call.CheckOpen _ ->
           new Answer.Head(ledger.saveHeader(Hash.ZERO, Hash.ZERO, Hash.ZERO).certificate());
-      case Call.GetUpdates _, Call.GetAbsence _, Call.GetCommit _ ->
-          new Answer.UpdatePage(List.of());
+      default -> new Answer.UpdatePage(List.of());
     };
   }
 
