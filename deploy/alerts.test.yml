@@ -165,6 +165,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="TarnwellChainRecovering",instance="waiting"}', value: 1}
 
+  - name: the journal fills etcd, or has been trimmed
+    interval: 1m
+    input_series:
+      - {series: 'etcd_mvcc_db_total_size_in_use_in_bytes{job="tarnwell",instance="full"}', values: 61x7}
+      - {series: 'etcd_server_quota_backend_bytes{job="tarnwell",instance="full"}', values: 100x7}
+      - {series: 'etcd_mvcc_db_total_size_in_use_in_bytes{job="tarnwell",instance="trimmed"}', values: 61x3 20x3}
+      - {series: 'etcd_server_quota_backend_bytes{job="tarnwell",instance="trimmed"}', values: 100x7}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="TarnwellJournalNearlyFull",instance="full"}', value: 1}
+
   - name: a core thread is saturated, or has a burst
     interval: 5s
     input_series:

@@ -1,4 +1,4 @@
-# Prometheus alert rules for nodes and the chain, scraped under job="tarnwell". The durations assume 10 s blocks and
+# Prometheus alert rules for nodes, the chain and its etcd, scraped under job="tarnwell". The durations assume 10 s blocks and
 # a scrape interval of 5 s. Each alert has a section of the same name in docs/operating.md.
 groups:
   - name: tarnwell
@@ -44,6 +44,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The chain signs no blocks until the nodes that its /ready names have answered"
+
+      # etcd's own metrics, from the members that hold the chain's journal.
+      - alert: TarnwellJournalNearlyFull
+        expr: etcd_mvcc_db_total_size_in_use_in_bytes{job="tarnwell"} > 0.6 * etcd_server_quota_backend_bytes
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The chain's journal nears the quota of {{ $labels.instance }}; a failed append stops the chain"
 
       - alert: TarnwellNodeUnreachable
         expr: tarnwell_node_problem{kind=~"api_unreachable|peer_unreachable|isolated"} == 1

@@ -33,7 +33,12 @@ final class ServerCommands {
   @Command(
       name = "chain",
       description = "Run the settlement chain in the foreground, until SIGTERM.")
-  @Subcommands({ChainBackupCommands.BackupCommand.class, ChainBackupCommands.RestoreCommand.class})
+  @Subcommands({
+    ChainBackupCommands.BackupCommand.class,
+    ChainBackupCommands.RestoreCommand.class,
+    ChainBackupCommands.TrimJournalCommand.class,
+    SkipWaitCommand.class
+  })
   static final class ChainCommand extends BaseCommand {
     @Mixin private ConfigFile config;
 

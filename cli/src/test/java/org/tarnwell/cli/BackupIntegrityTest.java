@@ -166,10 +166,10 @@ class BackupIntegrityTest {
     Files.delete(archive);
     // Only this file, which genesis does not write, tells a new chain from one without its disk.
     backUpChain().requireFailure("start the process first");
-    Files.createFile(chain.resolve("data/skip-unreachable-nodes"));
+    Files.createFile(chain.resolve("data/new-network"));
     backUpChain().requireSuccess();
     runMain("chain", "restore", "--config", chain.resolve("config.json"), archive).requireSuccess();
-    assertThat(chain.resolve("data/skip-unreachable-nodes")).doesNotExist();
+    assertThat(chain.resolve("data/new-network")).doesNotExist();
     assertThat(chain.resolve("data/restored")).exists();
   }
 

@@ -94,7 +94,7 @@ class GenesisIT {
     CommandRun.runMain(command).requireSuccess();
     CommandRun.runMain(command).requireFailure("never overwritten");
     // A second copy of the directory must not sign block 1 again, and no outsider is admitted.
-    assertThat(genesis.resolve("chain/data/skip-unreachable-nodes")).doesNotExist();
+    assertThat(genesis.resolve("chain/data/new-network")).doesNotExist();
     assertThat(genesis.resolve("chain/data/admitted")).doesNotExist();
     assertThat(genesis.resolve("network.json")).content().contains("https://127.0.0.1:");
     return genesis;

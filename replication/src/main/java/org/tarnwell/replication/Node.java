@@ -24,9 +24,8 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.chain.BlockConflicts;
 import org.tarnwell.replication.chain.ChainView;
-import org.tarnwell.replication.chain.DiscardedBranches;
-import org.tarnwell.replication.chain.ForkEvidence;
 import org.tarnwell.replication.chain.TransactionSubmitter;
 import org.tarnwell.replication.context.CatchUpPacer;
 import org.tarnwell.replication.context.LeaderDirectory;
@@ -77,7 +76,7 @@ public final class Node implements NodeEvents {
   private final Rows rows;
   private final NodeHost host;
   private final ChainView chain;
-  private final DiscardedBranches discardedBranches;
+  private final BlockConflicts conflicts;
   private final TransactionSubmitter submitter;
   private final LeaderDirectory leaders;
   private final NetworkClock clock;
@@ -109,7 +108,7 @@ public final class Node implements NodeEvents {
     this.rows = new Rows(store);
     this.host = host;
     this.chain = new ChainView(store, settings);
-    this.discardedBranches = new DiscardedBranches(store, chain);
+    this.conflicts = new BlockConflicts(chain);
     this.submitter = new TransactionSubmitter(settings, host, chain);
     submitter.setCapacityCheck(
         _ ->
@@ -180,7 +179,7 @@ public final class Node implements NodeEvents {
   @Override
   public void onBlocks(BlockPage page) {
     long heightBefore = chain.getHeight();
-    List<EpochRecord> changed = applyBlocks(page.blocks());
+    List<EpochRecord> changed = applyBlocks(page.blocks(), conflicts::inspectChainBlock);
     boolean isAtTip = chain.getHeight() >= page.tipHeight() && chain.getHeight() > 0;
 
     if (isAtTip) {
@@ -196,15 +195,15 @@ public final class Node implements NodeEvents {
   }
 
   /** Returns the epochs that the blocks changed. */
-  private List<EpochRecord> applyBlocks(List<SignedBlock> blocks) {
+  private List<EpochRecord> applyBlocks(List<SignedBlock> blocks, Consumer<SignedBlock> onRefused) {
     List<EpochRecord> changed = new ArrayList<>();
     for (SignedBlock signed : blocks) {
       if (chain.applyBlock(signed)) {
-        submitter.getForkEvidence().onBlockApplied();
         signed.block().operators().forEach(host::updatePeer);
 
         changed.addAll(signed.block().epochs());
       } else if (signed.block().height() > chain.getHeight()) {
+        onRefused.accept(signed);
         // Otherwise one message could cost a signature check for each forged block in it.
         break;
       }
@@ -217,10 +216,6 @@ public final class Node implements NodeEvents {
     NodeContext current = findContext();
     if (current == null) {
       return;
-    }
-    if (discardedBranches.isComparisonDue()) {
-      discardedBranches.compareStores(host, submitter.getForkEvidence());
-      readQuarantinedStores(current);
     }
     FormerReplicas former = Objects.requireNonNull(formerReplicas);
     for (EpochRecord epoch : changed) {
@@ -254,15 +249,13 @@ public final class Node implements NodeEvents {
   }
 
   private @Nullable NodeContext findContext() {
-    if (context == null
-        && lostStateHeight != UNKNOWN_HEIGHT
-        && discardedBranches.canCompareStores()) {
+    if (context == null && lostStateHeight != UNKNOWN_HEIGHT) {
       for (OperatorRecord operator : chain.listOperators()) {
         if (operator.key().equals(settings.signer().getPublicKey())) {
           context =
               new NodeContext(
                   settings,
-                  discardedBranches.createFilteredStore(host, submitter.getForkEvidence()),
+                  store,
                   host,
                   chain,
                   submitter,
@@ -275,26 +268,17 @@ public final class Node implements NodeEvents {
                   chain.getHeight(),
                   this::onPeerMessage,
                   lostStateHeight);
-          for (int ledger : discardedBranches.listTruncatedLedgers()) {
-            Archive.recoverGenesis(context, ledger);
-          }
           redemptionRelay = new RedemptionRelay(context);
           silenceCounts = new SilenceCountSender(context);
-          readQuarantinedStores(context);
+          requests = new PeerRequests(context);
+          formerReplicas = new FormerReplicas(context);
+          for (LedgerRecord ledger : chain.listLedgers()) {
+            formerReplicas.addLedger(ledger.id());
+          }
         }
       }
     }
     return context;
-  }
-
-  /** Creates every part that caches the heads of the replaced stores. */
-  private void readQuarantinedStores(NodeContext current) {
-    requests = new PeerRequests(current);
-    formerReplicas = new FormerReplicas(current);
-    for (LedgerRecord ledger : chain.listLedgers()) {
-      formerReplicas.addLedger(ledger.id());
-    }
-    replicas.values().forEach(Replica::readQuarantinedStores);
   }
 
   /**
@@ -373,13 +357,6 @@ public final class Node implements NodeEvents {
 
   @Override
   public void onPeerMessage(int peer, PeerMessage message) {
-    if (message instanceof PeerMessage.Blocks blocks
-        && blocks.ledger() == ForkEvidence.COMPARE_ONLY) {
-      if (blocks.blocks().size() == 1) {
-        submitter.getForkEvidence().compareBlock(peer, blocks.blocks().getFirst());
-      }
-      return;
-    }
     Replica replica = replicas.get(message.ledger());
     if (context == null || requests == null || requests.handleRequest(peer, message, replica)) {
       return;
@@ -401,7 +378,7 @@ public final class Node implements NodeEvents {
         blockPacer.recordPage(peer, blocks.blocks().getFirst().block().height());
       }
       long heightBefore = chain.getHeight();
-      List<EpochRecord> changed = applyBlocks(blocks.blocks());
+      List<EpochRecord> changed = applyBlocks(blocks.blocks(), conflicts::inspectRelayedBlock);
       if (chain.getHeight() > heightBefore) {
         reconcileReplicas(changed);
       }
@@ -450,7 +427,7 @@ public final class Node implements NodeEvents {
 
   @Override
   public NodeQueries getQueries() {
-    return new NodeInspector(chain, submitter.getForkEvidence(), replicas::get);
+    return new NodeInspector(chain, conflicts, replicas::get);
   }
 
   @Override
@@ -467,6 +444,6 @@ public final class Node implements NodeEvents {
         chain.getHeight(),
         current,
         former,
-        lostStateHeight == UNKNOWN_HEIGHT || !discardedBranches.canCompareStores());
+        lostStateHeight == UNKNOWN_HEIGHT);
   }
 }

@@ -10,15 +10,15 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.replication.chain.BlockConflicts;
 import org.tarnwell.replication.chain.ChainView;
-import org.tarnwell.replication.chain.ForkEvidence;
 import org.tarnwell.replication.host.NodeQueries;
 import org.tarnwell.replication.host.NodeQueries.ReadAccess;
 import org.tarnwell.replication.replica.Replica;
 
 /** Answers a host's queries from a node's chain view and the heads of its ledgers. */
 record NodeInspector(
-    ChainView chain, ForkEvidence forkEvidence, IntFunction<@Nullable Replica> replicas)
+    ChainView chain, BlockConflicts conflicts, IntFunction<@Nullable Replica> replicas)
     implements NodeQueries {
   @Override
   public ReadAccess getReadAccess(int ledger, PublicKey wallet, PublicKey key) {
@@ -47,12 +47,12 @@ record NodeInspector(
 
   @Override
   public long getPeerForkHeight() {
-    return forkEvidence.getPeerForkHeight();
+    return conflicts.getRelayedHeight();
   }
 
   @Override
   public long getForkHeight() {
-    return chain.getForkHeight();
+    return conflicts.getChainHeight();
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.tarnwell.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.server.testing.Polling.waitUntil;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,10 +26,13 @@ import org.tarnwell.server.storage.RocksStore;
 import org.tarnwell.server.testing.LoopThread;
 import org.tarnwell.settlement.Genesis;
 
-/** A backup holds the genesis file of its time, and the nodes hold the blocks that changed it. */
+/**
+ * A backup holds the genesis file of its time, and the journal holds the blocks that changed it.
+ */
 class ChainParametersTest {
   @TempDir Path directory;
   private ServerFixture fixture;
+  private HttpServer lastNode;
   private NetworkParameters original;
   private NetworkParameters changed;
 
@@ -36,6 +40,7 @@ class ChainParametersTest {
   void revokeAuditorAfterBackup() throws Exception {
     fixture = new ServerFixture(directory, 5);
     fixture.startNode();
+    lastNode = ServerFixture.startMockNode(fixture.lastApiPort, 0);
     original = new NetworkParameters(30, 30, 1, 10, List.of(fixture.accountSigner.getPublicKey()));
     changed = new NetworkParameters(300, 30, 1, 10, List.of());
     runChain(original);
@@ -54,6 +59,7 @@ class ChainParametersTest {
 
   @AfterEach
   void closeFixture() throws Exception {
+    lastNode.stop(0);
     fixture.close();
   }
 
@@ -77,8 +83,6 @@ class ChainParametersTest {
   private LoopThread startChain(NetworkParameters parameters, int blockIntervalMs)
       throws Exception {
     writeGenesis(parameters, blockIntervalMs);
-    // Operator 3 has no node.
-    ChainServer.markNewNetwork(directory.resolve("chain-data"));
     return fixture.startChain();
   }
 
@@ -225,6 +229,7 @@ class ChainParametersTest {
     replaceStore(hasBackup);
     Files.createFile(directory.resolve("chain-data/restored"));
     if (restartsWhileWaiting) {
+      Files.move(directory.resolve("journal"), directory.resolve("lost-journal"));
       var oldestKeptHeight = fixture.node.oldestKeptHeight;
       fixture.node.oldestKeptHeight = fixture.node.blocks.size() + 1;
       writeGenesis(revoked, 5);
@@ -273,7 +278,7 @@ class ChainParametersTest {
 
   @Test
   void restartBeforeTheFirstBlockRevertsNothing() throws Exception {
-    eraseTipMarker();
+    fixture.deleteTipMarker();
     fixture.stopServer(startChain(original, 600_000));
     runChain(original);
     assertThat(listPublishedParameters()).containsExactly(original, changed);
@@ -321,17 +326,8 @@ class ChainParametersTest {
   }
 
   private void runChainAfterReboot(NetworkParameters parameters) throws Exception {
-    eraseTipMarker();
+    fixture.deleteTipMarker();
     runChain(parameters);
-  }
-
-  private void eraseTipMarker() throws Exception {
-    Path store = directory.resolve("chain-data/store");
-    Path newer = Files.move(store, directory.resolve("newer"));
-    // A start on an empty store signs nothing, and erases the host's tip marker.
-    fixture.stopServer(fixture.launchChain());
-    Files.move(store, Files.createTempDirectory(directory, "lost").resolve("store"));
-    Files.move(newer, store);
   }
 
   @Test

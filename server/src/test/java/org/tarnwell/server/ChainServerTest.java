@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tarnwell.server.testing.Polling.waitUntil;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -166,6 +167,8 @@ class ChainServerTest {
       fixture.startChain().close();
       fixture.writeJson(
           "chain.json", new ChainConfig(1, "genesis.json", "node.key", "chain-data", "0"));
+      assertThatThrownBy(fixture::startChain).hasMessageContaining("was not written by key=");
+      Files.move(directory.resolve("journal"), directory.resolve("former-journal"));
       assertThatThrownBy(fixture::startChain).hasMessageContaining("another network or chain key");
     }
   }

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,11 +45,10 @@ class ChainStartClockTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void signsNothingUntilMostNodesOrTheSkipFileConfirmTheStep(boolean usesSkipFile)
+  void signsNothingUntilMostNodesOrTheAdministratorConfirmTheStep(boolean skipsWait)
       throws Exception {
     fixture = new ServerFixture(directory, 5);
-    Path skipFile = directory.resolve("chain-data").resolve(ChainRuntime.SKIP_FILE);
-    Files.delete(skipFile);
+    Files.delete(directory.resolve("chain-data").resolve(ChainRuntime.NEW_NETWORK_FILE));
     Chain chain =
         Chain.createChain(
             Json.readValue(Genesis.class, Files.readAllBytes(directory.resolve("genesis.json"))),
@@ -69,12 +67,11 @@ class ChainStartClockTest {
     assertThat(ServerFixture.readPath(fixture.chainPort, "/health"))
         .contains("\"chain_height\":\"1\"");
 
-    if (usesSkipFile) {
+    if (skipsWait) {
       fixture.stopServer(thread);
-      Files.createFile(skipFile);
       fixture.launchChain();
-      requireWaitForClocks("is asking the nodes");
-      Files.setLastModifiedTime(skipFile, FileTime.fromMillis(1000));
+      requireWaitForClocks("asking the nodes");
+      assertThat(fixture.skipWait("clocks=true")).isEqualTo(202);
     } else {
       majorityOffsetMs = 0;
     }
@@ -104,7 +101,6 @@ class ChainStartClockTest {
   @Test
   void skippingANodeDoesNotConfirmTheClock() throws Exception {
     fixture = new ServerFixture(directory, 5);
-    Path skipFile = directory.resolve("chain-data").resolve(ChainRuntime.SKIP_FILE);
     BlockPage page = new BlockPage(0, List.of());
     startNode(
         fixture.apiPort,
@@ -114,9 +110,9 @@ class ChainStartClockTest {
 
     fixture.launchChain();
     waitUntilReadinessContains("nodes of operators=[3]");
-    Files.setLastModifiedTime(skipFile, FileTime.fromMillis(1000));
+    assertThat(fixture.skipWait("operators=3")).isEqualTo(202);
     requireWaitForClocks("nodes of operators=[3]");
-    Files.setLastModifiedTime(skipFile, FileTime.fromMillis(2000));
+    assertThat(fixture.skipWait("clocks=true")).isEqualTo(202);
     waitUntilReadinessContains(" 200 ");
   }
 

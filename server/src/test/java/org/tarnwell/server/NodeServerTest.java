@@ -330,6 +330,8 @@ class NodeServerTest {
               new TlsConfig("tls.crt", "tls.key"),
               null,
               null,
+              null,
+              null,
               null));
       fixture.launchChain();
       for (int port : new int[] {fixture.apiPort, fixture.chainPort}) {
@@ -437,18 +439,30 @@ class NodeServerTest {
   }
 
   @Test
-  void forkFailsReadinessUntilTheChainContinuesTheNodesBlocks() throws Exception {
-    fixture.startNode();
+  void conflictingBlockOfTheChainStopsTheNode() throws Exception {
+    LoopThread node = fixture.startNode();
     fixture.startChain();
     waitUntil("a block arrives", () -> !fixture.node.blocks.isEmpty());
     fixture.node.forkHeight = 9;
-    waitForProblem("height=9 is not the child");
-    assertThat(fixture.sendGet(fixture.apiPort, "/ready").statusCode()).isEqualTo(503);
+    waitUntil("the node stops", node::isFinished);
+    assertThatThrownBy(() -> fixture.stopServer(node))
+        .rootCause()
+        .hasMessageContaining("height=9 that is not the child");
+  }
+
+  @Test
+  void relayedConflictOnlyRaisesTheAlert() throws Exception {
+    fixture.startNode();
+    fixture.startChain();
+    fixture.node.peerForkHeight = 9;
+    waitForProblem("a peer holds another block at height=9");
+    int height = fixture.node.blocks.size();
+    waitUntil("blocks arrive", () -> fixture.node.blocks.size() > height + 1);
+    assertThat(fixture.sendGet(fixture.apiPort, "/ready").statusCode()).isEqualTo(200);
     assertThat(ServerFixture.readMetrics(fixture.apiPort))
         .contains("tarnwell_node_problem{kind=\"chain_fork\"} 1");
-    fixture.node.forkHeight = 0;
+    fixture.node.peerForkHeight = 0;
     waitUntil("the problem ends", () -> readProblems().isEmpty());
-    assertThat(fixture.sendGet(fixture.apiPort, "/ready").statusCode()).isEqualTo(200);
   }
 
   @Test
@@ -459,7 +473,11 @@ class NodeServerTest {
     fixture.stopServer(chain);
     waitForProblem("the chain does not answer");
     fixture.node.blocks.addAll(Collections.nCopies(5000, fixture.node.blocks.getFirst()));
-    fixture.startChain();
+    fixture.launchChain();
+    waitUntil(
+        "the chain waits",
+        () -> ServerFixture.readPath(fixture.chainPort, "/ready").contains("report later blocks"));
+    assertThat(fixture.skipWait("operators=0,1,2")).isEqualTo(202);
     waitForProblem("which it has already signed");
   }
 

@@ -26,12 +26,12 @@ import org.tarnwell.server.admin.AdminStatus;
 import org.tarnwell.server.chain.ChainRuntime;
 import org.tarnwell.server.chain.Overview;
 import org.tarnwell.server.chain.Reachability;
-import org.tarnwell.server.chain.RecoveryAnswer;
-import org.tarnwell.server.chain.RecoveryChallenge;
 import org.tarnwell.server.config.ChainConfig;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.http.Liveness;
 import org.tarnwell.server.http.ProblemDocument;
+import org.tarnwell.server.journal.BlockJournal;
+import org.tarnwell.server.journal.Journals;
 import org.tarnwell.server.runtime.ConfigFiles;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.storage.RocksStore;
@@ -56,10 +56,11 @@ class OpenApiTest {
       assertThat(fixture.runtime.listRoutes())
           .containsExactlyInAnyOrderElementsOf(OpenApiDocument.listOperations("node").keySet());
       Path file = directory.resolve("chain.json");
-      assertThat(
-              new ChainRuntime(loop, file, ConfigFiles.readJson(ChainConfig.class, file), store)
-                  .listRoutes())
-          .containsExactlyInAnyOrderElementsOf(OpenApiDocument.listOperations("chain").keySet());
+      ChainConfig config = ConfigFiles.readJson(ChainConfig.class, file);
+      try (BlockJournal journal = Journals.openJournal(file, config)) {
+        assertThat(new ChainRuntime(loop, file, config, store, journal).listRoutes())
+            .containsExactlyInAnyOrderElementsOf(OpenApiDocument.listOperations("chain").keySet());
+      }
     }
   }
 
@@ -75,8 +76,6 @@ class OpenApiTest {
             AdminStatus.class,
             NodeHealth.class,
             Reachability.class,
-            RecoveryChallenge.class,
-            RecoveryAnswer.class,
             Overview.class)
         .forEach(type -> describeShape(Shape.getShape(type)));
     ObjectNode expected = (ObjectNode) OpenApiDocument.ROOT.deepCopy();

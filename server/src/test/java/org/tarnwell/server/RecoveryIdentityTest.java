@@ -36,14 +36,14 @@ class RecoveryIdentityTest {
     fixture.close();
   }
 
-  /** Runs the chain, leaves it as after a reboot, and returns its first block. */
-  private SignedBlock runChainUntilReboot() throws Exception {
+  /** Runs the chain, removes its journal, and returns its first block. */
+  private SignedBlock runChainAndLoseJournal() throws Exception {
     ChainServer.markNewNetwork(directory.resolve("chain-data"));
     fixture.startNode();
     LoopThread chain = fixture.startChain();
     waitUntil("a block arrives", () -> !fixture.node.blocks.isEmpty());
     fixture.stopServer(chain);
-    fixture.deleteTipMarker();
+    Files.move(directory.resolve("journal"), directory.resolve("lost-journal"));
     return fixture.node.blocks.getFirst();
   }
 
@@ -75,14 +75,14 @@ class RecoveryIdentityTest {
   @Test
   void otherNodeOfThePreviousReleaseEndsNoWait() throws Exception {
     mockNode =
-        ServerFixture.startLegacyNode(fixture.lastApiPort, 2, List.of(runChainUntilReboot()));
+        ServerFixture.startLegacyNode(fixture.lastApiPort, 2, List.of(runChainAndLoseJournal()));
 
     assertThat(runRecovery()).contains("operators=[3]");
   }
 
   @Test
   void legacyNodeOfAnotherNetworkEndsNoWait() throws Exception {
-    Block block = runChainUntilReboot().block();
+    Block block = runChainAndLoseJournal().block();
     SignedBlock foreign = new SignedBlock(block, fixture.accountSigner.signRecord(block));
     mockNode = ServerFixture.startLegacyNode(fixture.lastApiPort, 3, List.of(foreign));
 

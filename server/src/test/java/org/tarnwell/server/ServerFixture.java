@@ -37,12 +37,17 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.host.NodeFactory;
+import org.tarnwell.server.admin.AdminEndpoint;
 import org.tarnwell.server.config.ChainConfig;
+import org.tarnwell.server.config.EtcdConfig;
 import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.config.TlsConfig;
 import org.tarnwell.server.http.Liveness;
+import org.tarnwell.server.journal.BlockJournal;
+import org.tarnwell.server.journal.Journals;
 import org.tarnwell.server.node.NodeRuntime;
+import org.tarnwell.server.runtime.ConfigFiles;
 import org.tarnwell.server.testing.LoopThread;
 import org.tarnwell.server.testing.Polling;
 import org.tarnwell.settlement.Genesis;
@@ -148,6 +153,55 @@ final class ServerFixture implements AutoCloseable {
             tls,
             limits,
             null));
+  }
+
+  void configureJournal(String journalDirectory, EtcdConfig etcd) throws IOException {
+    writeJson(
+        "chain.json",
+        new ChainConfig(
+            1,
+            "genesis.json",
+            "chain.key",
+            "chain-data",
+            "" + chainPort,
+            null,
+            null,
+            null,
+            null,
+            journalDirectory,
+            etcd));
+  }
+
+  /** Throws if a chain holds the lock of a file journal. */
+  long readJournalHeight() {
+    Path configFile = directory.resolve("chain.json");
+    try (BlockJournal journal =
+        Journals.openJournal(configFile, ConfigFiles.readJson(ChainConfig.class, configFile))) {
+      return journal.readTip().height();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  HttpResponse<byte[]> postToChainAdmin(String path) throws Exception {
+    AdminEndpoint admin = AdminEndpoint.findEndpoint(directory.resolve("chain-data"));
+    HttpResponse<byte[]> response =
+        client.send(
+            createRequest(
+                URI.create(admin.url()).getPort(),
+                "POST",
+                path,
+                new byte[0],
+                "authorization",
+                "Bearer " + admin.token()),
+            HttpResponse.BodyHandlers.ofByteArray());
+    OpenApiDocument.checkResponse("chain", response);
+    return response;
+  }
+
+  /** Returns the status of the response. */
+  int skipWait(String query) throws Exception {
+    return postToChainAdmin("/admin/v1/skip-wait?" + query).statusCode();
   }
 
   static byte[] createOperatorSeed(int id) {

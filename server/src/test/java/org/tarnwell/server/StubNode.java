@@ -51,6 +51,7 @@ final class StubNode implements NodeEvents, NodeQueries {
   volatile List<Update> genesis;
   volatile boolean hadState;
   volatile long forkHeight;
+  volatile long peerForkHeight;
   volatile Health health = Health.SERVING;
   volatile int operator;
   volatile boolean isReadingChain;
@@ -146,7 +147,7 @@ final class StubNode implements NodeEvents, NodeQueries {
 
   @Override
   public long getPeerForkHeight() {
-    return 0;
+    return peerForkHeight;
   }
 
   @Override

@@ -130,7 +130,8 @@ public final class Backups {
     }
     if (Files.exists(store)) {
       files.putAll(listStore(store));
-    } else if (files.isEmpty() && Files.notExists(dataDirectory.resolve(ChainRuntime.SKIP_FILE))) {
+    } else if (files.isEmpty()
+        && Files.notExists(dataDirectory.resolve(ChainRuntime.NEW_NETWORK_FILE))) {
       throw new CommandException(
           "data_directory=%s has no store, so no backup was written. Check that its disk is mounted, or start the process first."
               .formatted(dataDirectory));

@@ -117,18 +117,7 @@ public final class Restoration {
       }
       Path staging = Files.createTempDirectory(dataDirectory, STAGING_PREFIX).toRealPath();
       try {
-        BackupArchive.Manifest manifest = BackupArchive.extractArchive(archive, staging);
-        if (!Files.exists(staging.resolve(kind.fileName))) {
-          throw new CommandException(
-              archive
-                  + " is not the backup of a "
-                  + kind.name().toLowerCase(Locale.ROOT)
-                  + ". Nothing was changed.");
-        }
-        if (owner != null) {
-          requireSameOwner(owner, manifest);
-        }
-        requireUsableStore(staging);
+        BackupArchive.Manifest manifest = extractBackup(staging, owner);
         SavedConfig config = owner == null ? prepareFiles(staging) : null;
         Path previous = replaceData(dataDirectory, staging);
         // The configuration goes last: without it no process can start on a partial restore.
@@ -143,6 +132,23 @@ public final class Restoration {
         FileTrees.deleteTree(staging);
       }
     }
+  }
+
+  /** Extracts into an empty directory, and throws unless owner could start from the backup. */
+  BackupArchive.Manifest extractBackup(Path staging, @Nullable Owner owner) throws IOException {
+    BackupArchive.Manifest manifest = BackupArchive.extractArchive(archive, staging);
+    if (!Files.exists(staging.resolve(kind.fileName))) {
+      throw new CommandException(
+          archive
+              + " is not the backup of a "
+              + kind.name().toLowerCase(Locale.ROOT)
+              + ". Nothing was changed.");
+    }
+    if (owner != null) {
+      requireSameOwner(owner, manifest);
+    }
+    requireUsableStore(staging);
+    return manifest;
   }
 
   private void requireSameOwner(Owner owner, BackupArchive.Manifest manifest) throws IOException {
@@ -234,7 +240,7 @@ public final class Restoration {
     DurableFiles.syncPath(dataDirectory);
     if (kind == Kind.CHAIN) {
       // Likewise, a chain on old data must wait for the nodes.
-      DurableFiles.deletePath(dataDirectory.resolve(ChainRuntime.SKIP_FILE));
+      DurableFiles.deletePath(dataDirectory.resolve(ChainRuntime.NEW_NETWORK_FILE));
     }
     Path store = dataDirectory.resolve(DirectoryLock.STORE_DIRECTORY);
     Path previous = null;

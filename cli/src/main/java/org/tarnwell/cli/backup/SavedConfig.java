@@ -19,8 +19,16 @@ final class SavedConfig {
   /** In a backup, it holds the TLS files from outside the configuration's directory. */
   private static final String EXTERNAL_DIRECTORY = "external-tls";
 
-  /** Properties of one JSON object whose files are valid only together. */
-  private record FileGroup(Map<String, Object> object, List<String> properties) {
+  /**
+   * Properties of one JSON object whose files are valid only together.
+   *
+   * @param prefix distinguishes the groups' files in EXTERNAL_DIRECTORY
+   */
+  private record FileGroup(String prefix, Map<String, Object> object, List<String> properties) {
+    String getExternalName(String property) {
+      return EXTERNAL_DIRECTORY + "/" + prefix + property + ".pem";
+    }
+
     Path resolveFile(Path directory, String property) {
       return directory.resolve(String.valueOf(object.get(property)));
     }
@@ -32,15 +40,24 @@ final class SavedConfig {
   SavedConfig(Class<?> type, Path file) throws IOException {
     Object config = JsonFiles.readFile(type, file, "a configuration");
     properties = copyObject((Map<?, ?>) Json.readValue(Object.class, Json.writeValue(config)));
-    for (String name : List.of("api_tls", "tls")) {
-      if (properties.get(name) instanceof Map<?, ?> object) {
+    addTlsGroups("", properties);
+    if (properties.get("journal_etcd") instanceof Map<?, ?> object) {
+      Map<String, Object> etcd = copyObject(object);
+      properties.put("journal_etcd", etcd);
+      addTlsGroups("etcd_", etcd);
+    }
+  }
+
+  private void addTlsGroups(String prefix, Map<String, Object> parent) {
+    for (String name : List.of("api_tls", "tls", "client_tls")) {
+      if (parent.get(name) instanceof Map<?, ?> object) {
         Map<String, Object> tls = copyObject(object);
-        properties.put(name, tls);
-        tlsGroups.add(new FileGroup(tls, List.of("certificate_file", "private_key_file")));
+        parent.put(name, tls);
+        tlsGroups.add(new FileGroup(prefix, tls, List.of("certificate_file", "private_key_file")));
       }
     }
-    if (properties.get("certificate_authority_file") != null) {
-      tlsGroups.add(new FileGroup(properties, List.of("certificate_authority_file")));
+    if (parent.get("certificate_authority_file") != null) {
+      tlsGroups.add(new FileGroup(prefix, parent, List.of("certificate_authority_file")));
     }
   }
 
@@ -75,15 +92,11 @@ final class SavedConfig {
           if (!Path.of(String.valueOf(group.object().get(property))).isAbsolute()) {
             group.object().put(property, located.toString());
           }
-          files.put(getExternalName(property), file);
+          files.put(group.getExternalName(property), file);
         }
       }
     }
     return files;
-  }
-
-  private static String getExternalName(String property) {
-    return EXTERNAL_DIRECTORY + "/" + property + ".pem";
   }
 
   /**
@@ -96,15 +109,15 @@ final class SavedConfig {
           group.properties().stream()
               .allMatch(property -> Files.exists(group.resolveFile(directory, property)));
       for (String property : group.properties()) {
-        boolean isExternal = Files.exists(staging.resolve(getExternalName(property)));
+        boolean isExternal = Files.exists(staging.resolve(group.getExternalName(property)));
         Path copy =
             isExternal
-                ? staging.resolve(getExternalName(property))
+                ? staging.resolve(group.getExternalName(property))
                 : group.resolveFile(staging, property).normalize();
         if (isPresent && copy.startsWith(staging)) {
           FileTrees.deleteTree(copy);
         } else if (isExternal) {
-          group.object().put(property, getExternalName(property));
+          group.object().put(property, group.getExternalName(property));
         }
       }
     }

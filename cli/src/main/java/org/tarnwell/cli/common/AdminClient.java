@@ -8,6 +8,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.admin.AdminEndpoint;
@@ -36,6 +38,17 @@ public final class AdminClient {
 
   public void requestResignation(int ledger) throws IOException, InterruptedException {
     sendRequest("POST", "/admin/v1/ledgers/" + ledger + "/resign");
+  }
+
+  /** Ends a starting chain's wait for operators and, with includesClocks, for matching clocks. */
+  public void skipWait(List<Integer> operators, boolean includesClocks)
+      throws IOException, InterruptedException {
+    String ids = operators.stream().map(String::valueOf).collect(Collectors.joining(","));
+    sendRequest(
+        "POST",
+        "/admin/v1/skip-wait?clocks="
+            + includesClocks
+            + (ids.isEmpty() ? "" : "&operators=" + ids));
   }
 
   /** Returns a consistent copy of the store inside dataDirectory. The caller deletes it. */

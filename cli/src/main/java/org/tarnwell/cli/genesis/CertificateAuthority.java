@@ -3,6 +3,9 @@ package org.tarnwell.cli.genesis;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -28,6 +31,7 @@ import org.bouncycastle.util.IPAddress;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.server.config.TlsConfig;
 
 /**
  * Issues the TLS certificates of a new network's hosts. Its key is never stored, so nobody can
@@ -45,15 +49,25 @@ final class CertificateAuthority {
   private static final int SERIAL_NUMBER_BITS = 128;
 
   /** A certificate and its private key in PKCS#8. */
-  record HostIdentity(String certificatePem, String privateKeyPem) {}
+  record HostIdentity(String certificatePem, String privateKeyPem) {
+    void writeFiles(Path directory, TlsConfig names) throws IOException {
+      Files.writeString(directory.resolve(names.certificateFile()), certificatePem);
+      Files.writeString(
+          Files.createFile(
+              directory.resolve(names.privateKeyFile()),
+              PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))),
+          privateKeyPem);
+    }
+  }
 
   private final KeyPair keys;
   private final X500Name name;
   private final String certificatePem;
 
-  CertificateAuthority(Hash networkId) throws GeneralSecurityException, IOException {
+  CertificateAuthority(String subject, Hash networkId)
+      throws GeneralSecurityException, IOException {
     keys = generateKeys();
-    name = new X500Name("CN=Tarnwell network %.16s".formatted(networkId));
+    name = new X500Name("CN=Tarnwell %s %.16s".formatted(subject, networkId));
     certificatePem =
         signCertificate(
             createBuilder(name, keys)
@@ -66,7 +80,8 @@ final class CertificateAuthority {
   }
 
   /** host is a DNS name or an IP address. */
-  HostIdentity issueIdentity(String host) throws GeneralSecurityException, IOException {
+  HostIdentity issueIdentity(String host, KeyPurposeId... purposes)
+      throws GeneralSecurityException, IOException {
     KeyPair hostKeys = generateKeys();
     String bareHost = host.replaceAll("[\\[\\]]", "");
     GeneralName alternativeName =
@@ -78,10 +93,7 @@ final class CertificateAuthority {
                 .addExtension(
                     Extension.subjectAlternativeName, false, new GeneralNames(alternativeName))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-                .addExtension(
-                    Extension.extendedKeyUsage,
-                    false,
-                    new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))),
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))),
         formatPem("PRIVATE KEY", hostKeys.getPrivate().getEncoded()));
   }
 

@@ -29,8 +29,10 @@ import picocli.CommandLine.Option;
     description =
         "Write the keys, TLS certificates and configuration of a new network on named hosts.")
 public final class GenesisCommand extends BaseCommand {
+  private static final int MAX_PORT = 65_535;
   private static final int DEFAULT_CHAIN_PORT = 7443;
   private static final int DEFAULT_PEER_PORT = 7400;
+  private static final int DEFAULT_ETCD_PORT = 2379;
 
   @Option(
       names = "--dir",
@@ -56,6 +58,16 @@ public final class GenesisCommand extends BaseCommand {
               + DEFAULT_PEER_PORT
               + ".")
   private List<String> operatorHosts;
+
+  @Option(
+      names = "--etcd-hosts",
+      split = ",",
+      paramLabel = "HOST[:PORT]",
+      description =
+          "The 3 or 5 hosts of an etcd cluster for the chain's journal, which then survives the chain's host. The chain uses PORT, the members PORT + 1, and metrics PORT + 2. Default port: "
+              + DEFAULT_ETCD_PORT
+              + ". Without this option the journal is on the chain's host.")
+  private List<String> etcdHosts = List.of();
 
   @Mixin private ProtocolOptions protocol;
 
@@ -94,7 +106,13 @@ public final class GenesisCommand extends BaseCommand {
         operatorHosts.stream()
             .map(text -> Host.parseHost(text.strip(), DEFAULT_PEER_PORT))
             .toList();
-    requireDistinctPorts(chain, operators);
+    List<Host> etcdMembers =
+        etcdHosts.stream().map(text -> Host.parseHost(text.strip(), DEFAULT_ETCD_PORT)).toList();
+    if (!Set.of(0, 3, 5).contains(etcdMembers.size())) {
+      throw new UsageException(
+          "--etcd-hosts names " + etcdMembers.size() + " hosts; expected 3 or 5");
+    }
+    requireDistinctPorts(chain, operators, etcdMembers);
     BlockedPorts.requireReachable(chain.getUrl());
     operators.forEach(host -> BlockedPorts.requireReachable(host.getNextPort().getUrl()));
     ClusterSpec spec = createSpec();
@@ -107,6 +125,7 @@ public final class GenesisCommand extends BaseCommand {
             .writeNetwork(
                 chain,
                 operators,
+                etcdMembers,
                 Passphrases.choosePassphrase(directory.resolve(NetworkWriter.SECRETS_DIRECTORY)));
     TextTable table = new TextTable("MOVE", "TO HOST", "OPEN PORTS", "RUN THERE");
     table.addRow(
@@ -123,6 +142,10 @@ public final class GenesisCommand extends BaseCommand {
                     row.host(),
                     row.ports(),
                     "tarnwell node --config config.json"));
+    for (NetworkWriter.ProcessRow row : written.etcdMembers()) {
+      table.addRow(
+          row.directory(), row.host(), row.ports(), "etcd --config-file " + EtcdWriter.CONFIG_FILE);
+    }
     return printResult(
         written,
         "%s\n\nWallets need only %s. Keep %s off the hosts: its keys hold the operators' money."
@@ -162,12 +185,21 @@ public final class GenesisCommand extends BaseCommand {
     return spec;
   }
 
-  private static void requireDistinctPorts(Host chain, List<Host> operators) {
+  private static void requireDistinctPorts(
+      Host chain, List<Host> operators, List<Host> etcdMembers) {
     Set<Host> used = new HashSet<>(Set.of(chain));
     for (Host host : operators) {
       if (!used.add(host) || !used.add(host.getNextPort())) {
         throw new UsageException(
             "%s shares a port with another process. An operator needs PORT and PORT + 1."
+                .formatted(host.getAddress()));
+      }
+    }
+    for (Host host : etcdMembers) {
+      if (!EtcdWriter.listAddresses(host).stream()
+          .allMatch(address -> address.port() <= MAX_PORT && used.add(address))) {
+        throw new UsageException(
+            "%s lacks a free port. A member of etcd needs PORT to PORT + 2."
                 .formatted(host.getAddress()));
       }
     }

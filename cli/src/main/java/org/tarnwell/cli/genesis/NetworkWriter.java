@@ -7,6 +7,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.ClusterBuilder;
 import org.tarnwell.cli.cluster.ClusterGenesis;
@@ -30,14 +31,18 @@ import org.tarnwell.settlement.GenesisOperator;
 final class NetworkWriter {
   static final String AUTHORITY_FILE = "ca.pem";
   static final String SECRETS_DIRECTORY = "secrets";
-  private static final TlsConfig TLS = new TlsConfig("tls-certificate.pem", "tls-key.pem");
+  static final TlsConfig TLS = new TlsConfig("tls-certificate.pem", "tls-key.pem");
 
   /** One process, and the directory to copy to its host. */
   record ProcessRow(String host, List<Integer> ports, String directory) {}
 
   /** The result of the command. */
   record Written(
-      String networkFile, ProcessRow chain, List<ProcessRow> operators, String secretsDirectory) {}
+      String networkFile,
+      ProcessRow chain,
+      List<ProcessRow> operators,
+      List<ProcessRow> etcdMembers,
+      String secretsDirectory) {}
 
   private final Path directory;
   private final ClusterSpec spec;
@@ -48,11 +53,16 @@ final class NetworkWriter {
     this.directory = directory;
     this.spec = spec;
     this.keys = ClusterKeys.createKeys(spec);
-    this.authority = new CertificateAuthority(keys.networkId());
+    this.authority = new CertificateAuthority("network", keys.networkId());
   }
 
-  /** passphrase, unless null, encrypts the keys that no process reads. */
-  Written writeNetwork(Host chainHost, List<Host> operatorHosts, char @Nullable [] passphrase)
+  /**
+   * passphrase, unless null, encrypts the keys that no process reads.
+   *
+   * @param etcdHosts empty for a journal in files
+   */
+  Written writeNetwork(
+      Host chainHost, List<Host> operatorHosts, List<Host> etcdHosts, char @Nullable [] passphrase)
       throws GeneralSecurityException, IOException {
     Files.createDirectories(directory);
     Path secrets = createPrivateDirectory(SECRETS_DIRECTORY);
@@ -83,7 +93,13 @@ final class NetworkWriter {
             operators,
             chainHost.getUrl(),
             authority.getCertificatePem());
-    ProcessRow chain = writeChain(genesis, chainHost);
+    EtcdWriter etcd = etcdHosts.isEmpty() ? null : new EtcdWriter(keys.networkId(), etcdHosts);
+    ProcessRow chain = writeChain(genesis, chainHost, etcd);
+    List<ProcessRow> members = new ArrayList<>();
+    while (etcd != null && members.size() < etcdHosts.size()) {
+      int index = members.size();
+      members.add(etcd.writeMember(index, createPrivateDirectory(EtcdWriter.getMemberName(index))));
+    }
     List<ProcessRow> nodes = new ArrayList<>();
     for (Host host : operatorHosts) {
       nodes.add(writeNode(genesis, nodes.size(), host));
@@ -91,10 +107,14 @@ final class NetworkWriter {
     writePublicFiles(directory, genesis);
     FileTrees.syncTree(directory);
     return new Written(
-        directory.resolve(LocalCluster.NETWORK_FILE).toString(), chain, nodes, secrets.toString());
+        directory.resolve(LocalCluster.NETWORK_FILE).toString(),
+        chain,
+        nodes,
+        members,
+        secrets.toString());
   }
 
-  private ProcessRow writeChain(ClusterGenesis genesis, Host host)
+  private ProcessRow writeChain(ClusterGenesis genesis, Host host, @Nullable EtcdWriter etcd)
       throws GeneralSecurityException, IOException {
     ProcessFiles files = writeIdentity("chain", genesis, keys.chainSeed(), host);
     Files.writeString(
@@ -112,7 +132,9 @@ final class NetworkWriter {
                 TLS,
                 null,
                 AUTHORITY_FILE,
-                null)));
+                null,
+                null,
+                etcd == null ? null : etcd.writeClient(host, files.directory()))));
     return new ProcessRow(host.name(), List.of(host.port()), files.directory().toString());
   }
 
@@ -146,13 +168,9 @@ final class NetworkWriter {
       throws GeneralSecurityException, IOException {
     ProcessFiles files = new ProcessFiles(createPrivateDirectory(name));
     KeyFiles.writeKeyFile(files.getKeyFile(), seed.getArray(), null);
-    CertificateAuthority.HostIdentity identity = authority.issueIdentity(host.name());
-    Files.writeString(files.directory().resolve(TLS.certificateFile()), identity.certificatePem());
-    Files.writeString(
-        Files.createFile(
-            files.directory().resolve(TLS.privateKeyFile()),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))),
-        identity.privateKeyPem());
+    authority
+        .issueIdentity(host.name(), KeyPurposeId.id_kp_serverAuth)
+        .writeFiles(files.directory(), TLS);
     writePublicFiles(files.directory(), genesis);
     return files;
   }

@@ -2,6 +2,7 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,13 +15,14 @@ import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
-import org.tarnwell.replication.chain.ForkEvidence;
+import org.tarnwell.replication.chain.BlockConflicts;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.settlement.Chain;
 
-/** Simulated hosts announce no blocks, as in release 0.3.0, so each test injects its own. */
+/** What nodes do if the chain's key has signed two branches, as after the loss of its journal. */
 class ChainForkVerdictTest {
   private final Scenario scenario = new Scenario(3, 1);
   private final Signer chainSigner =
@@ -50,11 +52,6 @@ class ChainForkVerdictTest {
             next.poolBalance(),
             List.of());
     return new SignedBlock(block, signer.signRecord(block));
-  }
-
-  private void announceBlock(SignedBlock block) {
-    PeerMessage message = new PeerMessage.Blocks(ForkEvidence.COMPARE_ONLY, List.of(block));
-    scenario.listMembers().forEach(member -> scenario.injectMessage(0, member, message));
   }
 
   /** Leaves the members of ledger 0 on one branch, and its operator on the other. */
@@ -96,16 +93,72 @@ class ChainForkVerdictTest {
     assertThat(events).doesNotContain("freeze", "invalid_update");
   }
 
+  /** Returns a block for the node's next height that does not descend from the node's tip. */
+  private SignedBlock createOrphan(Signer signer) {
+    Block block =
+        new Block(
+            scenario.world.getChain().getReader().getHeight() + 1,
+            Hash.ZERO,
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            List.of());
+    return new SignedBlock(block, signer.signRecord(block));
+  }
+
+  /** Returns the heights of the conflicts that node has from the chain and from its peers. */
+  private List<Long> readConflictHeights(int node) {
+    List<Long> heights = new ArrayList<>();
+    scenario
+        .world
+        .getNode(node)
+        .postInput(
+            events -> {
+              heights.add(events.getQueries().getForkHeight());
+              heights.add(events.getQueries().getPeerForkHeight());
+            });
+    scenario.simulation.runUntil("the query", 1, () -> !heights.isEmpty());
+    return heights;
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void forgedOrExpiredBlockExcusesNoFraud(boolean isExpired) {
-    announceBlock(
-        createConflictingBlock(isExpired ? chainSigner : scenario.world.getNode(0).getSigner()));
-    scenario.simulation.runBlocks(isExpired ? ForkEvidence.WINDOW_BLOCKS + 2 : 1);
+  void onlyASignedOrphanFromTheChainIsAFork(boolean isSigned) {
+    scenario.simulation.runBlocks(0.3);
+    SignedBlock orphan =
+        createOrphan(isSigned ? chainSigner : scenario.world.getNode(0).getSigner());
+    long height = orphan.block().height();
+    scenario
+        .world
+        .getNode(1)
+        .postInput(node -> node.onBlocks(new BlockPage(height, List.of(orphan))));
+
+    assertThat(readConflictHeights(1)).containsExactly(isSigned ? height : 0, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void relayedOrphanOnlyAlertsAndExcusesNoFraud(boolean isSigned) {
+    scenario.simulation.runBlocks(0.3);
+    SignedBlock orphan =
+        createOrphan(isSigned ? chainSigner : scenario.world.getNode(0).getSigner());
+    List<Integer> members = scenario.listMembers();
+    members.forEach(
+        member -> scenario.injectMessage(0, member, new PeerMessage.Blocks(-1, List.of(orphan))));
     scenario.corruptNodes(List.of(0), Behavior.INFLATE_BALANCE);
     scenario.payLocally();
     scenario.simulation.runBlocks(3);
 
     assertThat(scenario.isConvicted(0)).isTrue();
+    assertThat(readConflictHeights(members.getFirst()))
+        .containsExactly(0L, isSigned ? orphan.block().height() : 0);
+    scenario.simulation.runBlocks(BlockConflicts.ALERT_BLOCKS);
+    assertThat(readConflictHeights(members.getFirst())).containsExactly(0L, 0L);
   }
 }

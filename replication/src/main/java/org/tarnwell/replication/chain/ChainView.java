@@ -69,7 +69,6 @@ public final class ChainView implements ChainReader {
   private final long untrackedHeight;
   private NetworkParameters parameters;
   private boolean hasAppliedBlock;
-  private long forkHeight;
   private long tipTimestampMs;
   private long firstTipHeight = Long.MAX_VALUE;
 
@@ -89,7 +88,7 @@ public final class ChainView implements ChainReader {
     scanTable(LedgerRecord.class, Table.LEDGER).forEach(row -> ledgers.put(row.id(), row));
   }
 
-  static byte[] createTipKey() {
+  private static byte[] createTipKey() {
     return Table.BLOCK.createKey(1);
   }
 
@@ -100,21 +99,13 @@ public final class ChainView implements ChainReader {
   /** Applies the block if it is the tip's child and the chain signed it. Returns whether it did. */
   public boolean applyBlock(SignedBlock signed) {
     Block block = signed.block();
-    if (block.height() != tip.height() + 1) {
+    if (block.height() != tip.height() + 1 || hasOtherParent(block)) {
       return false;
     }
     Hash hash = Hashing.hashRecord(block);
-    PublicKey chainKey = settings.network().chainKey();
-    if (!settings
-        .verifier()
-        .verifySignature(new SignatureCheck(chainKey, hash, signed.signature()))) {
+    if (!isSignedByChain(hash, signed)) {
       return false;
     }
-    if (tip.height() > 0 && !block.parent().equals(tip.hash())) {
-      forkHeight = block.height();
-      return false;
-    }
-    forkHeight = 0;
     if (!hasAppliedBlock) {
       hasAppliedBlock = true;
       recordEarlierResignations();
@@ -165,9 +156,22 @@ public final class ChainView implements ChainReader {
     return tipTimestampMs;
   }
 
-  /** Returns the next height if the chain signed a block there with another parent, or 0. */
-  public long getForkHeight() {
-    return forkHeight;
+  /** Returns whether the chain signed the block for the next height, on another parent. */
+  boolean isConflicting(SignedBlock signed) {
+    return signed.block().height() == tip.height() + 1
+        && hasOtherParent(signed.block())
+        && isSignedByChain(Hashing.hashRecord(signed.block()), signed);
+  }
+
+  private boolean hasOtherParent(Block block) {
+    return tip.height() > 0 && !block.parent().equals(tip.hash());
+  }
+
+  private boolean isSignedByChain(Hash hash, SignedBlock signed) {
+    return settings
+        .verifier()
+        .verifySignature(
+            new SignatureCheck(settings.network().chainKey(), hash, signed.signature()));
   }
 
   /**

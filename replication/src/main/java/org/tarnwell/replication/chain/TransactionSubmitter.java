@@ -53,7 +53,6 @@ public final class TransactionSubmitter {
   private final Signer signer;
   private final NodeHost host;
   private final ChainView chain;
-  private final ForkEvidence forkEvidence;
   private final Map<Integer, Conviction> convictions = new TreeMap<>();
   private final List<Transaction.Redeem> redemptions = new ArrayList<>();
   private IntPredicate hasCapacity = _ -> true;
@@ -62,7 +61,6 @@ public final class TransactionSubmitter {
     this.signer = settings.signer();
     this.host = host;
     this.chain = chain;
-    this.forkEvidence = new ForkEvidence(chain, settings);
   }
 
   /** Sets the check of whether this node can operate a ledger; if it cannot, it passes its turn. */
@@ -229,9 +227,5 @@ public final class TransactionSubmitter {
                       : Objects.requireNonNull(chain.findCurrentEpoch(ledger.id())).operator());
             })
         .count();
-  }
-
-  public ForkEvidence getForkEvidence() {
-    return forkEvidence;
   }
 }

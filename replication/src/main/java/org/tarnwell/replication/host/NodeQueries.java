@@ -31,10 +31,10 @@ public interface NodeQueries {
   /** Returns a few kept blocks from fromHeight on; none if that block is no longer kept. */
   List<SignedBlock> listBlocks(long fromHeight);
 
-  /** Returns the height at which the chain signed a block of another branch, or 0. */
+  /** Returns the height at which the chain itself has served a block of another branch, or 0. */
   long getForkHeight();
 
-  /** Returns the height of another branch's block that a peer has recently shown, or 0. */
+  /** Returns the height of another branch's block that a peer has recently relayed, or 0. */
   long getPeerForkHeight();
 
   /** Returns the credential of the transfer that the update of header refused, if it is stored. */

@@ -15,15 +15,12 @@ import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.ChainReader;
-import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.Encoding;
-import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Update;
-import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
@@ -65,46 +62,6 @@ public final class Archive {
           ledger.createSnapshot().forEach(draft::addChunk);
           draft.commitSnapshot(genesis.getLast().header(), null);
         });
-  }
-
-  /**
-   * Gives an empty log its genesis from a replaced store that shows no snapshot. The replica can
-   * then execute that store's later updates. Must precede the creation of the replica.
-   */
-  public static void recoverGenesis(NodeContext context, int ledger) {
-    EpochRecord first = context.chain().findEpoch(ledger, 1);
-    UpdateId start = first == null ? null : first.start();
-    LedgerLog.State live = new LedgerLog(context.store(), ledger).getState();
-    if (start == null || start.height() == 0 || live.headHeight() + live.backfillHeight() > 0) {
-      return;
-    }
-    for (Store store : context.store().listQuarantinedStores()) {
-      List<Update> genesis = readGenesis(store, ledger, start);
-      if (!genesis.isEmpty()) {
-        importGenesis(context.store(), context.chain(), genesis);
-        return;
-      }
-    }
-  }
-
-  /** Returns an empty list if store shows a snapshot, or lacks an update through start. */
-  private static List<Update> readGenesis(Store store, int ledger, UpdateId start) {
-    try {
-      if (new SnapshotStore(store, ledger).findManifest() != null) {
-        return List.of();
-      }
-      LedgerLog log = new LedgerLog(store, ledger);
-      List<Update> updates =
-          LongStream.rangeClosed(1, start.height())
-              .mapToObj(log::findUpdate)
-              .takeWhile(Objects::nonNull)
-              .toList();
-      return !updates.isEmpty() && updates.getLast().header().computeId().equals(start)
-          ? updates
-          : List.of();
-    } catch (MalformedException _) {
-      return List.of();
-    }
   }
 
   public PeerMessage.Updates getUpdates(PeerMessage.FetchUpdates fetch) {

@@ -102,11 +102,6 @@ public final class Replica {
     finishEvent();
   }
 
-  /** Discards the cached heads of the replaced stores, whose visible logs have changed. */
-  public void readQuarantinedStores() {
-    parts.quarantinedHistory = new QuarantinedHistory(parts, log.getLedgerId());
-  }
-
   public void onMessage(int peer, PeerMessage message) {
     if (router.routeMessage(peer, message)) {
       finishEvent();

@@ -191,7 +191,7 @@ public final class FraudReporter {
    * members may have accepted that by its tag and voted, so the verdict convicts only the proposer.
    */
   public void onInvalidUpdate(Update update, SignedAttestation proposal, boolean isProposerOnly) {
-    if (record.findSeat(context.self()) == null || mayBeOfAnotherBranch(update.header())) {
+    if (record.findSeat(context.self()) == null) {
       return;
     }
     UpdateId id = proposal.attestation().update();
@@ -209,13 +209,6 @@ public final class FraudReporter {
     }
     inspectProposal(proposal);
     freezeForFraud(proposal.signer(), id);
-  }
-
-  /** A chain height below the parent's is invalid on every branch, and so excuses nothing. */
-  private boolean mayBeOfAnotherBranch(Header header) {
-    Header parent = log.findHeader(header.height() - 1);
-    long chainHeight = Math.max(header.chainHeight(), parent == null ? 0 : parent.chainHeight());
-    return context.submitter().getForkEvidence().mayBeForked(chainHeight);
   }
 
   /** Records a member's verdict, which proves nothing until this node finds the same. */

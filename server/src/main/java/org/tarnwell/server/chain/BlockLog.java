@@ -4,13 +4,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.NodeHealth;
@@ -28,14 +26,15 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Encoding;
-import org.tarnwell.protocol.encoding.MalformedException;
-import org.tarnwell.replication.host.Store;
-import org.tarnwell.replication.storage.Rows;
+import org.tarnwell.server.journal.BlockJournal;
 import org.tarnwell.server.storage.RocksStore;
 import org.tarnwell.settlement.Chain;
 import org.tarnwell.settlement.Genesis;
 
-/** The chain's state machine and its storage: every block, and a periodic snapshot. */
+/**
+ * The chain's state machine and its store, which holds every block and a periodic snapshot. The
+ * store may be older than the journal.
+ */
 public final class BlockLog {
   private static final int SNAPSHOT_INTERVAL_BLOCKS = 100;
   private static final int MAX_PAGE_BLOCKS = 256;
@@ -45,6 +44,7 @@ public final class BlockLog {
   private static final byte[] OVERVIEW_KEY = {'o'};
 
   private final RocksStore store;
+  private final BlockJournal journal;
   private final Chain chain;
   private final BlockClock clock = new BlockClock();
   private final UptimeClock uptime;
@@ -54,11 +54,7 @@ public final class BlockLog {
   private final OverviewIndex overviewIndex = new OverviewIndex();
   private final ParameterEdits parameterEdits;
   private final TipMarker tipMarker;
-  private final Signer signer;
   private boolean isCurrent;
-
-  /** The highest generation of a {@link FencingToken} that a node has shown. */
-  private long observedGeneration;
 
   /**
    * Whether an earlier release, which left no tip marker, wrote the store, and no restore is
@@ -67,16 +63,18 @@ public final class BlockLog {
   private boolean isUpgradeInPlace;
 
   /** Restores the chain from store, or creates it at height 0. */
-  public BlockLog(RocksStore store, Genesis genesis, Signer signer) throws IOException {
-    this(store, genesis, signer, new UptimeClock(UptimeClock.UPTIME_FILE));
+  public BlockLog(RocksStore store, BlockJournal journal, Genesis genesis, Signer signer)
+      throws IOException {
+    this(store, journal, genesis, signer, new UptimeClock(UptimeClock.UPTIME_FILE));
   }
 
-  BlockLog(RocksStore store, Genesis genesis, Signer signer, UptimeClock uptime)
+  BlockLog(
+      RocksStore store, BlockJournal journal, Genesis genesis, Signer signer, UptimeClock uptime)
       throws IOException {
     this.uptime = uptime;
     this.store = store;
     this.genesis = genesis;
-    this.signer = signer;
+    this.journal = journal;
     this.chainKey = signer.getPublicKey();
     this.verifier = new Verifier(Ed25519.SCHEME, genesis.networkId());
     this.parameterEdits = new ParameterEdits(store, genesis.getEffectiveParameters());
@@ -124,11 +122,27 @@ public final class BlockLog {
     isUpgradeInPlace = isFromEarlierRelease;
   }
 
+  /** Returns the height of the newest block in store, or 0, without executing any. */
+  public static long readStoredHeight(RocksStore store) {
+    long height = 0;
+    for (long step = 1L << 40; step > 0; step /= 2) {
+      if (store.getValue(createBlockKey(height + step)) != null) {
+        height += step;
+      }
+    }
+    return height;
+  }
+
   private Stream<Block> streamBlocks() {
     return LongStream.rangeClosed(1, getHeight()).mapToObj(this::readBlock);
   }
 
-  private Block readBlock(long height) {
+  /** Returns Hash.ZERO for height 0. */
+  Hash getBlockHash(long height) {
+    return height == 0 ? Hash.ZERO : Hashing.hashRecord(readBlock(height));
+  }
+
+  Block readBlock(long height) {
     byte[] block = Objects.requireNonNull(store.getValue(createBlockKey(height)));
     return Encoding.decodeValue(SignedBlock.class, block).block();
   }
@@ -138,8 +152,13 @@ public final class BlockLog {
     return isCurrent;
   }
 
-  /** Records, also for the next start, that the log may lack published blocks. */
-  void markOutdated() {
+  /** Returns whether this host has published a block above the log's newest since its boot. */
+  boolean lacksPublishedBlock() {
+    return tipMarker.readHeight() > getHeight();
+  }
+
+  /** Records, also for the next start, that the store is not the one that this host last used. */
+  private void markOutdated() {
     isCurrent = false;
     isUpgradeInPlace = false;
     tipMarker.writeHash(Hash.ZERO);
@@ -151,25 +170,6 @@ public final class BlockLog {
   void markRestored() {
     markOutdated();
     parameterEdits.recordRestore(streamBlocks());
-  }
-
-  /** Marks the log as outdated if token shows a recovery after this host's last one. */
-  void observeFencingToken(@Nullable FencingToken token) {
-    if (token != null
-        && token.generation().value() > Math.max(observedGeneration, tipMarker.readGeneration())
-        && token.isSignedBy(chainKey, verifier)) {
-      observedGeneration = token.generation().value();
-      markOutdated();
-    }
-  }
-
-  /** The wall clock orders the token after those that no answering node holds any more. */
-  FencingToken issueFencingToken() {
-    long previous = Math.max(observedGeneration, tipMarker.readGeneration());
-    FencingToken.Generation generation =
-        new FencingToken.Generation(Math.max(previous + 1, System.currentTimeMillis()));
-    tipMarker.writeGeneration(generation.value());
-    return new FencingToken(generation, signer.signRecord(generation));
   }
 
   boolean isSignedByChain(SignedBlock signed) {
@@ -192,68 +192,6 @@ public final class BlockLog {
     }
     storeBlock(signed);
     return true;
-  }
-
-  /** Returns Hash.ZERO at height 0. */
-  Hash getTipHash() {
-    return getHeight() == 0 ? Hash.ZERO : Hashing.hashRecord(readBlock(getHeight()));
-  }
-
-  /**
-   * Appends up to a page of blocks from the stores that were moved aside. Returns whether it did.
-   */
-  boolean recoverQuarantinedPage() {
-    long startHeight = getHeight();
-    List<Store> stores = new ArrayList<>(store.listQuarantinedStores());
-    // Of two branches, the one that the chain extended last was kept.
-    stores.sort(Comparator.comparingLong(BlockLog::readLastTimestampMs).reversed());
-    for (Store quarantined : stores) {
-      while (getHeight() < startHeight + MAX_PAGE_BLOCKS) {
-        SignedBlock signed = findIntactBlock(quarantined, getHeight() + 1);
-        if (signed == null || !recoverBlock(signed)) {
-          break;
-        }
-      }
-    }
-    return getHeight() > startHeight;
-  }
-
-  /** Returns 0 at height 0. */
-  long getTipTimestampMs() {
-    return getHeight() == 0 ? 0 : readBlock(getHeight()).timestampMs();
-  }
-
-  /**
-   * Returns whether a store that was moved aside may hold a block signed after the log's newest.
-   */
-  boolean mayHaveLaterQuarantinedBlock() {
-    return store.listQuarantinedStores().stream()
-        .anyMatch(
-            source ->
-                readLastTimestampMs(source) > getTipTimestampMs()
-                    || source.mayHaveLostWrite(createBlockKey(getHeight() + 1)));
-  }
-
-  /** Returns 0 without a block. This binary search can end early in a damaged store. */
-  private static long readLastTimestampMs(Store source) {
-    long height = 0;
-    long timestampMs = 0;
-    for (long step = 1L << 40; step > 0; step /= 2) {
-      SignedBlock signed = findIntactBlock(source, height + step);
-      if (signed != null) {
-        height += step;
-        timestampMs = signed.block().timestampMs();
-      }
-    }
-    return timestampMs;
-  }
-
-  private static @Nullable SignedBlock findIntactBlock(Store source, long height) {
-    try {
-      return new Rows(source).findRow(SignedBlock.class, createBlockKey(height));
-    } catch (MalformedException _) {
-      return null;
-    }
   }
 
   /** Returns the operators that hold a stake or a seat, and thus follow the chain. */
@@ -279,6 +217,7 @@ public final class BlockLog {
       appendBlock();
     } else {
       store.syncBlocking();
+      tipMarker.writeHeight(getHeight());
       // With the marker, a restart before the next block would take a restored file for an edit.
       if (isCurrent || parameterEdits.isProcessed()) {
         tipMarker.writeHash(Hashing.hashRecord(readBlock(getHeight())));
@@ -304,16 +243,19 @@ public final class BlockLog {
   }
 
   /**
-   * Blocks until the block is durable, so that no response can reveal state that a crash would
-   * undo.
+   * Blocks until the journal has accepted the block. Until then its signature and the state after
+   * it exist only in this process's memory, so the process must exit if this throws.
    */
   SignedBlock appendBlock() {
+    boolean isFirst = getHeight() == 0;
     SignedBlock signed =
         chain.createBlock(clock.createTimestamp(System.currentTimeMillis(), uptime.readMillis()));
+    journal.appendBlock(isFirst ? Hash.ZERO : signed.block().parent(), signed.block());
     storeBlock(signed);
     parameterEdits.markProcessed();
     store.syncBlocking();
     tipMarker.writeHash(Hashing.hashRecord(signed.block()));
+    tipMarker.writeHeight(getHeight());
     return signed;
   }
 

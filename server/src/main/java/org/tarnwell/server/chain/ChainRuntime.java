@@ -1,6 +1,5 @@
 package org.tarnwell.server.chain;
 
-import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,14 +12,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.NodeUrlPolicy;
-import org.tarnwell.client.WireFormat;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
-import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
-import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.server.admin.AdminListeners;
 import org.tarnwell.server.config.ChainConfig;
 import org.tarnwell.server.config.ResourceLimits;
@@ -31,6 +27,7 @@ import org.tarnwell.server.http.HttpListener;
 import org.tarnwell.server.http.Liveness;
 import org.tarnwell.server.http.MetricsPage;
 import org.tarnwell.server.http.Router;
+import org.tarnwell.server.journal.BlockJournal;
 import org.tarnwell.server.runtime.ConfigFiles;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.DescriptorBudget;
@@ -46,14 +43,8 @@ public final class ChainRuntime {
   /** The JSON form of a transaction is several times its binary limit. */
   private static final int MAX_BODY_BYTES = 8 * Limits.MAX_TRANSACTION_BYTES;
 
-  /** A recovery answer carries a block. This is ten times the transactions of a default block. */
-  private static final int MAX_ANSWER_BYTES = 16 << 20;
-
-  /** In the data directory, it lets one start proceed without the nodes that do not answer. */
-  public static final String SKIP_FILE = "skip-unreachable-nodes";
-
-  /** As the content of SKIP_FILE, it states that no node holds a block. */
-  public static final String NEW_NETWORK_MARKER = "new network";
+  /** In the data directory, it lets the chain sign block 1 before the nodes have started. */
+  public static final String NEW_NETWORK_FILE = "new-network";
 
   /** In the data directory, it marks a restored store, which the genesis file may predate. */
   private static final String RESTORED_FILE = "restored";
@@ -69,13 +60,13 @@ public final class ChainRuntime {
   private final long intervalNanos;
   private final Router adminRouter;
   private final Path dataDirectory;
-  private final Path skipFile;
   private final @Nullable Instant certificateExpiry;
   private @Nullable BlockRecovery recovery;
   private long deadlineNanos;
   private long transactionCount;
 
-  public ChainRuntime(CoreLoop loop, Path configFile, ChainConfig config, RocksStore store)
+  public ChainRuntime(
+      CoreLoop loop, Path configFile, ChainConfig config, RocksStore store, BlockJournal journal)
       throws IOException {
     Genesis genesis =
         ConfigFiles.readJson(Genesis.class, configFile.resolveSibling(config.genesisFile()));
@@ -83,7 +74,7 @@ public final class ChainRuntime {
         ConfigFiles.readSigner(configFile.resolveSibling(config.keyFile()), genesis.networkId());
     this.loop = loop;
     this.store = store;
-    this.log = new BlockLog(store, genesis, signer);
+    this.log = new BlockLog(store, journal, genesis, signer);
     log.getChain()
         .configureLostOperators(
             Set.copyOf(Objects.requireNonNullElse(config.lostOperators(), List.of())));
@@ -120,23 +111,15 @@ public final class ChainRuntime {
                 MAX_BODY_BYTES,
                 true),
             this::handleExchange);
-    listener.setBodyLimit(this::getMaxBodyBytes);
     this.intervalNanos = TimeUnit.MILLISECONDS.toNanos(genesis.blockIntervalMs());
 
     api.addRoutes(router);
     router.addRoute("GET", "/health", this::handleHealth);
     router.addRoute("GET", "/ready", this::handleHealth);
     router.addRoute("GET", "/metrics", this::handleMetrics);
-    router.addRoute(
-        "GET",
-        RecoveryChallenge.PATH,
-        exchange ->
-            exchange.sendResponse(
-                200, RecoveryChallenge.class, requireRecovery().createChallenge()));
-    router.addRoute("POST", RecoveryAnswer.PATH, this::handleRecoveryAnswer);
     router.setFallback(StaticFiles::serveFile);
     this.adminRouter = new AdminListeners(loop, store, dataDirectory).getRouter();
-    this.skipFile = dataDirectory.resolve(SKIP_FILE);
+    adminRouter.addRoute("POST", "/admin/v1/skip-wait", this::handleSkipWait);
     if (Files.exists(dataDirectory.resolve(RESTORED_FILE))) {
       log.markRestored();
     }
@@ -145,47 +128,38 @@ public final class ChainRuntime {
             loop,
             connector,
             log,
-            new Verifier(Ed25519.SCHEME, genesis.networkId()),
-            skipFile,
+            new JournalReplay(log, journal, signer),
+            Files.exists(dataDirectory.resolve(NEW_NETWORK_FILE)),
             this::startProducing);
     loop.deferEvent(recovery::startRound);
     Log.logInfo("chain_started", "height=" + log.getHeight() + " listen=" + config.listen());
   }
 
-  private int getMaxBodyBytes(HttpRequest request) {
-    return recovery != null
-            && request.uri().equals(RecoveryAnswer.PATH)
-            && WireFormat.BINARY.getMediaType().equals(request.headers().get("content-type"))
-        ? MAX_ANSWER_BYTES
-        : MAX_BODY_BYTES;
-  }
-
   /** Until the log is known to be current, a fact or a tip height could be false. */
   private void handleExchange(Exchange exchange) {
-    if (recovery != null
-        && !List.of("/health", "/metrics", RecoveryChallenge.PATH, RecoveryAnswer.PATH)
-            .contains(exchange.getPath())) {
+    if (recovery != null && !List.of("/health", "/metrics").contains(exchange.getPath())) {
       throw new ApiException(ProblemCode.UNAVAILABLE, recovery.getStatus());
     }
     router.dispatchExchange(exchange);
   }
 
-  private BlockRecovery requireRecovery() {
+  private void handleSkipWait(Exchange exchange) {
     if (recovery == null) {
       throw new ApiException(ProblemCode.NOT_FOUND, "the chain waits for no node");
     }
-    return recovery;
-  }
-
-  private void handleRecoveryAnswer(Exchange exchange) {
-    requireRecovery().recordAnswer(exchange.parseBody(RecoveryAnswer.class));
+    recovery.skipWait(
+        exchange
+            .parseQueryParameter(
+                "operators", text -> Stream.of(text.split(",", -1)).map(Integer::valueOf).toList())
+            .orElse(List.of()),
+        exchange.parseQueryFlag("clocks"));
     exchange.respondEmpty(202);
   }
 
   private void startProducing() {
     log.startSigning();
     try {
-      DurableFiles.deletePath(skipFile);
+      DurableFiles.deletePath(dataDirectory.resolve(NEW_NETWORK_FILE));
       DurableFiles.deletePath(dataDirectory.resolve(RESTORED_FILE));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

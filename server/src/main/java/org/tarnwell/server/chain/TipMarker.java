@@ -13,14 +13,18 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.server.runtime.Log;
 
 /**
- * The hash of the last block that the chain published from this host, in shared memory. It outlives
- * the process but not a reboot, so no backup or disk snapshot holds an older one
+ * The hash and height of the last block that the chain published from this host, in shared memory.
+ * It outlives the process but not a reboot, so no backup or disk snapshot holds an older one
  * (journal/bug-j10-chain-rollback.md).
  */
 final class TipMarker {
   private static final Path DIRECTORY = Path.of("/dev/shm");
   private static final int HASH_BYTES = Hash.ZERO.getArray().length;
-  private static final int FILE_BYTES = HASH_BYTES + Long.BYTES;
+
+  /** Format 3 left another value in the 8 bytes after the hash. */
+  private static final int HEIGHT_OFFSET = HASH_BYTES + Long.BYTES;
+
+  private static final int FILE_BYTES = HEIGHT_OFFSET + Long.BYTES;
 
   /** Mapped, so that a write needs no descriptor and cannot fail. */
   private final ByteBuffer content;
@@ -59,7 +63,7 @@ final class TipMarker {
       }
       if (channel.size() < FILE_BYTES) {
         // Allocates the page, so that a full file system cannot fault a later access.
-        channel.write(ByteBuffer.allocate(FILE_BYTES), 0);
+        channel.write(ByteBuffer.allocate(FILE_BYTES - (int) channel.size()), channel.size());
       }
       return channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
     }
@@ -76,12 +80,12 @@ final class TipMarker {
     content.put(0, hash.getArray());
   }
 
-  /** Returns the generation of this host's last {@link FencingToken}, or 0. */
-  long readGeneration() {
-    return content.getLong(HASH_BYTES);
+  /** Returns 0 if there is none. */
+  long readHeight() {
+    return content.getLong(HEIGHT_OFFSET);
   }
 
-  void writeGeneration(long generation) {
-    content.putLong(HASH_BYTES, generation);
+  void writeHeight(long height) {
+    content.putLong(HEIGHT_OFFSET, height);
   }
 }

@@ -1,5 +1,6 @@
 package org.tarnwell.server.config;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,9 @@ public record ChainConfig(
     @Nullable TlsConfig tls,
     @Nullable ResourceLimits limits,
     @Nullable String certificateAuthorityFile,
-    @Nullable List<Integer> lostOperators) {
+    @Nullable List<Integer> lostOperators,
+    @Nullable String journalDirectory,
+    @Nullable EtcdConfig journalEtcd) {
   public static final int VERSION = 1;
 
   public ChainConfig {
@@ -30,11 +33,28 @@ public record ChainConfig(
     if (dataDirectory.isBlank()) {
       throw new IllegalArgumentException("data_directory must not be empty");
     }
+    if (journalDirectory != null && journalEtcd != null) {
+      throw new IllegalArgumentException("journal_directory and journal_etcd exclude each other");
+    }
+    if (journalDirectory != null && journalDirectory.isBlank()) {
+      throw new IllegalArgumentException("journal_directory must not be empty");
+    }
+    Path data = Path.of(dataDirectory).normalize();
+    if (journalDirectory != null && Path.of(journalDirectory).normalize().startsWith(data)) {
+      throw new IllegalArgumentException(
+          "journal_directory=%s must be outside data_directory=%s"
+              .formatted(journalDirectory, dataDirectory));
+    }
   }
 
   /** Creates a configuration without TLS and with default limits. */
   public ChainConfig(
       int version, String genesisFile, String keyFile, String dataDirectory, String listen) {
-    this(version, genesisFile, keyFile, dataDirectory, listen, null, null, null, null);
+    this(version, genesisFile, keyFile, dataDirectory, listen, null, null, null, null, null, null);
+  }
+
+  /** Applies only without journalEtcd. */
+  public String getJournalDirectory() {
+    return journalDirectory == null ? "journal" : journalDirectory;
   }
 }

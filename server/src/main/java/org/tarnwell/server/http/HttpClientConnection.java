@@ -4,15 +4,10 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.unix.Errors;
 import io.netty.handler.codec.http.*;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -34,7 +29,6 @@ public final class HttpClientConnection implements AutoCloseable {
   public static final int MAX_PAGE_BYTES = 32 << 20;
 
   private static final String TIMEOUT_PREFIX = "no response within timeout_ms=";
-  private static final String CONNECTION_REFUSED = "the connection was refused";
   private static final Pattern URL =
       Pattern.compile("(https?)://((?:\\[[^]/]+]|[^:/]+)(:[0-9]+)?)((?:/[^?#\\s]*)?)");
 
@@ -47,11 +41,6 @@ public final class HttpClientConnection implements AutoCloseable {
   public record Response(int status, HttpHeaders headers, Bytes body, String failure) {
     private Response(String failure) {
       this(0, EmptyHttpHeaders.INSTANCE, Bytes.EMPTY, failure);
-    }
-
-    /** Returns whether connecting failed with ECONNREFUSED, as it does if no server listens. */
-    public boolean isConnectionRefused() {
-      return failure.equals(CONNECTION_REFUSED);
     }
 
     public boolean isTimeout() {
@@ -189,7 +178,6 @@ public final class HttpClientConnection implements AutoCloseable {
         .addLast(
             new HttpClientCodec(),
             new HttpObjectAggregator(maxResponseBytes),
-            new ConnectionRefusalHandler(),
             new ResponseHandler());
     created
         .closeFuture()
@@ -225,29 +213,6 @@ public final class HttpClientConnection implements AutoCloseable {
     if (completed != null) {
       completed.timeout().cancel(false);
       loop.deferEvent(() -> completed.callback().accept(response));
-    }
-  }
-
-  private final class ConnectionRefusalHandler extends ChannelOutboundHandlerAdapter {
-    @Override
-    @SuppressWarnings("FutureReturnValueIgnored")
-    public void connect(
-        ChannelHandlerContext context,
-        SocketAddress remoteAddress,
-        SocketAddress localAddress,
-        ChannelPromise promise) {
-      promise.addListener(
-          result -> {
-            // Netty uses ConnectException for most errno values, and names them only in the
-            // message.
-            if (context.channel() == channel
-                && result.cause() instanceof ConnectException failure
-                && String.valueOf(failure.getMessage())
-                    .contains("error(" + Errors.ERROR_ECONNREFUSED_NEGATIVE + ")")) {
-              closeChannel(CONNECTION_REFUSED);
-            }
-          });
-      context.connect(remoteAddress, localAddress, promise);
     }
   }
 

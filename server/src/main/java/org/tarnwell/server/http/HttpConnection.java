@@ -48,7 +48,6 @@ final class HttpConnection {
   private ByteArrayOutputStream receivedBody = new ByteArrayOutputStream(0);
   private @Nullable ApiException refusal;
   private @Nullable Runnable closeHandler;
-  private int maxBodyBytes;
   private int reservedBytes;
   private boolean busy;
   private boolean closing;
@@ -123,7 +122,6 @@ final class HttpConnection {
   }
 
   void beginRequest(HttpRequest request, int headBytes) {
-    maxBodyBytes = listener.getMaxBodyBytes(request);
     requireBodyWithinLimit(HttpUtil.getContentLength(request, 0L));
     if (pipelined.size() >= MAX_PIPELINED_REQUESTS) {
       throw new ApiException(
@@ -169,6 +167,7 @@ final class HttpConnection {
   }
 
   private void requireBodyWithinLimit(long bytes) {
+    int maxBodyBytes = listener.getMaxBodyBytes();
     if (bytes > maxBodyBytes) {
       throw new ApiException(
           ProblemCode.TOO_LARGE,

@@ -4,7 +4,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
@@ -28,7 +27,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.server.config.ResourceLimits;
@@ -77,7 +75,6 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
   private final ExchangeQueue queue = new ExchangeQueue();
   private final Map<Integer, Long> responseCounts = new TreeMap<>();
   private final SharedCapacity requestBuffer = new SharedCapacity(MAX_BUFFERED_REQUEST_BYTES);
-  private ToIntFunction<HttpRequest> bodyLimit;
 
   /** Serves its sockets on the core loop. */
   public HttpListener(CoreLoop loop, Settings settings, Consumer<Exchange> handler)
@@ -92,7 +89,6 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     this.loop = loop;
     this.settings = settings;
     this.handler = handler;
-    this.bodyLimit = _ -> settings.maxBodyBytes();
     this.port =
         Sockets.openListener(loop, socketThreads, settings.address(), this::initializeChannel);
     loop.addBackgroundWork(this);
@@ -292,13 +288,8 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     connections.remove(connection);
   }
 
-  /** Replaces the maxBodyBytes of the settings with a limit that depends on the request's head. */
-  public void setBodyLimit(ToIntFunction<HttpRequest> limit) {
-    bodyLimit = limit;
-  }
-
-  int getMaxBodyBytes(HttpRequest request) {
-    return bodyLimit.applyAsInt(request);
+  int getMaxBodyBytes() {
+    return settings.maxBodyBytes();
   }
 
   CoreLoop getLoop() {

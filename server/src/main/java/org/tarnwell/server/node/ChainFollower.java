@@ -1,5 +1,7 @@
 package org.tarnwell.server.node;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.BlockPage;
@@ -23,7 +25,6 @@ final class ChainFollower {
   private final HttpClientConnection connection;
   private final NodeEvents node;
   private final RocksStore store;
-  private final RecoveryResponder responder;
   private boolean connected;
   private boolean hasLoggedPeerFork;
   private @Nullable String fork;
@@ -34,31 +35,25 @@ final class ChainFollower {
   private int timeoutSlackMs = TIMEOUT_SLACK_MS;
 
   ChainFollower(
-      CoreLoop loop,
-      HttpConnector connector,
-      String chainUrl,
-      NodeEvents node,
-      RocksStore store,
-      RecoveryResponder responder) {
+      CoreLoop loop, HttpConnector connector, String chainUrl, NodeEvents node, RocksStore store) {
     this.loop = loop;
     this.connection = connector.createConnection(chainUrl, HttpClientConnection.MAX_PAGE_BYTES);
     this.node = node;
     this.store = store;
-    this.responder = responder;
   }
 
   boolean isConnected() {
     return connected;
   }
 
-  /** Returns how the chain contradicts the blocks that the node holds, or null. */
+  /** Returns how the chain's unsigned tip height contradicts the node's blocks, or null. */
   @Nullable String findFork() {
     return fork;
   }
 
   /**
-   * Returns how a peer's block contradicts the node's, or null. Any peer can repeat a block of a
-   * repaired fork, so this must not stop the node's transactions.
+   * Returns how a peer's block contradicts the node's, or null. Any peer can repeat a block of an
+   * old fork, so this must not stop the node.
    */
   @Nullable String findPeerFork() {
     long height = node.getQueries().getPeerForkHeight();
@@ -92,9 +87,7 @@ final class ChainFollower {
             "chain_disconnected", "status=" + response.status() + " " + response.failure());
       }
       connected = false;
-      if (response.status() == 503) {
-        responder.onChainUnavailable();
-      } else if (response.isTimeout()) {
+      if (response.isTimeout()) {
         timeoutSlackMs = Math.min(2 * timeoutSlackMs, MAX_TIMEOUT_SLACK_MS);
       }
       pollLater();
@@ -110,7 +103,7 @@ final class ChainFollower {
       node.onBlocks(page);
     }
     if (node.getChainHeight() > previousHeight) {
-      // The nodes hold the only other copies of the chain's newest blocks.
+      // A chain that has lost its journal takes the newest blocks from the nodes.
       store.syncWrites(() -> {});
     }
     updateFork(page, heldHeight);
@@ -132,14 +125,20 @@ final class ChainFollower {
     }
   }
 
+  /** Throws, and thus halts the node, if the chain itself has served a conflicting block. */
   private void updateFork(BlockPage page, long heldHeight) {
     long forkHeight = node.getQueries().getForkHeight();
+    if (forkHeight > 0) {
+      String reason =
+          ("the chain has signed a block at height=%d that is not the child of this node's, so it"
+                  + " has forked; keep this node's data, and stop the chain")
+              .formatted(forkHeight);
+      throw new UncheckedIOException(reason, new IOException(reason));
+    }
     String next =
-        forkHeight > 0
-            ? "the chain's block at height=" + forkHeight + " is not the child of this node's"
-            : page.tipHeight() < heldHeight
-                ? "the chain ends below height=" + heldHeight + ", which it has already signed"
-                : null;
+        page.tipHeight() < heldHeight
+            ? "the chain ends below height=" + heldHeight + ", which it has already signed"
+            : null;
     if (next != null && !next.equals(fork)) {
       Log.logWarning("chain_fork", next);
     }

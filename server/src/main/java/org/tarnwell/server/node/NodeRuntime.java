@@ -13,7 +13,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.NodeHealth;
@@ -33,7 +32,6 @@ import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.server.admin.AdminListeners;
 import org.tarnwell.server.chain.ChainApi;
-import org.tarnwell.server.chain.FencingToken;
 import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.http.ApiException;
@@ -73,9 +71,6 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   private final TransactionSubmitter submitter;
   private final AccountReader accountReader;
   private final NodeEvents node;
-  private final RecoveryBlocks recoveryBlocks;
-  private final FencingTokenFile fencingTokenFile;
-  private final TipAnnouncer tipAnnouncer;
   private final ChainFollower follower;
   private final CallQueue calls;
   private final SocketThreads apiThreads;
@@ -119,19 +114,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     this.submitter = new TransactionSubmitter(connector, settings.network().chainUrl());
     this.accountReader = new AccountReader(connector, settings);
     this.node = factory.createNode(settings, store, this);
-    this.recoveryBlocks = new RecoveryBlocks(node, store);
-    this.fencingTokenFile =
-        new FencingTokenFile(dataDirectory, settings, () -> node.getStatus().isReadingChain());
-    this.tipAnnouncer =
-        new TipAnnouncer(node, transport::sendMessage, settings.network().blockIntervalMs());
-    this.follower =
-        new ChainFollower(
-            loop,
-            connector,
-            settings.network().chainUrl(),
-            node,
-            store,
-            new RecoveryResponder(loop, connector, settings, recoveryBlocks, fencingTokenFile));
+    this.follower = new ChainFollower(loop, connector, settings.network().chainUrl(), node, store);
     transport.startListening(config.peerListen());
     SslContext tls = HttpListener.loadTls(configFile, config.apiTls());
     // Apart from those of the peers, whose messages must not wait for the encoding of answers.
@@ -197,11 +180,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     node.startNode(genesis);
     updateHostedLedgers();
     store.syncBlocking();
-    follower.startPolling(
-        () -> {
-          recoveryBlocks.confirmTip();
-          onFirstTip.run();
-        });
+    follower.startPolling(onFirstTip);
     scheduleHeapCheck();
   }
 
@@ -241,17 +220,12 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
    */
   private void handleBlocks(Exchange exchange) {
     long fromHeight = ChainApi.parseFromHeight(exchange);
-    BlockPage page = recoveryBlocks.readPage(fromHeight, parseParent(exchange), Long.MAX_VALUE);
-    long tipHeight = page.tipHeight();
-    List<SignedBlock> blocks = page.blocks();
+    long tipHeight = node.getChainHeight();
+    List<SignedBlock> blocks = node.getQueries().listBlocks(fromHeight);
     if (blocks.isEmpty() && fromHeight < tipHeight) {
       blocks = node.getQueries().listBlocks(tipHeight);
     }
     exchange.sendResponse(200, BlockPage.class, new BlockPage(tipHeight, blocks));
-  }
-
-  private static @Nullable Hash parseParent(Exchange exchange) {
-    return exchange.parseQueryParameter("parent", Hash::parseHex).orElse(null);
   }
 
   /** A starting chain takes the answer for the height of the node that the query names. */
@@ -269,27 +243,10 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
           ProblemCode.NOT_FOUND,
           "this is not the node with node_key=" + nodeKey + " in network_id=" + networkId);
     }
-    fencingTokenFile.storeToken(
-        exchange
-            .parseQueryParameter(FencingToken.QUERY_PARAMETER, FencingToken::parseHex)
-            .orElse(null));
-    Hash parent = parseParent(exchange);
-    long maxTimestampMs =
-        exchange.parseQueryParameter("max_timestamp_ms", Long::parseLong).orElse(Long.MAX_VALUE);
-    long height =
-        parent == null
-            ? node.getChainHeight()
-            : recoveryBlocks
-                .readPage(ChainApi.parseFromHeight(exchange), parent, maxTimestampMs)
-                .tipHeight();
     if (nodeKey != null) {
       exchange.setHeader(Liveness.NODE_KEY_HEADER, nodeKey.toString());
-      FencingToken token = fencingTokenFile.findToken();
-      if (token != null) {
-        exchange.setHeader(FencingToken.HEADER, token.formatHex());
-      }
     }
-    exchange.sendResponse(200, Liveness.class, new Liveness(height));
+    exchange.sendResponse(200, Liveness.class, new Liveness(node.getChainHeight()));
   }
 
   private void handleReady(Exchange exchange) {
@@ -350,7 +307,6 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
 
   @Override
   public void sendMessage(int peer, PeerMessage message) {
-    tipAnnouncer.announceTip(peer, message, getTimeMicros());
     transport.sendMessage(peer, message);
   }
 
@@ -429,7 +385,6 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
 
   @Override
   public void onPeerReset(int peer) {
-    tipAnnouncer.onPeerReset(peer);
     node.onPeerReset(peer);
   }
 

@@ -10,7 +10,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.server.config.ResourceLimits;
+import org.tarnwell.server.journal.FileJournal;
+import org.tarnwell.server.journal.RecordCodec;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.storage.RocksStore;
 import org.tarnwell.settlement.Genesis;
@@ -20,14 +23,18 @@ class HostSuspendTest {
   @Test
   void blockTimeCountsASuspend(@TempDir Path directory) throws Exception {
     Path uptimeFile = Files.writeString(directory.resolve("uptime"), "100.25 7.00\n");
-    try (CoreLoop loop = new CoreLoop();
+    Signer signer = KeyFile.generateKey(null).createSigner(Hash.ZERO);
+    try (FileJournal journal =
+            new FileJournal(directory.resolve("journal"), new RecordCodec(signer));
+        CoreLoop loop = new CoreLoop();
         RocksStore store =
             new RocksStore(directory.resolve("store"), ResourceLimits.DEFAULTS, loop)) {
       BlockLog log =
           new BlockLog(
               store,
+              journal,
               new Genesis(1, Hash.ZERO, 1000, 50, 100, List.of(), List.of(), List.of()),
-              KeyFile.generateKey(null).createSigner(Hash.ZERO),
+              signer,
               new UptimeClock(uptimeFile));
       log.startSigning();
       long beforeMs = log.appendBlock().block().timestampMs();
