@@ -92,6 +92,7 @@ class ArchitectureTest {
                 "context",
                 "log",
                 "consensus",
+                "witness",
                 "channel",
                 "call",
                 "sync",

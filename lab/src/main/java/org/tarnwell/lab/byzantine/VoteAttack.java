@@ -58,6 +58,7 @@ final class VoteAttack implements Attack {
     PeerMessage vote = createAttest(Attestation.Kind.VOTE, id);
     if (message instanceof PeerMessage.Propose) {
       context.sendToMembers(epoch, new PeerMessage.Echo(id.ledger(), id));
+      context.sendToMembers(epoch, new PeerMessage.Locked(id.ledger(), id.epoch(), id.height()));
       context.sendMessage(peer, vote);
       context.sendMessage(peer, createAttest(Attestation.Kind.PREVOTE, id));
       context.sendMessage(peer, createAttest(Attestation.Kind.COSIGN, id));

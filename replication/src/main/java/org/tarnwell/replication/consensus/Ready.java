@@ -13,6 +13,7 @@ import org.tarnwell.protocol.update.UpdateId;
  *
  * @param state null if it is unchanged
  * @param echo a new echo, which leaves at once
+ * @param lockedHeight the height of a lock to acknowledge after the sync, or 0
  * @param needsSync whether the caller must sync, and then call {@link SigningRules#onSynced}
  * @param needsChecks whether a vote or a report waits for the log's unchecked signatures
  */
@@ -22,5 +23,6 @@ public record Ready(
     List<SignedAttestation> attestations,
     @Nullable SignedReport report,
     @Nullable UpdateId echo,
+    long lockedHeight,
     boolean needsSync,
     boolean needsChecks) {}

@@ -11,6 +11,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Attestation;
@@ -48,6 +49,7 @@ public final class SigningRules {
   private final Map<Attestation.Kind, Long> attestedHeights = new EnumMap<>(Attestation.Kind.class);
   private final List<Update> proposals = new ArrayList<>();
   private final EchoTracker echoes;
+  private final LockAcknowledgements acknowledgements;
 
   private EpochRecord record;
   private EpochState state;
@@ -58,6 +60,7 @@ public final class SigningRules {
   private long certifiedHeight;
   private long lockRequestedHeight;
   private long proposalFloorHeight;
+  private long takenLockHeight;
   private boolean hasStoredEchoLimit;
   private @Nullable UpdateId sentEcho;
 
@@ -85,6 +88,7 @@ public final class SigningRules {
     long headHeight = log.getId().epoch() >= record.epoch() ? log.getId().height() : 0;
     state =
         stored.echoes() != null ? stored : stored.withEchoes(new EpochState.Echoes(headHeight, 0));
+    acknowledgements = new LockAcknowledgements(record);
     echoes = new EchoTracker(record, self, log, getEchoState().maxHeight());
     certifiedHeight = log.getCertifiedHeight();
     explainedHeight = log.getId().height();
@@ -320,6 +324,24 @@ public final class SigningRules {
     return echoes.addPeerEcho(peer, update) && update.height() <= log.getId().height();
   }
 
+  public void applyWitnessSet(WitnessSet set) {
+    acknowledgements.setWitnessSet(set);
+  }
+
+  /** Applies a member's acknowledgement of the lock at height; this node's only after its sync. */
+  public void applyMemberAcknowledgement(int peer, long height) {
+    acknowledgements.addMemberHeight(peer, height);
+  }
+
+  public void applyWitnessAcknowledgement(int peer, long height) {
+    acknowledgements.addWitnessHeight(peer, height);
+  }
+
+  /** Returns the height of the highest lock that member has acknowledged to this process, or 0. */
+  public long getLockedHeight(int member) {
+    return acknowledgements.getMemberHeight(member);
+  }
+
   /** Applies the completed sync of a state that {@link #getState} returned. */
   public void onSynced(EpochState synced) {
     UpdateId proof = findProofId(synced);
@@ -475,6 +497,7 @@ public final class SigningRules {
     List<SignedAttestation> attestations = new ArrayList<>();
     SignedReport report = null;
     UpdateId echo = null;
+    long lockedHeight = 0;
     boolean needsSync = false;
     boolean needsChecks = false;
     // A later leader has extended this node's proposals.
@@ -490,7 +513,8 @@ public final class SigningRules {
       echoes.echoLog();
       echo = takeEcho();
       needsChecks = log.getId().epoch() == record.epoch() && signDueAttestations(attestations);
-      needsSync = raiseEchoLimit(!attestations.isEmpty());
+      lockedHeight = takeLockHeight();
+      needsSync = raiseEchoLimit(!attestations.isEmpty()) || lockedHeight > 0;
     }
     needsSync |= !proposals.isEmpty() || !attestations.isEmpty() || report != null;
     Ready ready =
@@ -500,11 +524,21 @@ public final class SigningRules {
             attestations,
             report,
             echo,
+            lockedHeight,
             needsSync,
             needsChecks);
     storedState = state;
     proposals.clear();
     return ready;
+  }
+
+  /** Returns the height of the highest proof, once, if that is a lock; or else 0. */
+  private long takeLockHeight() {
+    if (!(state.proof() instanceof QuorumProof.Lock) || getProofHeight() <= takenLockHeight) {
+      return 0;
+    }
+    takenLockHeight = getProofHeight();
+    return takenLockHeight;
   }
 
   /**
@@ -527,7 +561,8 @@ public final class SigningRules {
   }
 
   /**
-   * Prevotes or votes up to the head and co-signs up to the lock. Returns whether checks are due.
+   * Prevotes or votes up to the head and co-signs up to the acknowledged lock. Returns whether
+   * checks are due.
    */
   private boolean signDueAttestations(List<SignedAttestation> signed) {
     QuorumProof proof = state.proof();
@@ -552,8 +587,9 @@ public final class SigningRules {
       signThrough(
           Attestation.Kind.PREVOTE, Math.min(lastHeight, echoes.computeEchoedHeight()), signed);
     }
-    if (holdsProof) {
-      signThrough(Attestation.Kind.COSIGN, getProofHeight(), signed);
+    if (holdsProof && proof instanceof QuorumProof.Lock) {
+      long cosignHeight = Math.min(getProofHeight(), acknowledgements.computeAcknowledgedHeight());
+      signThrough(Attestation.Kind.COSIGN, cosignHeight, signed);
     }
     return log.getCheckedHeight() < voteHeight;
   }

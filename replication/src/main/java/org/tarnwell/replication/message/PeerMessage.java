@@ -79,6 +79,30 @@ public sealed interface PeerMessage {
   @Tag(40)
   record RequestLock(int ledger, int epoch, long throughHeight) implements PeerMessage {}
 
+  /** The sender, a member, has synced a lock at height, and will report one at least as high. */
+  @Tag(81)
+  record Locked(int ledger, int epoch, long height) implements PeerMessage {}
+
+  /** Asks a witness of the lock's epoch to store it. */
+  @Tag(82)
+  record WriteLock(int ledger, LockId lock) implements PeerMessage {}
+
+  /** The sender, a witness, has synced a lock at height, and has answered no read. */
+  @Tag(83)
+  record LockWritten(int ledger, int epoch, long height) implements PeerMessage {}
+
+  /**
+   * Asks a witness to acknowledge no more locks of epoch, and for its highest.
+   *
+   * @param reports a majority's, unless the chain shows the epoch frozen
+   */
+  @Tag(84)
+  record ReadLock(int ledger, int epoch, List<SignedReport> reports) implements PeerMessage {}
+
+  /** Answers {@link ReadLock}. */
+  @Tag(85)
+  record LockRead(int ledger, int epoch, @Nullable LockId lock) implements PeerMessage {}
+
   /** The sender's own prevote, vote or co-signature; or a proposal, to expose a fork. */
   @Tag(3)
   record Attest(int ledger, SignedAttestation attestation, List<ChannelTags> tags)

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Header;
@@ -30,6 +31,9 @@ import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
 import org.tarnwell.replication.takeover.FraudReporter;
 import org.tarnwell.replication.takeover.TakeoverCoordinator;
+import org.tarnwell.replication.witness.Witness;
+import org.tarnwell.replication.witness.WitnessReader;
+import org.tarnwell.replication.witness.WitnessWriter;
 
 /**
  * A node's part in one epoch. Its handlers only change the signing rules. At the end of each event,
@@ -47,13 +51,16 @@ final class EpochSession {
   final TakeoverCoordinator takeover;
   final FraudReporter fraud;
   final MemberSession member;
+  final WitnessReader witnessReader;
   final StateRecovery recovery;
   private final ReplicaParts parts;
   private final NodeContext context;
   private final LedgerHead log;
   private final Rows rows;
   private final SignatureCollector collector;
+  private final WitnessWriter witnessWriter;
   private Role role;
+  private boolean isStateLossRecorded;
 
   /**
    * The highest certificate handled. While the epoch is only registered, the rules follow the
@@ -74,6 +81,7 @@ final class EpochSession {
     if (record.registeredAt() <= context.lostStateHeight()) {
       rules.markStateLost();
     }
+    isStateLossRecorded = rules.getState().hasLostState();
     int view = rules.getView().view();
     peers = PeerTable.createTable(context, record, parts.clock);
     // An epoch that began well after this node's start is no part of a whole-network restart.
@@ -92,6 +100,8 @@ final class EpochSession {
             peers,
             parts.timers.progress,
             new Deadline(parts.clock, startupMicros));
+    witnessReader = new WitnessReader(context, record);
+    witnessWriter = new WitnessWriter(context, rules);
     collector = new SignatureCollector(record.getThresholds(), context::verifyAttestation);
     takeover = new TakeoverCoordinator(context, log, rules, peers, parts.writer);
     fraud = new FraudReporter(context, log, rules, collector, parts.inboundTags, takeover);
@@ -107,7 +117,7 @@ final class EpochSession {
             viewChanger,
             this::isReady,
             parts.download::isFarBehind);
-    member = new MemberSession(parts, rules, peers);
+    member = new MemberSession(parts, rules, peers, witnessWriter);
     recovery = new StateRecovery(parts, rules, peers);
     heartbeats = new Heartbeats(parts, this);
     role = rules.isChangingView() ? new Role.AwaitingView(view) : createStartedRole();
@@ -119,7 +129,7 @@ final class EpochSession {
 
   private Role createStartedRole() {
     return rules.getLeader() == context.self()
-        ? new LeaderSession(parts, rules, peers, failover::isYielding)
+        ? new LeaderSession(parts, rules, peers, witnessWriter, failover::isYielding)
         : new Role.Follower(rules.getView().view());
   }
 
@@ -144,6 +154,7 @@ final class EpochSession {
       role = createStartedRole();
       if (role instanceof LeaderSession leader) {
         leader.lockUncommittedUpdates();
+        leader.onLocked();
       }
     }
   }
@@ -153,6 +164,10 @@ final class EpochSession {
     Ready ready = rules.takeReady();
     if (ready.state() != null) {
       rows.putRow(EpochState.class, createKey(), ready.state());
+    }
+    if (!isStateLossRecorded && rules.getState().hasLostState()) {
+      isStateLossRecorded = true;
+      Witness.recordRollback(context);
     }
     member.sendEcho(ready.echo());
     if (ready.needsSync()) {
@@ -191,6 +206,9 @@ final class EpochSession {
       return;
     }
     ready.proposals().forEach(role::sendProposal);
+    if (ready.lockedHeight() > 0) {
+      member.acknowledgeLock(ready.lockedHeight());
+    }
     for (SignedAttestation signed : ready.attestations()) {
       member.sendAttestation(signed);
       collectAttestation(signed, true);
@@ -243,7 +261,11 @@ final class EpochSession {
 
   /** Applies a verified lock or certificate of this epoch. */
   void onProof(QuorumProof proof) {
+    long previousHeight = rules.getProofHeight();
     rules.applyProof(proof);
+    if (proof instanceof QuorumProof.Lock && rules.getProofHeight() > previousHeight) {
+      role.onLocked();
+    }
     if (proof instanceof Certificate certificate && proof.header().height() > handledHeight) {
       handledHeight = proof.header().height();
       collector.discardThrough(handledHeight);
@@ -281,7 +303,9 @@ final class EpochSession {
     Certificate certificate =
         collector.assembleCertificate(header, id, role instanceof LeaderSession);
     QuorumProof.Lock lock =
-        certificate == null && rules.isMember() && height > rules.getProofHeight()
+        certificate == null
+                && (rules.isMember() || role instanceof LeaderSession)
+                && height > rules.getProofHeight()
             ? collector.assembleLock(header, id)
             : null;
     if (certificate != null) {
@@ -376,6 +400,10 @@ final class EpochSession {
   }
 
   void onChainAdvanced(EpochRecord record) {
+    WitnessSet witnesses = context.chain().findWitnessSet(record.ledger(), epoch);
+    if (witnesses != null) {
+      rules.applyWitnessSet(witnesses);
+    }
     takeover.onChainAdvanced(record);
     role.onChainAdvanced();
     heartbeats.applyHandshake();

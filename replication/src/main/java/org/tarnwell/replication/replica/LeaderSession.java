@@ -21,6 +21,7 @@ import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.witness.WitnessWriter;
 
 /** The leader's role in one view: turns waiting work into signed updates. */
 final class LeaderSession implements Role {
@@ -53,6 +54,8 @@ final class LeaderSession implements Role {
   private final int epoch;
   private final int view;
   private final Pacer pacer;
+  private final FallbackHold lockHold;
+  private final WitnessPolicy witnessPolicy;
   private final Linger linger = new Linger();
   private final CommitWindow window = new CommitWindow();
 
@@ -84,7 +87,11 @@ final class LeaderSession implements Role {
   private int idleTickCount;
 
   LeaderSession(
-      ReplicaParts parts, SigningRules rules, PeerTable peers, BooleanSupplier isYielding) {
+      ReplicaParts parts,
+      SigningRules rules,
+      PeerTable peers,
+      WitnessWriter witnessWriter,
+      BooleanSupplier isYielding) {
     this.parts = parts;
     this.context = parts.context;
     this.log = parts.log;
@@ -96,6 +103,9 @@ final class LeaderSession implements Role {
     epoch = rules.getRecord().epoch();
     view = rules.getView().view();
     pacer = new Pacer(context);
+    lockHold = new FallbackHold(context);
+    witnessPolicy =
+        new WitnessPolicy(context, rules, peers, witnessWriter, pacer::getUnanimityTimeoutMicros);
     window.setExecutionCost(parts.meter.getMinNanosPerResult());
     parts.queue.setWindowSize(window.getSize());
     chainHeight = context.chain().getHeight();
@@ -109,6 +119,11 @@ final class LeaderSession implements Role {
     if (log.getId().epoch() == epoch && log.getHeight() > rules.getCertifiedHeight()) {
       requestLock(log.getHeight());
     }
+  }
+
+  @Override
+  public void onLocked() {
+    witnessPolicy.onProof();
   }
 
   @Override
@@ -294,7 +309,7 @@ final class LeaderSession implements Role {
     isEmptyUpdateDue = false;
     areAcknowledgementsDue = false;
     idleTickCount = 0;
-    isLocking = !pacer.mayTryUnanimity() || (isLocking && !areAllMembersCosigning());
+    isLocking = lockHold.isActive() || (isLocking && !areAllMembersCosigning());
     if (isLocking) {
       requestLock(height);
     }
@@ -340,7 +355,7 @@ final class LeaderSession implements Role {
 
   private void onUnanimityTimeout(long height) {
     if (height > Math.max(rules.getCertifiedHeight(), lockRequestedHeight) && isCurrent()) {
-      pacer.onUnanimityTimeout();
+      lockHold.onTimeout();
       List<Integer> slowMembers =
           members.stream().filter(member -> peers.getVotedHeight(member) < height).toList();
       context.host().logEvent("unanimity_timeout", log.getLedgerId(), "members=" + slowMembers);
@@ -358,6 +373,7 @@ final class LeaderSession implements Role {
         lockUncommittedUpdates();
       }
       isLocking = true;
+      witnessPolicy.onMemberReset();
     }
   }
 

@@ -16,10 +16,11 @@ import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.ChannelTags;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.witness.WitnessWriter;
 
 /**
- * Sends a member's durable prevotes, votes and co-signatures, and repeats them where they are
- * missed.
+ * Sends a member's echoes, and its durable attestations and acknowledgements. It repeats them where
+ * they are missed.
  */
 final class MemberSession {
 
@@ -28,6 +29,7 @@ final class MemberSession {
   private final OutboundTags tags;
   private final SigningRules rules;
   private final PeerTable peers;
+  private final WitnessWriter witnessWriter;
   private final List<Integer> members;
   private final Map<Attestation.Kind, SignedAttestation> newest =
       new EnumMap<>(Attestation.Kind.class);
@@ -42,8 +44,10 @@ final class MemberSession {
 
   private @Nullable SignedAttestation unshared;
 
-  MemberSession(ReplicaParts parts, SigningRules rules, PeerTable peers) {
+  MemberSession(
+      ReplicaParts parts, SigningRules rules, PeerTable peers, WitnessWriter witnessWriter) {
     this.peers = peers;
+    this.witnessWriter = witnessWriter;
     this.context = parts.context;
     this.log = parts.log;
     this.tags = parts.outbound.tags;
@@ -72,10 +76,29 @@ final class MemberSession {
       tags.addTags(signed, created);
     }
     context.broadcastMessage(
-        kind == Attestation.Kind.VOTE ? members : List.of(rules.getLeader()),
+        kind == Attestation.Kind.VOTE ? listVoteRecipients() : List.of(rules.getLeader()),
         new PeerMessage.Attest(log.getLedgerId(), signed, created));
     if (kind == Attestation.Kind.PREVOTE) {
       sendToBackfillingMembers(signed);
+    }
+  }
+
+  /** Returns the members and the leader, each of which assembles locks. */
+  private List<Integer> listVoteRecipients() {
+    return members.contains(rules.getLeader()) ? members : rules.listParticipants();
+  }
+
+  /** Acknowledges the lock at height, which is now durable. */
+  void acknowledgeLock(long height) {
+    rules.applyMemberAcknowledgement(context.self(), height);
+    sendAcknowledgement(listVoteRecipients());
+  }
+
+  private void sendAcknowledgement(List<Integer> recipients) {
+    long height = rules.getLockedHeight(context.self());
+    if (height > rules.getCertifiedHeight()) {
+      context.broadcastMessage(
+          recipients, new PeerMessage.Locked(log.getLedgerId(), rules.getRecord().epoch(), height));
     }
   }
 
@@ -102,8 +125,9 @@ final class MemberSession {
     }
   }
 
-  /** Sends recipients the newest signatures on uncommitted updates. */
+  /** Sends recipients the newest signatures and acknowledgement of uncommitted updates. */
   void repeatAttestations(List<Integer> recipients) {
+    sendAcknowledgement(recipients);
     for (SignedAttestation signed : newest.values()) {
       if (getHeight(signed) > rules.getCertifiedHeight()) {
         context.broadcastMessage(recipients, new PeerMessage.Attest(log.getLedgerId(), signed));
@@ -136,6 +160,7 @@ final class MemberSession {
     rules.requestLock(head.height());
     if (rules.getState().proof() instanceof QuorumProof.Lock lock) {
       context.broadcastMessage(members, new PeerMessage.Certified(log.getLedgerId(), lock));
+      witnessWriter.requestWrite();
     }
     repeatAttestations(rules.listParticipants());
   }

@@ -48,6 +48,18 @@ record MessageRouter(ReplicaParts parts) {
         EpochSession session = parts.sessions.findSession(echo.update().epoch());
         return session != null && session.rules.applyEcho(peer, echo.update());
       }
+      case PeerMessage.Locked locked ->
+          routeToEpoch(
+              peer,
+              locked.epoch(),
+              session -> session.rules.applyMemberAcknowledgement(peer, locked.height()));
+      case PeerMessage.LockWritten written ->
+          routeFromWitness(
+              written.epoch(),
+              session -> session.rules.applyWitnessAcknowledgement(peer, written.height()));
+      case PeerMessage.LockRead read ->
+          routeFromWitness(
+              read.epoch(), session -> session.witnessReader.onAnswer(peer, read.lock()));
       case PeerMessage.Propose propose -> {
         if (isParticipant) {
           onPropose(peer, propose);
@@ -124,6 +136,8 @@ record MessageRouter(ReplicaParts parts) {
           PeerMessage.KeyGrant _,
           PeerMessage.Blocks _,
           PeerMessage.StallNotice _,
+          PeerMessage.WriteLock _,
+          PeerMessage.ReadLock _,
           PeerMessage.RelayRedemption _,
           PeerMessage.ChannelPause _ -> {
         // The node handles these, because they need no replica.
@@ -150,6 +164,14 @@ record MessageRouter(ReplicaParts parts) {
   private void routeToEpoch(int peer, int epoch, Consumer<EpochSession> handler) {
     EpochSession session = parts.sessions.findSession(epoch);
     if (session != null && session.peers.isParticipant(peer)) {
+      handler.accept(session);
+    }
+  }
+
+  /** For the messages whose handlers check that the sender is a witness of epoch. */
+  private void routeFromWitness(int epoch, Consumer<EpochSession> handler) {
+    EpochSession session = parts.sessions.findSession(epoch);
+    if (session != null) {
       handler.accept(session);
     }
   }

@@ -6,9 +6,9 @@ import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.CommitTuning;
 
 /**
- * Decides when the leader proposes and on which commit path. An update's fixed cost in packets and
- * syncs exceeds that of dozens of entries, so updates are spaced further apart as the commit
- * latency shows that the quorum's machines are queueing.
+ * Decides when the leader proposes, and when an update is overdue. An update's fixed cost in
+ * packets and syncs exceeds that of dozens of entries, so updates are spaced further apart as the
+ * commit latency shows that the quorum's machines are queueing.
  */
 final class Pacer {
   /** A queue of this many entries halves the interval, since it amortizes the fixed cost. */
@@ -35,8 +35,6 @@ final class Pacer {
   private long minLatencyMicros = Long.MAX_VALUE;
   private long previousMinLatencyMicros = Long.MAX_VALUE;
   private int tickCount;
-  private long lockedUntilMicros;
-  private long holdMicros;
 
   Pacer(NodeContext context) {
     this.context = context;
@@ -46,7 +44,6 @@ final class Pacer {
             context.settings().updatePeriodMicros(),
             context.getTickMicros() / MIN_PERIODS_PER_TICK);
     lastProposedAtMicros = context.getTimeMicros() - context.getBlockMicros();
-    lockedUntilMicros = lastProposedAtMicros;
   }
 
   /** Returns how much longer the next update, of queueLength entries so far, should wait. */
@@ -116,20 +113,5 @@ final class Pacer {
     return Math.min(
         MAX_TIMEOUT_MICROS,
         latencyMicros + Math.max(minTimeoutMicros, Math.max(latencyMicros, 4 * deviationMicros)));
-  }
-
-  /** Keeps to the locked path for a while, and for longer each time that unanimity fails again. */
-  void onUnanimityTimeout() {
-    long now = context.getTimeMicros();
-    if (now >= lockedUntilMicros) {
-      boolean isRepeated = now - lockedUntilMicros < context.getTickMicros() + holdMicros;
-      holdMicros = isRepeated ? Math.min(4 * holdMicros, context.getBlockMicros()) : 0;
-      holdMicros = Math.max(holdMicros, context.getTickMicros() / 16);
-      lockedUntilMicros = now + holdMicros;
-    }
-  }
-
-  boolean mayTryUnanimity() {
-    return context.getTimeMicros() >= lockedUntilMicros;
   }
 }

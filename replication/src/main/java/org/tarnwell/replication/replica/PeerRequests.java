@@ -12,6 +12,7 @@ import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.Archive;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.witness.Witness;
 
 /**
  * Answers the requests that any operator may send, within a budget of response bytes per peer and
@@ -30,16 +31,19 @@ public final class PeerRequests {
 
   private final NodeContext context;
   private final Archive archive;
+  private final Witness witness;
   private final Map<Integer, Long> spentBytes = new HashMap<>();
 
   public PeerRequests(NodeContext context) {
     this.context = context;
     this.archive = new Archive(context);
+    this.witness = new Witness(context);
   }
 
   public void onTick() {
     spentBytes.clear();
     context.macKeys().onTick();
+    witness.onTick();
   }
 
   /** Handles message if it is a request or a key, and returns whether it is one. */
@@ -73,6 +77,8 @@ public final class PeerRequests {
               peer,
               () ->
                   replica == null ? null : replica.parts.divergedChannels.compareChannel(request));
+      case PeerMessage.WriteLock write -> witness.onWrite(peer, write.lock());
+      case PeerMessage.ReadLock read -> witness.onRead(peer, read);
       case PeerMessage.FetchKey _ ->
           sendResponse(peer, () -> context.macKeys().createResponse(peer));
       case PeerMessage.KeyGrant grant -> context.macKeys().onResponse(peer, grant.key());

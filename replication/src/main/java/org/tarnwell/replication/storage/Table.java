@@ -42,7 +42,8 @@ public enum Table {
   DROPPED_BODY,
   EVIDENCE,
   RECENT_CERTIFICATE,
-  SCRUB;
+  SCRUB,
+  WITNESS_STATE;
 
   /**
    * The tables, keyed by ledger, that hold a copy of a ledger. What the node has signed, and the

@@ -232,6 +232,7 @@ class SigningRulesTest {
   @Test
   void cosignsOnlyUpToALockOnItsOwnChainWhichItStoresFirst() {
     log.appendUpdates(3, 0);
+    IntStream.rangeClosed(1, 5).forEach(member -> rules.applyMemberAcknowledgement(member, 3));
     assertThat(takeHeights(COSIGN)).isEmpty();
     rules.applyProof(createLock(createForkedHeader(1)));
     assertThat(takeHeights(COSIGN)).isEmpty();

@@ -194,6 +194,8 @@ public final class Branch {
     executions.put(execution.id().height(), execution);
     broadcastMessage(new PeerMessage.Propose(epoch.ledger(), signUpdate(execution), null));
     broadcastAsAccomplices(new PeerMessage.Echo(epoch.ledger(), execution.id()));
+    broadcastAsAccomplices(
+        new PeerMessage.Locked(epoch.ledger(), epoch.epoch(), execution.id().height()));
     coalition.onProposal(leader, execution.id());
     return execution;
   }

@@ -497,6 +497,7 @@ public final class Coalition implements Interceptor {
         message instanceof PeerMessage.Status
             || message instanceof PeerMessage.Attest
             || message instanceof PeerMessage.Echo
+            || message instanceof PeerMessage.Locked
             || message instanceof PeerMessage.Beacon;
     if (!isFrequent || world.getRandom().nextInt(SAMPLE_RATIO) == 0) {
       samples.addSample(message);

@@ -93,6 +93,10 @@ final class CoalitionVoter {
         if (schedule.kind() == Attestation.Kind.PREVOTE) {
           coalition.sendMessage(member, recipient, new PeerMessage.Echo(id.ledger(), id));
         }
+        if (isRecipient && schedule.kind() == Attestation.Kind.VOTE) {
+          coalition.sendMessage(
+              member, recipient, new PeerMessage.Locked(id.ledger(), id.epoch(), id.height()));
+        }
         if (isRecipient) {
           coalition.sendMessage(member, recipient, message);
         }

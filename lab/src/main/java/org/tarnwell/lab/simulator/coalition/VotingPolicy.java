@@ -20,7 +20,7 @@ public record VotingPolicy(List<Schedule> schedules, boolean signsForks) {
 
   /**
    * One kind of attestation. A kind without a schedule is withheld. Echoes go with prevotes, to the
-   * whole audience.
+   * whole audience, and acknowledgements with votes, whether or not there is a lock.
    *
    * @param periodMicros 0 to attest at once; else the time per update, from the oldest on
    */

@@ -1,0 +1,88 @@
+package org.tarnwell.replication.replica;
+
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.replication.consensus.SigningRules;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.detection.PeerTable;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.witness.WitnessWriter;
+
+/** Decides when the leader of one view writes its locks to the witnesses. */
+final class WitnessPolicy {
+  private final NodeContext context;
+  private final SigningRules rules;
+  private final PeerTable peers;
+  private final WitnessWriter writer;
+  private final LongSupplier getTimeoutMicros;
+  private final FallbackHold hold;
+  private final List<Integer> members;
+  private final int view;
+
+  /** Writes continue until every member has acknowledged a lock of this height. */
+  private long overdueHeight;
+
+  WitnessPolicy(
+      NodeContext context,
+      SigningRules rules,
+      PeerTable peers,
+      WitnessWriter writer,
+      LongSupplier getTimeoutMicros) {
+    this.context = context;
+    this.rules = rules;
+    this.peers = peers;
+    this.writer = writer;
+    this.getTimeoutMicros = getTimeoutMicros;
+    hold = new FallbackHold(context);
+    members = rules.getRecord().listMembers();
+    view = rules.getView().view();
+  }
+
+  /** Handles the highest proof, which is new to this view. */
+  void onProof() {
+    if (rules.getState().proof() instanceof QuorumProof.Lock) {
+      if (hold.isActive() || members.stream().anyMatch(this::isUnavailable)) {
+        writer.requestWrite();
+      }
+      scheduleTimeout(rules.getProofHeight());
+    }
+  }
+
+  void onMemberReset() {
+    writer.requestWrite();
+  }
+
+  private boolean isUnavailable(int member) {
+    PeerMessage.Status status = peers.findLiveStatus(member);
+    return member != context.self()
+        && (status == null || !status.ready() || rules.getLockedHeight(member) < overdueHeight);
+  }
+
+  /**
+   * A member can acknowledge to the leader alone, so only a certificate shows that the others did
+   * not need the witnesses.
+   */
+  private void scheduleTimeout(long height) {
+    context.host().scheduleTask(getTimeoutMicros.getAsLong(), () -> onTimeout(height));
+  }
+
+  private void onTimeout(long height) {
+    if (height <= rules.getCertifiedHeight()
+        || !rules.isOpen()
+        || rules.getView().view() != view
+        || !(rules.getState().proof() instanceof QuorumProof.Lock lock)) {
+      return;
+    }
+    hold.onTimeout();
+    overdueHeight = height;
+    writer.requestWrite();
+    // A member that is behind, or was sent too few votes, acknowledges a lock that it is shown.
+    if (height == rules.getProofHeight()) {
+      context.broadcastMessage(
+          members.stream().filter(member -> rules.getLockedHeight(member) < height).toList(),
+          new PeerMessage.Certified(lock.header().ledger(), lock));
+      scheduleTimeout(height);
+    }
+  }
+}
