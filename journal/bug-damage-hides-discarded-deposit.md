@@ -1,6 +1,6 @@
 # Damage in a replaced store hid a deposit of a discarded branch
 
-**Status:** open for a store in which no discarded block is readable. The rest is fixed.
+**Status:** closed by [the journal](block-journal.md): no branch is discarded, and the comparison of replaced stores is deleted (`ChainJournalIT`). The rest of this page describes format 3.
 
 **Found by** a developer, who read `DiscardedBranches` for damaged stores. It was shown in the simulator only.
 

@@ -1,6 +1,6 @@
 # The repair of a chain fork can lose completed payments
 
-**Status:** open. No fix keeps both those payments and the money supply.
+**Status:** closed by [the journal](block-journal.md): its trigger no longer forks the chain, and the repair is deleted (`ChainJournalIT`). The rest of this page describes format 3.
 
 **Found by** an independent tester of the operator's tools.
 

@@ -1,6 +1,6 @@
 # A node's old unreadable store stops the chain after a reboot of all hosts
 
-**Status:** open. Nothing is lost.
+**Status:** fixed by [the journal](block-journal.md): the chain's start reads no replaced store (`ChainFinalityContract.unreadableReplacedStoresCauseNoWaitAfterAReboot`). The rest of this page describes format 3.
 
 **Found by** an independent tester of the core.
 

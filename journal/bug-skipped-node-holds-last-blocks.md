@@ -1,6 +1,6 @@
 # Skipping the only holder of a block forks the chain
 
-**Status:** open. No fix is possible while a chain can go on without a node.
+**Status:** fixed by [the journal](block-journal.md), which holds the blocks whoever is skipped (`ChainFinalityContract.skippingEveryHolderOfABlockSignsNoSecondBlock`). A false skip after the loss of the journal is that design's limit. The rest of this page describes format 3.
 
 **Found by** the chain's developers, as a limit of [the recovery](bug-j10-chain-rollback.md).
 

@@ -1,6 +1,6 @@
 # A chain that returns to its former host beside skipped nodes forks
 
-**Status:** open. No fix is possible while a chain restarts with half of the participants, and can skip nodes.
+**Status:** fixed by [the journal](block-journal.md), which both hosts share or move (`ChainFinalityContract.returnBesideOnlySkippedNodesSignsNoSecondBlock`). Two file journals are that design's limit. The rest of this page describes format 3.
 
 **Found by** an independent tester of [the fencing token](bug-chain-returns-to-former-host.md).
 

@@ -1,6 +1,6 @@
 # A vault event during the wait for a longer discarded branch loses payments
 
-**Status:** open. No fix was built, for lack of time.
+**Status:** closed by [the journal](block-journal.md): its trigger no longer forks the chain, and the repair is deleted (`ChainJournalIT`). The rest of this page describes format 3.
 
 **Found by** an independent tester of the fixes for chain forks.
 

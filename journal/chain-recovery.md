@@ -1,5 +1,7 @@
 # Recovery of the chain
 
+Format 4 replaced most of this with [a journal](block-journal.md).
+
 ## Problem
 
 A chain that started from an older copy signed new blocks at old heights, and nodes applied them without comparing parents. A
