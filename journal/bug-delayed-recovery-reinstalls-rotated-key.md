@@ -1,6 +1,6 @@
 # A delayed recovery reinstalls a key that the signing key has installed and replaced
 
-**Status:** open if a participant is dishonest, runs 0.3.0, or admits the recovery before it has the replacement. Fixed for a recovery that is delayed on its way to current nodes.
+**Status:** fixed in format 4.
 
 **Found by** an independent tester of the SDKs, who saw one key installed twice in 7 of 32 races. A developer repeated it on real processes.
 

@@ -1,6 +1,6 @@
 # An audit without a key reports value that nobody created
 
-**Status:** open. Nothing is lost.
+**Status:** fixed in format 4.
 
 **Found by** an independent tester, as a lead. A developer repeated it on real processes.
 

@@ -1,6 +1,6 @@
 # Payments wait for up to a day after an update is lost everywhere
 
-**Status:** open. It is what remains of [this fix](bug-one-damaged-update-blocks-all-payments.md).
+**Status:** fixed in format 4 by the id horizon. A ledger that was upgraded keeps the margin of a day for the ids of its earlier formats.
 
 **Found by** an independent tester of the core's fixes, who flipped one bit in the operator's archive and wiped the three members.
 

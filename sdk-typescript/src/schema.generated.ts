@@ -6,7 +6,8 @@ export type Answer =
   | ({ kind: "update_page" } & Answer_UpdatePage)
   | ({ kind: "head" } & Answer_Head)
   | ({ kind: "problem" } & Answer_Problem)
-  | ({ kind: "signed_statement" } & Answer_SignedStatement);
+  | ({ kind: "signed_statement" } & Answer_SignedStatement)
+  | ({ kind: "proven_totals" } & Answer_ProvenTotals);
 export interface Answer_Head {
   certificate: QuorumProof_Certificate;
 }
@@ -18,6 +19,10 @@ export interface Answer_Problem {
   code: ProblemCode;
   detail: string;
   operatorUrl?: string;
+}
+export interface Answer_ProvenTotals {
+  certificate: QuorumProof_Certificate;
+  credits?: CreditTotal_Proof;
 }
 export interface Answer_SignedStatement {
   statement: Statement;
@@ -56,7 +61,8 @@ export type Call =
   | ({ kind: "get_absence" } & Call_GetAbsence)
   | ({ kind: "get_commit" } & Call_GetCommit)
   | ({ kind: "get_incoming" } & Call_GetIncoming)
-  | ({ kind: "check_open" } & Call_CheckOpen);
+  | ({ kind: "check_open" } & Call_CheckOpen)
+  | ({ kind: "get_totals" } & Call_GetTotals);
 export interface Call_CheckOpen {
   wallet: string;
 }
@@ -82,6 +88,8 @@ export interface Call_GetIncoming {
 export interface Call_GetOutcome {
   wallet: string;
   id: string;
+}
+export interface Call_GetTotals {
 }
 export interface Call_GetUpdates {
   fromHeight: bigint;
@@ -671,6 +679,13 @@ export type ChannelMessage_Payload =
 export interface ChannelMessage_Refund {
   creditSequence: bigint;
 }
+export interface CreditTotal {
+  amount: bigint;
+}
+export interface CreditTotal_Proof {
+  total: CreditTotal;
+  path: MerklePath;
+}
 export type Entry =
   | ({ kind: "submission" } & Entry_Submission)
   | ({ kind: "delivery" } & Entry_Delivery)
@@ -985,6 +1000,7 @@ export interface Schema {
   "Answer.Head": Answer_Head;
   "Answer.Outcome": Answer_Outcome;
   "Answer.Problem": Answer_Problem;
+  "Answer.ProvenTotals": Answer_ProvenTotals;
   "Answer.SignedStatement": Answer_SignedStatement;
   "Answer.UpdatePage": Answer_UpdatePage;
   "Answer.WalletPage": Answer_WalletPage;
@@ -999,6 +1015,7 @@ export interface Schema {
   "Call.GetHead": Call_GetHead;
   "Call.GetIncoming": Call_GetIncoming;
   "Call.GetOutcome": Call_GetOutcome;
+  "Call.GetTotals": Call_GetTotals;
   "Call.GetUpdates": Call_GetUpdates;
   "Call.Read": Call_Read;
   "Call.Submit": Call_Submit;
@@ -1110,6 +1127,8 @@ export interface Schema {
   "ChannelMessage.Credit": ChannelMessage_Credit;
   "ChannelMessage.Payload": ChannelMessage_Payload;
   "ChannelMessage.Refund": ChannelMessage_Refund;
+  "CreditTotal": CreditTotal;
+  "CreditTotal.Proof": CreditTotal_Proof;
   "Entry": Entry;
   "Entry.Acknowledge": Entry_Acknowledge;
   "Entry.Allocation": Entry_Allocation;
@@ -1174,7 +1193,7 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "Block" | "Configuration" | "Endorsement" | "EpochRequest" | "FraudVerdict" | "LiquidityTopUp" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelMessage" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "Block" | "Configuration" | "Endorsement" | "EpochRequest" | "FraudVerdict" | "LiquidityTopUp" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelMessage" | "CreditTotal" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
 
 export type Definition =
   | {
@@ -1189,17 +1208,18 @@ export type Definition =
   | { constants: string[] };
 
 export const DEFINITIONS: Record<keyof Schema, Definition> = {
-  "Answer": {"variants":[[1,"outcome","Answer.Outcome"],[2,"wallet_page","Answer.WalletPage"],[3,"update_page","Answer.UpdatePage"],[4,"head","Answer.Head"],[5,"problem","Answer.Problem"],[6,"signed_statement","Answer.SignedStatement"]]},
+  "Answer": {"variants":[[1,"outcome","Answer.Outcome"],[2,"wallet_page","Answer.WalletPage"],[3,"update_page","Answer.UpdatePage"],[4,"head","Answer.Head"],[5,"problem","Answer.Problem"],[6,"signed_statement","Answer.SignedStatement"],[7,"proven_totals","Answer.ProvenTotals"]]},
   "Answer.Head": {"fields":[["certificate","certificate","QuorumProof.Certificate"]]},
   "Answer.Outcome": {"fields":[["proof","proof","ResultProof"],["credit","credit","ResultProof?"]]},
   "Answer.Problem": {"fields":[["code","code","ProblemCode"],["detail","detail","string"],["operatorUrl","operator_url","string?"]]},
+  "Answer.ProvenTotals": {"fields":[["certificate","certificate","QuorumProof.Certificate"],["credits","credits","CreditTotal.Proof?"]]},
   "Answer.SignedStatement": {"fields":[["statement","statement","Statement"],["signature","signature","NodeSignature"]]},
   "Answer.UpdatePage": {"fields":[["updates","updates","Update[]"]]},
   "Answer.WalletPage": {"fields":[["state","state","WalletState"],["statePath","state_path","MerklePath"],["header","header","HeaderProof"],["noncePath","nonce_path","MerklePath?"],["entries","entries","Result.WalletEntry[]"],["anchor","anchor","ResultProof?"]]},
   "Batch": {"fields":[["calls","calls","LedgerCall[]"]]},
   "Batch.Item": {"fields":[["index","index","int"],["answer","answer","Answer"]]},
   "BlockPage": {"fields":[["tipHeight","tip_height","long"],["blocks","blocks","SignedBlock[]"]]},
-  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"]]},
+  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"],[12,"get_totals","Call.GetTotals"]]},
   "Call.CheckOpen": {"fields":[["wallet","wallet","public_key"]]},
   "Call.GetAbsence": {"fields":[["wallet","wallet","public_key"],["ids","ids","uuid[]"]]},
   "Call.GetCommit": {"fields":[["height","height","long"]]},
@@ -1207,6 +1227,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Call.GetHead": {"fields":[]},
   "Call.GetIncoming": {"fields":[["wallet","wallet","public_key"],["id","id","uuid"],["type","type","EntryType"],["counterparty","counterparty","Address?"]]},
   "Call.GetOutcome": {"fields":[["wallet","wallet","public_key"],["id","id","uuid"]]},
+  "Call.GetTotals": {"fields":[]},
   "Call.GetUpdates": {"fields":[["fromHeight","from_height","long"]]},
   "Call.Read": {"fields":[["wallet","wallet","public_key"],["nonce","nonce","uuid?"],["after","after","long"],["limit","limit","int"]]},
   "Call.Submit": {"fields":[["request","request","SignedRequest"]]},
@@ -1318,6 +1339,8 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"],["chainHeight","chain_height","long"],["terms","terms","RequestTerms?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2,3]},
   "ChannelMessage.Payload": {"variants":[[1,"credit","ChannelMessage.Credit"],[2,"refund","ChannelMessage.Refund"],[3,"acknowledgement","ChannelMessage.Acknowledgement"]]},
   "ChannelMessage.Refund": {"fields":[["creditSequence","credit_sequence","long"]]},
+  "CreditTotal": {"domain":96,"fields":[["amount","amount","long"]]},
+  "CreditTotal.Proof": {"fields":[["total","total","CreditTotal"],["path","path","MerklePath"]]},
   "Entry": {"variants":[[1,"submission","Entry.Submission"],[2,"delivery","Entry.Delivery"],[3,"acknowledge","Entry.Acknowledge"],[4,"allocation","Entry.Allocation"],[5,"pruned_delivery","Entry.PrunedDelivery"]]},
   "Entry.Acknowledge": {"fields":[["source","source","int"]]},
   "Entry.Allocation": {"fields":[["wallets","wallets","Entry.OpeningBalance[]"],["salt","salt","hash?"]],"plainFieldCount":1,"formats":[1,3]},

@@ -19,5 +19,9 @@ public enum Admission {
   /** The delivery was proven at a later time than this update's. */
   DEFERRED,
   /** The id of a MultiTransfer is unused, but that of one of its rows is not. */
-  ROW_ID_USED
+  ROW_ID_USED,
+  /** The id is dated in the future, and the wallet that would have to record that stays absent. */
+  FUTURE_ID,
+  /** The request is a recovery to a key that has recently been replaced as the signing key. */
+  REPLACED_KEY
 }

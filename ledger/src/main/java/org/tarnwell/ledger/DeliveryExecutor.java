@@ -72,6 +72,9 @@ final class DeliveryExecutor {
       return;
     }
     state.accounting.bookCredit(credit.amount());
+    if (state.hasFormatFourRules()) {
+      state.creditedAmount += credit.amount();
+    }
     channel.oweAcknowledgement(credit.amount(), state.chainHeight);
     context.log.postEntry(
         recipientIndex,

@@ -3,7 +3,10 @@ package org.tarnwell.ledger;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
@@ -15,6 +18,7 @@ import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Totals;
@@ -29,7 +33,11 @@ import org.tarnwell.protocol.wallet.WalletState;
  * to an earlier update, restore a snapshot.
  */
 public final class Ledger {
+  /** Exceeds the updates by which a head can be ahead of its newest certificate. */
+  private static final int KEPT_CREDIT_PROOFS = 2 * Limits.MAX_UNCERTIFIED_UPDATES + 1;
+
   private final LedgerState state;
+  private final NavigableMap<Long, CreditTotal.Proof> creditProofs = new TreeMap<>();
   private @Nullable Header head;
   private UpdateId headId;
 
@@ -221,6 +229,23 @@ public final class Ledger {
         : admission;
   }
 
+  /**
+   * Returns whether an update up to untilMillis may have used wallet's id, although an update at
+   * nextChainHeight would not find it in the replay window. If not, the id needs no such history.
+   *
+   * @param clockMillis Unix time
+   */
+  public boolean mayHaveForgottenId(
+      PublicKey wallet, UUID id, long nextChainHeight, long untilMillis, long clockMillis) {
+    return state.mayHaveForgottenId(wallet, id, nextChainHeight, untilMillis, clockMillis);
+  }
+
+  /** Returns the proof for a recent header of format 4, or null. */
+  public CreditTotal.@Nullable Proof findCreditProof(Header header) {
+    CreditTotal.Proof proof = creditProofs.get(header.height());
+    return proof != null && proof.isValidFor(header) ? proof : null;
+  }
+
   /** Returns whether request's destination defers debits, whatever its wallet, signer and id. */
   public boolean isDestinationUnavailable(Request request, ChainReader chain) {
     return RequestRules.isBacklogFull(state, request)
@@ -360,7 +385,12 @@ public final class Ledger {
     return state;
   }
 
-  void setHead(Header header) {
+  /** hasComputedRoot is whether the state is unchanged since its root was computed. */
+  void setHead(Header header, boolean hasComputedRoot) {
+    if (hasComputedRoot && state.hasFormatFourRules()) {
+      creditProofs.put(header.height(), state.createCreditProof());
+      creditProofs.headMap(header.height() - KEPT_CREDIT_PROOFS).clear();
+    }
     head = header;
     headId = header.computeId();
     isUpdating = false;

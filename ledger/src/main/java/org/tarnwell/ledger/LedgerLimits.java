@@ -10,8 +10,13 @@ public final class LedgerLimits {
   /** Wallets that never held money stop here, which keeps the rest for deposits and enrollments. */
   public static final int MAX_UNFUNDED_WALLETS = MAX_WALLETS / 2;
 
-  /** The most saved requests that have not expired. */
-  public static final int MAX_REPLAY_FINGERPRINTS = 1 << 24;
+  /** The size of the replay window: 104,857 requests a second for 64 blocks of 10 s. */
+  public static final int MAX_REPLAY_FINGERPRINTS = 1 << 26;
+
+  static final int MAX_REPLAY_FINGERPRINTS_BEFORE_FORMAT_FOUR = 1 << 24;
+
+  /** The most fingerprints of one chain height, whose rows the window indexes with 25 bits. */
+  static final int MAX_BLOCK_FINGERPRINTS = 1 << 25;
 
   /** The most paid payment requests that the state remembers. */
   public static final int MAX_PAID_REQUESTS = 1 << 22;

@@ -7,14 +7,21 @@ import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerklePath;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Since;
+import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Request;
 
 /** Everything that the state root commits to. */
 final class LedgerState {
   static final int NEWEST_FORMAT = 4;
 
-  /** The right child of the state root. The left child is the root of the wallet tree. */
+  /**
+   * The right child of the state root, together with the {@link CreditTotal} in format 4. The left
+   * child is the root of the wallet tree.
+   */
   @Domain(30)
   record Summary(
       int ledger,
@@ -30,7 +37,8 @@ final class LedgerState {
       @Since(2) int workCount,
       @Since(2) long peakNetPosition,
       @Since(3) int upgradeFormat,
-      @Since(3) @Nullable Hash paidRequestsDigest) {}
+      @Since(3) @Nullable Hash paidRequestsDigest,
+      @Since(4) @Nullable Hash idHorizonDigest) {}
 
   final int ledgerId;
   final WalletTable wallets = new WalletTable();
@@ -39,7 +47,11 @@ final class LedgerState {
   final LedgerAccounting accounting = new LedgerAccounting();
   final Quotas quotas = new Quotas(this);
   final PaidRequests paidRequests = new PaidRequests(LedgerLimits.MAX_PAID_REQUESTS);
+  final IdHorizon idHorizon = new IdHorizon();
   long chainHeight;
+
+  /** See {@link CreditTotal}. */
+  long creditedAmount;
 
   /** The newest upgradeFormat of any update's body; 0 in formats 1 and 2. */
   int upgradeFormat;
@@ -48,6 +60,7 @@ final class LedgerState {
   long timeMillis;
 
   private Hash summaryHash = Hash.ZERO;
+  private Hash rightChild = Hash.ZERO;
 
   LedgerState(int ledgerId) {
     this.ledgerId = ledgerId;
@@ -70,7 +83,40 @@ final class LedgerState {
   }
 
   boolean hasRoomForFingerprints(int count) {
-    return replayWindow.getFingerprintCount() + count <= LedgerLimits.MAX_REPLAY_FINGERPRINTS;
+    int limit =
+        hasFormatFourRules()
+            ? LedgerLimits.MAX_REPLAY_FINGERPRINTS
+            : LedgerLimits.MAX_REPLAY_FINGERPRINTS_BEFORE_FORMAT_FOUR;
+    return replayWindow.getFingerprintCount() + count <= limit
+        && replayWindow.getFingerprintCount(chainHeight + ReplayWindow.RETENTION_BLOCKS) + count
+            <= LedgerLimits.MAX_BLOCK_FINGERPRINTS;
+  }
+
+  /** Returns the most fingerprints that request adds, beside those of its quota. */
+  int countFingerprints(Request request) {
+    boolean replacesKey = hasFormatFourRules() && request.action() instanceof Action.SetSigningKey;
+    return 1 + request.listRows().size() + (replacesKey ? 1 : 0);
+  }
+
+  /** Marks the id of request, which has fingerprint, as used. */
+  void consumeId(Request request, UUID fingerprint) {
+    addFingerprint(fingerprint);
+    if (hasFormatFourRules()) {
+      idHorizon.recordId(request.wallet().key(), request.id(), timeMillis);
+    }
+  }
+
+  /** See {@link Ledger#mayHaveForgottenId}. */
+  boolean mayHaveForgottenId(
+      PublicKey wallet, UUID id, long nextChainHeight, long untilMillis, long nowMillis) {
+    if (!hasFormatFourRules()) {
+      return IdHorizon.mayBeUnrecordedId(id, untilMillis, nowMillis);
+    }
+    long upgradeMillis = idHorizon.getTimes().upgradeMillis();
+    long expiredMillis = idHorizon.getExpiredMillis(chainHeight, timeMillis, nextChainHeight);
+    return idHorizon.mayHaveRecordedId(wallet, id, Math.min(untilMillis, expiredMillis))
+        || (upgradeMillis > 0
+            && IdHorizon.mayBeUnrecordedId(id, Math.min(untilMillis, upgradeMillis), nowMillis));
   }
 
   /** Adds an absent fingerprint to the replay window, for its whole retention. */
@@ -95,14 +141,27 @@ final class LedgerState {
                 quotas.workCount,
                 accounting.getPeakNetPosition(),
                 upgradeFormat,
-                paidRequests.computeDigest()));
-    return Hashing.combineHashes(wallets.computeRoot(), summaryHash);
+                paidRequests.computeDigest(),
+                hasFormatFourRules() ? idHorizon.computeDigest() : null));
+    rightChild =
+        hasFormatFourRules()
+            ? Hashing.combineHashes(
+                summaryHash, Hashing.hashRecord(new CreditTotal(creditedAmount)))
+            : summaryHash;
+    return Hashing.combineHashes(wallets.computeRoot(), rightChild);
+  }
+
+  /** The state must be of format 4, and unchanged since {@link #computeRoot}. */
+  CreditTotal.Proof createCreditProof() {
+    return new CreditTotal.Proof(
+        new CreditTotal(creditedAmount),
+        new MerklePath(0b11, List.of(summaryHash, wallets.computeRoot())));
   }
 
   /** The state must be unchanged since {@link #computeRoot}. */
   MerklePath getWalletPath(int walletIndex) {
     List<Hash> siblings = wallets.listSiblings(walletIndex);
-    siblings.add(summaryHash);
+    siblings.add(rightChild);
     return new MerklePath(walletIndex, siblings);
   }
 }

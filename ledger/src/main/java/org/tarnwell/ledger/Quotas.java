@@ -1,6 +1,5 @@
 package org.tarnwell.ledger;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -119,15 +118,13 @@ final class Quotas {
     WalletState wallet = state.wallets.findState(signed.request().wallet().key());
     if (wallet == null
         || wallet.awaitsFunds()
-        || !state.hasRoomForFingerprints(slotCount + signed.request().listIds().size())) {
+        || !state.hasRoomForFingerprints(slotCount + state.countFingerprints(signed.request()))) {
       return null;
     }
     boolean isRecovery = signed.getSigner().equals(wallet.getKeys().recoveryKey());
     List<UUID> slots = new ArrayList<>();
     for (int index = 0; index < WALLET_SLOTS && slots.size() < slotCount; index++) {
-      ByteBuffer words =
-          ByteBuffer.wrap(Hashing.hashRecord(new Slot(wallet.key(), isRecovery, index)).getArray());
-      UUID slot = new UUID(words.getLong(), words.getLong());
+      UUID slot = Hashing.computeFingerprint(new Slot(wallet.key(), isRecovery, index));
       if (!state.replayWindow.containsFingerprint(slot)) {
         slots.add(slot);
       }

@@ -79,6 +79,11 @@ final class ReplayWindow {
     return fingerprintCount;
   }
 
+  int getFingerprintCount(long expiry) {
+    Bucket bucket = ring[getRingSlot(expiry)];
+    return bucket == null ? 0 : bucket.getRowCount();
+  }
+
   Collection<Bucket> getBuckets() {
     return buckets.values();
   }

@@ -39,7 +39,7 @@ final class RequestExecutor {
     } else if (request.action() instanceof Action.MultiTransfer) {
       chargeRows(signed);
     }
-    state.addFingerprint(fingerprint);
+    state.consumeId(request, fingerprint);
     if (reason != null) {
       log.appendResult(new Result.Rejection(request, reason));
       return;
@@ -80,7 +80,7 @@ final class RequestExecutor {
   private void applyRows(Request request, int senderIndex) {
     List<Result.RowOutcome> outcomes = new ArrayList<>();
     for (Request row : request.listRowRequests()) {
-      state.addFingerprint(ReplayWindow.computeFingerprint(row));
+      state.consumeId(row, ReplayWindow.computeFingerprint(row));
       Action.Transfer transfer = (Action.Transfer) row.action();
       Reason reason = context.rules.checkRecipient(transfer.recipient());
       if (reason == null) {
@@ -165,6 +165,9 @@ final class RequestExecutor {
   private void applyKeyChange(Request request, int walletIndex, Action.KeyChange change) {
     WalletKeys keys = wallets.getKeys(request.wallet().key());
     PublicKey key = change.key();
+    if (change instanceof Action.SetSigningKey && !key.equals(keys.signingKey())) {
+      ReplacedKeys.recordReplacement(state, request.wallet().key(), keys.signingKey());
+    }
     wallets.setKeys(
         walletIndex,
         switch (change) {

@@ -60,6 +60,15 @@ final class RequestRules {
         return Admission.ROW_ID_USED;
       }
     }
+    if (ReplacedKeys.isObsoleteRecovery(state, signed)) {
+      return Admission.REPLACED_KEY;
+    }
+    if (state.hasFormatFourRules()
+        && IdHorizon.isFutureId(request.id(), state.timeMillis)
+        && wallets.findIndex(request.wallet().key()) == WalletTable.ABSENT
+        && findRejection(signed) != null) {
+      return Admission.FUTURE_ID;
+    }
     if (isBacklogFull(state, request)) {
       return Admission.DESTINATION_UNAVAILABLE;
     }
@@ -83,7 +92,7 @@ final class RequestRules {
   /** Returns whether a channel that request pays into, or the replay window, lacks room for it. */
   static boolean isBacklogFull(LedgerState state, Request request) {
     return countCreditsAfter(state, request) > Limits.MAX_CHANNEL_BACKLOG
-        || !state.hasRoomForFingerprints(1 + request.listRows().size());
+        || !state.hasRoomForFingerprints(state.countFingerprints(request));
   }
 
   /** Returns false only if request pays to another ledger that is frozen or still forming. */

@@ -45,4 +45,12 @@ record SnapshotChunk(int version, List<Item> items) {
 
   @Tag(9)
   record PaidRows(long hour, List<PaidRequests.Row> rows) implements Item {}
+
+  /** Present exactly in format 4. */
+  @Tag(10)
+  record FormatFourState(IdHorizon.Times idTimes, long creditedAmount) implements Item {}
+
+  /** Follows the {@link Wallet} that it names. */
+  @Tag(11)
+  record FutureId(IdHorizon.FutureId value) implements Item {}
 }

@@ -15,6 +15,9 @@ import org.tarnwell.protocol.update.Header;
  * then. After a {@link MalformedException} the reader is unusable.
  */
 public final class SnapshotReader {
+  /** Bounds the heap that an untrusted chunkCount reserves. A larger index grows as it fills. */
+  private static final int MAX_RESERVED_FINGERPRINTS = 1 << 24;
+
   private final Header header;
   final LedgerState state;
   private final List<ChannelState> declaredChannels = new ArrayList<>();
@@ -57,6 +60,7 @@ public final class SnapshotReader {
     chunk.items().forEach(this::readItem);
     // The tree keeps these hashes, so the final root costs no pass over all wallets.
     state.wallets.computeRoot();
+    state.idHorizon.computeDigest();
   }
 
   /**
@@ -68,7 +72,7 @@ public final class SnapshotReader {
     verifyState();
     state.replayWindow.indexDeferredFingerprints();
     Ledger ledger = new Ledger(state);
-    ledger.setHead(header);
+    ledger.setHead(header, true);
     return ledger;
   }
 
@@ -81,7 +85,23 @@ public final class SnapshotReader {
         state.quotas.workCount = counters.workCount();
         state.accounting.raisePeak(counters.peakNetPosition());
       }
-      case SnapshotChunk.UpgradeFormat format -> state.upgradeFormat = format.value();
+      case SnapshotChunk.UpgradeFormat format -> {
+        requireEqual("previous upgradeFormat", 0, state.upgradeFormat);
+        state.upgradeFormat = format.value();
+      }
+      case SnapshotChunk.FormatFourState formatFour -> {
+        requireFormatFour();
+        state.idHorizon.setTimes(formatFour.idTimes());
+        state.creditedAmount = formatFour.creditedAmount();
+      }
+      case SnapshotChunk.FutureId(IdHorizon.FutureId futureId) -> {
+        requireFormatFour();
+        if (state.wallets.findIndex(futureId.wallet()) == WalletTable.ABSENT) {
+          throw new MalformedException(
+              "snapshot has an id of the absent wallet=" + futureId.wallet());
+        }
+        state.idHorizon.raiseFutureId(futureId);
+      }
       case SnapshotChunk.PaidRows paid -> readPaidRows(paid);
       case SnapshotChunk.Debt debt -> state.accounting.setDebt(debt.provider(), debt.amount());
       case SnapshotChunk.Wallet wallet -> readWallet(wallet);
@@ -97,6 +117,11 @@ public final class SnapshotReader {
       }
       case SnapshotChunk.Fingerprints fingerprints -> readFingerprints(fingerprints);
     }
+  }
+
+  /** The state root of an earlier format would not cover the item. */
+  private void requireFormatFour() {
+    requireEqual("upgradeFormat", LedgerState.NEWEST_FORMAT, state.upgradeFormat);
   }
 
   private void readWallet(SnapshotChunk.Wallet wallet) {
@@ -138,11 +163,12 @@ public final class SnapshotReader {
       // Fingerprints come last, so they fill the remaining chunks.
       long count =
           (long) remainingChunkCount * (SnapshotChunk.MAX_BYTES / SnapshotChunk.FINGERPRINT_BYTES);
-      window.reserveCapacity(Math.clamp(count, 0, LedgerLimits.MAX_REPLAY_FINGERPRINTS));
+      window.reserveCapacity(Math.clamp(count, 0, MAX_RESERVED_FINGERPRINTS));
     }
     for (UUID fingerprint : fingerprints.values()) {
       if (window.containsFingerprint(fingerprint)
-          || window.getFingerprintCount() == LedgerLimits.MAX_REPLAY_FINGERPRINTS) {
+          || window.getFingerprintCount() == LedgerLimits.MAX_REPLAY_FINGERPRINTS
+          || window.getFingerprintCount(expiry) == LedgerLimits.MAX_BLOCK_FINGERPRINTS) {
         throw new MalformedException(
             "snapshot has a repeated or excess fingerprint=" + fingerprint);
       }

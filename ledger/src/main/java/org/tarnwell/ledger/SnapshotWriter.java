@@ -48,6 +48,12 @@ public final class SnapshotWriter {
         state.accounting.listDebts().stream()
             .map(debt -> new SnapshotChunk.Debt(debt.provider(), debt.amount())));
     sources.add(state.wallets.openCursor());
+    if (state.hasFormatFourRules()) {
+      addSource(
+          Stream.of(
+              new SnapshotChunk.FormatFourState(state.idHorizon.getTimes(), state.creditedAmount)));
+      addSource(state.idHorizon.listFutureIds().stream().map(SnapshotChunk.FutureId::new));
+    }
     for (Channel channel : state.channels.getChannels()) {
       addSource(Stream.of(new SnapshotChunk.ChannelStart(channel.getState())));
       addSource(channel.listOutbound(0, Long.MAX_VALUE).stream().map(SnapshotChunk.Message::new));
@@ -111,8 +117,11 @@ public final class SnapshotWriter {
       case SnapshotChunk.Counters _,
           SnapshotChunk.DrawLimit _,
           SnapshotChunk.Debt _,
+          SnapshotChunk.FutureId _,
           SnapshotChunk.UpgradeFormat _ ->
           ROW_BYTES;
+      case SnapshotChunk.FormatFourState formatFour ->
+          ROW_BYTES + formatFour.idTimes().buckets().size() * 2 * Long.BYTES;
       case SnapshotChunk.PaidRows paid ->
           ROW_BYTES + paid.rows().size() * SnapshotChunk.PAID_ROW_BYTES;
       case SnapshotChunk.ChannelStart _, SnapshotChunk.Message _ -> CHANNEL_ITEM_BYTES;

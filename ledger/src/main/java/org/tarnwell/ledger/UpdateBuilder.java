@@ -58,6 +58,9 @@ public final class UpdateBuilder {
     if (start.upgradeFormat() != 0) {
       upgradeState();
     }
+    if (state.hasFormatFourRules() && start.chainHeight() > state.chainHeight) {
+      state.idHorizon.advanceChainHeight(state.chainHeight, state.timeMillis, start.chainHeight());
+    }
     state.timeMillis = start.timeMillis();
     state.paidRequests.removeExpired(state.timeMillis);
     log = new ResultLog(state, start.salt());
@@ -82,6 +85,9 @@ public final class UpdateBuilder {
       }
     }
     state.upgradeFormat = start.upgradeFormat();
+    if (state.hasFormatFourRules() && ledger.getHeadId().epoch() > 0) {
+      state.idHorizon.setTimes(new IdHorizon.Times(start.timeMillis(), 0, List.of()));
+    }
   }
 
   /** Executes the entry. Any answer but APPLIED means that nothing changed. */
@@ -183,7 +189,7 @@ public final class UpdateBuilder {
             state.accounting.getTotals(),
             handoverEpoch,
             state.timeMillis);
-    ledger.setHead(header);
+    ledger.setHead(header, knownStateRoot == null);
     return new Execution(
         header,
         ledger.getHeadId(),

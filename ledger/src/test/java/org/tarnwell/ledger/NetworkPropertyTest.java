@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tarnwell.protocol.chain.VaultEvent;
@@ -147,9 +149,24 @@ final class NetworkPropertyTest {
           case 1 -> new Action.Withdraw(signer.key(), amount);
           case 2, 3 -> new Action.Enroll(chooseAddress(ledger).key(), amount % 5);
           case 4 -> new Action.ReleaseLiquidity(amount);
+          case 5, 6 -> createRandomMultiTransfer();
           default -> new Action.Transfer(chooseAddress(peer), amount, TestChain.FEE, "é");
         };
     return ledger.createRequest(signer, action);
+  }
+
+  private Action createRandomMultiTransfer() {
+    List<Action.Row> rows =
+        Stream.generate(
+                () ->
+                    new Action.Row(
+                        new UUID(random.nextLong() & ~0xf000, 1),
+                        chooseAddress(chooseElement(ledgers)),
+                        random.nextLong(1, 100),
+                        "é"))
+            .limit(random.nextInt(1, 7))
+            .toList();
+    return new Action.MultiTransfer(rows, TestChain.FEE, new UUID(0, 0), random.nextBoolean());
   }
 
   /** Relies on the backstop for acknowledgements. */

@@ -19,6 +19,7 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
 
 final class TamperingTest {
@@ -45,7 +46,9 @@ final class TamperingTest {
                 "",
                 new RequestTerms(2000, new UUID(1, 2)))),
         ledger.createRequest(ledger.getOperatorAddress(), enrollment),
-        ledger.createRequest(ledger.getAddress(8), new Action.Open()),
+        TestLedger.wrapRequest(
+            new Request(
+                ledger.getAddress(8), new UUID(1L << 60 | 0x7000, 0), 9, new Action.Open())),
         ledger.createRequest(
             ledger.getAddress(1), new Action.AddViewKey(ledger.getAddress(2).key())));
     head = ledger.operator.getHead();
@@ -153,7 +156,7 @@ final class TamperingTest {
       corruptions.add(Arrays.copyOf(bytes, index));
     }
     List<SnapshotChunk.Item> items = Encoding.decodeValue(SnapshotChunk.class, bytes).items();
-    assertThat(items.stream().map(Object::getClass).distinct()).hasSize(9);
+    assertThat(items.stream().map(Object::getClass).distinct()).hasSize(11);
     for (int index = 0; index < items.size(); index++) {
       List<SnapshotChunk.Item> remaining = new ArrayList<>(items);
       remaining.remove(index);

@@ -98,6 +98,18 @@ final class TestLedger {
         getAddress(senderIndex), new Action.Transfer(recipient, amount, TestChain.FEE, "memo"));
   }
 
+  /** Returns a MultiTransfer of wallet 0 with one row of amount for each recipient. */
+  Entry.Submission createMultiTransfer(List<Address> recipients, long amount, boolean isAtomic) {
+    List<Action.Row> rows =
+        recipients.stream()
+            .map(
+                recipient -> new Action.Row(new UUID(id, ++requestCount), recipient, amount, "row"))
+            .toList();
+    return createRequest(
+        getAddress(0),
+        new Action.MultiTransfer(rows, TestChain.FEE, new UUID(0, requestCount), isAtomic));
+  }
+
   /** Returns the messages from the destination's cursor to the proven head. */
   Entry.Delivery createDelivery(TestLedger destination, ResultProof proof) {
     long cursor = destination.operator.getInboundSequence(id);

@@ -147,4 +147,30 @@ final class WalletKeysTest {
                 TestLedger.wrapRequest(new Request(wallet, cancel.id(), cancel.expiry(), payment))))
         .isEqualTo(Admission.DUPLICATE);
   }
+
+  @Test
+  void recoveryExpiresWithoutReinstallingAKeyThatWasReplacedTwice() {
+    Address address = ledger.getAddress(0);
+    PublicKey recoveryKey = TestChain.createKey("recovery key");
+    PublicKey target = TestChain.createKey("target");
+    ledger.applyEntries(ledger.createRequest(address, new Action.SetRecoveryKey(recoveryKey)));
+    for (int round = 0; round < 2; round++) {
+      ledger.chain.advanceBlocks(40);
+      ledger.applyEntries(
+          ledger.createRequest(address, new Action.SetSigningKey(target)),
+          ledger.createRequest(address, target, new Action.SetSigningKey(address.key())));
+    }
+    ledger.restoreMember();
+
+    ledger.chain.advanceBlocks(ReplayWindow.RETENTION_BLOCKS);
+    assertThat(
+            ledger.offerEntry(
+                ledger.createRequest(address, recoveryKey, new Action.SetSigningKey(target))))
+        .isEqualTo(Admission.REPLACED_KEY);
+    assertThat(
+            ledger.offerEntry(
+                ledger.createRequest(
+                    address, recoveryKey, new Action.SetSigningKey(TestChain.createKey("new")))))
+        .isEqualTo(Admission.APPLIED);
+  }
 }

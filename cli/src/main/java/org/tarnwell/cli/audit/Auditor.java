@@ -21,6 +21,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.audit.AuditReport.Check;
 import org.tarnwell.cli.audit.AuditReport.Finding;
+import org.tarnwell.cli.audit.TransferBounds.Reading;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ChainFact;
@@ -29,6 +30,7 @@ import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.UpdateId;
@@ -44,10 +46,21 @@ public final class Auditor {
   private static final int THREAD_COUNT = 16;
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
 
-  /** How many comparisons of successive readings must all show value created or destroyed. */
+  /**
+   * How many comparisons must all show value created or destroyed, since a reading can be stale.
+   */
   private static final int CONSERVATION_ROUNDS = 3;
 
-  private record NodeHead(OperatorRecord node, QuorumProof.@Nullable Certificate certificate) {}
+  private record NodeHead(
+      OperatorRecord node,
+      QuorumProof.@Nullable Certificate certificate,
+      CreditTotal.@Nullable Proof credits) {
+    Reading createReading() {
+      Header header = Objects.requireNonNull(certificate).header();
+      return new Reading(
+          header, credits != null && credits.isValidFor(header) ? credits.total() : null);
+    }
+  }
 
   private final AuditSource source;
   private final Verifier verifier;
@@ -107,10 +120,11 @@ public final class Auditor {
     long auditedHeight = chain.getHeight();
     List<LedgerRecord> ledgers = chain.listLedgers();
     progress.accept("verified " + auditedHeight + " blocks; reading " + ledgers.size() + " heads");
-    Map<Integer, Header> heads = readCertifiedHeads(ledgers);
+    Map<Integer, Reading> heads = readCertifiedHeads(ledgers);
     for (LedgerRecord ledger : ledgers) {
-      Header head = heads.get(ledger.id());
-      if (head != null) {
+      Reading reading = heads.get(ledger.id());
+      if (reading != null) {
+        Header head = reading.header();
         checkReserves(
             checks,
             new AuditReport.LedgerSummary(
@@ -125,7 +139,7 @@ public final class Auditor {
       if (findings.stream().anyMatch(finding -> finding.check() == Check.UNAVAILABLE)) {
         return;
       }
-      Map<Integer, Header> laterHeads = readCertifiedHeads(chain.listLedgers());
+      Map<Integer, Reading> laterHeads = readCertifiedHeads(chain.listLedgers());
       excess =
           laterHeads.keySet().equals(heads.keySet())
               ? TransferBounds.computeExcess(heads, laterHeads)
@@ -143,23 +157,28 @@ public final class Auditor {
             "the ledgers' credits differ from their debits by at least " + excess));
   }
 
-  /** Returns each ledger's highest certified header. A ledger that is still forming has none. */
-  private Map<Integer, Header> readCertifiedHeads(List<LedgerRecord> ledgers) throws IOException {
+  /**
+   * Returns each ledger's highest certified header, preferably one with its credits, or a node
+   * could stop the audit by withholding them. A ledger that is still forming has none.
+   */
+  private Map<Integer, Reading> readCertifiedHeads(List<LedgerRecord> ledgers) throws IOException {
     Map<Integer, Long> minimumHeights = new ConcurrentSkipListMap<>();
-    Map<Integer, List<NodeHead>> nodeHeads = fetchHeads(ledgers, minimumHeights);
-    Map<Integer, Header> heads = new ConcurrentSkipListMap<>();
+    Map<Integer, List<NodeHead>> nodeHeads =
+        fetchHeads(ledgers, new Call.GetTotals(), minimumHeights);
+    Map<Integer, Reading> heads = new ConcurrentSkipListMap<>();
     forEachLedger(
         ledgers,
         id -> {
-          List<Header> headers =
-              Objects.requireNonNull(nodeHeads.get(id)).stream()
-                  .filter(head -> verifyHead(id, head).height() > 0)
-                  .map(head -> Objects.requireNonNull(head.certificate()).header())
-                  .toList();
-          Header highest =
-              headers.stream().max(Comparator.comparingLong(Header::height)).orElse(null);
           long minimumHeight = Objects.requireNonNull(minimumHeights.get(id));
-          if (highest != null && highest.height() >= minimumHeight) {
+          Reading highest =
+              Objects.requireNonNull(nodeHeads.get(id)).stream()
+                  .filter(head -> verifyHead(id, head).height() >= Math.max(1, minimumHeight))
+                  .map(NodeHead::createReading)
+                  .max(
+                      Comparator.comparing((Reading reading) -> reading.credits() != null)
+                          .thenComparingLong(reading -> reading.header().height()))
+                  .orElse(null);
+          if (highest != null) {
             heads.put(id, highest);
           } else if (chain.getCurrentEpoch(id).state() != EpochRecord.State.FORMING) {
             throw new FindingException(
@@ -177,14 +196,15 @@ public final class Auditor {
    * may depend on.
    */
   private Map<Integer, List<NodeHead>> fetchHeads(
-      List<LedgerRecord> ledgers, Map<Integer, Long> minimumHeights) throws IOException {
+      List<LedgerRecord> ledgers, Call call, Map<Integer, Long> minimumHeights) throws IOException {
     Map<Integer, List<NodeHead>> heads = new ConcurrentSkipListMap<>();
     forEachLedger(
         ledgers,
         id -> {
           minimumHeights.put(
               id, chain.getCheckpoints(id).stream().mapToLong(UpdateId::height).max().orElse(0));
-          heads.put(id, chain.listNodes(id).stream().map(node -> fetchHead(node, id)).toList());
+          heads.put(
+              id, chain.listNodes(id).stream().map(node -> fetchHead(node, id, call)).toList());
         });
     chain.advanceTo(source.fetchSummary().chainHeight());
     return heads;
@@ -208,7 +228,7 @@ public final class Auditor {
     List<LedgerRecord> ledgers = chain.listLedgers();
     progress.accept("verified " + auditedHeight + " blocks; reading " + ledgers.size() + " heads");
     Map<Integer, Long> minimumHeights = new ConcurrentSkipListMap<>();
-    Map<Integer, List<NodeHead>> heads = fetchHeads(ledgers, minimumHeights);
+    Map<Integer, List<NodeHead>> heads = fetchHeads(ledgers, new Call.GetHead(), minimumHeights);
     forEachLedger(
         ledgers,
         id ->
@@ -251,12 +271,16 @@ public final class Auditor {
     }
   }
 
-  private NodeHead fetchHead(OperatorRecord node, int ledger) {
+  private NodeHead fetchHead(OperatorRecord node, int ledger, Call call) {
     try {
-      Answer answer = source.callNode(node, ledger, new Call.GetHead());
-      return new NodeHead(node, answer instanceof Answer.Head head ? head.certificate() : null);
+      return switch (source.callNode(node, ledger, call)) {
+        case Answer.Head head -> new NodeHead(node, head.certificate(), null);
+        case Answer.ProvenTotals totals ->
+            new NodeHead(node, totals.certificate(), totals.credits());
+        default -> new NodeHead(node, null, null);
+      };
     } catch (IOException _) {
-      return new NodeHead(node, null);
+      return new NodeHead(node, null, null);
     }
   }
 

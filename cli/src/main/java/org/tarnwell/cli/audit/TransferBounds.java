@@ -2,34 +2,54 @@ package org.tarnwell.cli.audit;
 
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.audit.AuditReport.Check;
+import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Totals;
 
 /**
- * Conservation between ledgers, from their totals alone. Credits that were received but not yet
- * acknowledged lie between 0 and the sum of the pending debits. The heads are read at different
- * moments, so the bounds are widened by what moved between two readings, which is 0 when idle.
+ * Conservation between ledgers, from two readings of their certified totals. Every credit of the
+ * earlier reading has a debit that is pending or acknowledged in the later one, and every
+ * acknowledged debit of the earlier reading has a credit in the later one.
  */
 final class TransferBounds {
+  /** One ledger's head. credits is null if no node has proven it. */
+  record Reading(Header header, @Nullable CreditTotal credits) {}
+
   private TransferBounds() {}
 
-  /** Returns the value certainly created (positive) or destroyed (negative), or else 0. */
-  static long computeExcess(Map<Integer, Header> earlierHeads, Map<Integer, Header> heads) {
+  /**
+   * Returns the value certainly created (positive) or destroyed (negative), or else 0.
+   *
+   * @throws FindingException if a ledger has advanced, and a reading lacks its credits
+   */
+  static long computeExcess(Map<Integer, Reading> earlierReadings, Map<Integer, Reading> readings) {
+    long created = 0;
     long unacknowledged = 0;
-    long pending = 0;
-    long movement = 0;
-    for (Header head : heads.values()) {
-      Totals totals = head.totals();
-      Totals earlier = Objects.requireNonNull(earlierHeads.get(head.ledger())).totals();
-      unacknowledged += getNetCredits(totals);
-      pending += totals.pendingOutbound();
-      movement +=
-          Math.abs(getNetCredits(totals) - getNetCredits(earlier))
-              + Math.abs(totals.pendingOutbound() - earlier.pendingOutbound());
+    for (Reading reading : readings.values()) {
+      Reading earlier = Objects.requireNonNull(earlierReadings.get(reading.header().ledger()));
+      Reading later = reading.header().height() < earlier.header().height() ? earlier : reading;
+      long credited = computeCreditsBetween(earlier, later);
+      Totals totals = later.header().totals();
+      created += getNetCredits(totals) - credited - totals.pendingOutbound();
+      unacknowledged += getNetCredits(earlier.header().totals()) + credited;
     }
-    return unacknowledged > pending + movement
-        ? unacknowledged - pending - movement
-        : Math.min(0, unacknowledged + movement);
+    return created > 0 ? created : Math.min(0, unacknowledged);
+  }
+
+  private static long computeCreditsBetween(Reading earlier, Reading later) {
+    if (earlier.header().equals(later.header())) {
+      return 0;
+    }
+    if (earlier.credits() == null || later.credits() == null) {
+      throw new FindingException(
+          Check.UNAVAILABLE,
+          later.header().ledger(),
+          later.header().height(),
+          "no node proved the ledger's total of credits");
+    }
+    return later.credits().amount() - earlier.credits().amount();
   }
 
   /** Returns the credits that a ledger received, less those that it sent and saw acknowledged. */

@@ -2,7 +2,6 @@ package org.tarnwell.cli.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.cli.audit.AuditReport.Check;
 import org.tarnwell.cli.audit.AuditReport.Finding;
@@ -21,6 +21,7 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Totals;
@@ -294,7 +295,7 @@ final class AuditorTest {
     AuditReport report =
         runAudit(
             (node, ledger, call) -> {
-              assertThat(call).isInstanceOf(Call.GetHead.class);
+              assertThat(call).isInstanceOf(Call.GetTotals.class);
               runTraffic(1);
               return network.callNode(node, ledger, call);
             });
@@ -329,9 +330,34 @@ final class AuditorTest {
             });
 
     assertThat(runAudit().findings()).isEmpty();
-    assertThat(report.findings()).allMatch(finding -> finding.check() == Check.CONSERVATION);
-    expectFailure(
-        "keyless-audit-false-conservation", () -> assertThat(report.findings()).isEmpty());
+    assertThat(report.findings()).isEmpty();
+  }
+
+  @Test
+  void findsACreditWithoutADebitWhileANodeForgesTheTotalOfCredits() throws IOException {
+    replays = false;
+    network.transferAmount(0, 1, 500);
+    network.truncateHistory(0, 2);
+    AtomicLong forgedAmount = new AtomicLong();
+
+    AuditReport report =
+        runAudit(
+            (node, ledger, call) -> {
+              synchronized (network) {
+                if (node.id() != 0) {
+                  return network.callNode(node, ledger, call);
+                }
+                network.saveUpdate(ledger);
+                Answer.ProvenTotals real =
+                    (Answer.ProvenTotals) network.callNode(node, ledger, call);
+                return new Answer.ProvenTotals(
+                    real.certificate(),
+                    new CreditTotal.Proof(
+                        new CreditTotal(forgedAmount.addAndGet(1000)), real.credits().path()));
+              }
+            });
+
+    assertOnlyFinding(report, Check.CONSERVATION, null, 1);
   }
 
   @Test

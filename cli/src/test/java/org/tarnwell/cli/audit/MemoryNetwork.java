@@ -219,6 +219,11 @@ final class MemoryNetwork implements AuditSource {
 
   @Override
   public synchronized Answer callNode(OperatorRecord node, int ledger, Call call) {
+    if (call instanceof Call.GetTotals) {
+      QuorumProof.Certificate certificate = certifyHead(ledger);
+      return new Answer.ProvenTotals(
+          certificate, ledgers.get(ledger).findCreditProof(certificate.header()));
+    }
     return call instanceof Call.GetUpdates query
         ? new Answer.UpdatePage(
             histories.get(ledger).stream().skip(query.fromHeight() - 1).limit(PAGE_SIZE).toList())

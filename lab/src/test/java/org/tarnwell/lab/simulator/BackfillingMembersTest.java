@@ -11,6 +11,7 @@ import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** What a ledger serves while members cannot check ids, because they lack the history. */
@@ -55,8 +56,24 @@ class BackfillingMembersTest {
     scenario.finishScenario();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 7})
+  void paymentWithANewDatedIdCompletesWhileAMajorityBackfills(int memberCount) {
+    Scenario scenario = createScenario(memberCount, memberCount / 2 + 1);
+    Action payment = ForgottenIdTest.signPayment(scenario).request().action();
+
+    for (int index = 0; index < 2; index++) {
+      SimulatedRequest request =
+          scenario.wallets.submitRequest(
+              scenario.wallets.signRequest(
+                  scenario.getWallet(0), scenario.wallets.createDatedId(), payment, 30));
+      assertThat(scenario.awaitOutcome(request, 1)).isEqualTo(SimulatedRequest.State.COMPLETED);
+      scenario.faults.killNode(0, Scenario.UNTIL_HEALED);
+    }
+  }
+
   @Test
-  void paymentIsDecidedWhileAMajorityBackfills() {
+  void paymentWithAnUndatedIdIsDecidedWhileAMajorityBackfills() {
     Scenario scenario = createScenario(3, 2);
     scenario.wallets.submitRequest(ForgottenIdTest.signPayment(scenario));
 

@@ -1,7 +1,6 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -400,9 +399,7 @@ class CallScenariosTest {
     scenario.simulation.runBlocks(1);
 
     Answer outcome = callNode(0, new Call.GetOutcome(wallet.key(), recovery.request().id()));
-    expectFailure(
-        "delayed-recovery-reinstalls-rotated-key",
-        () -> assertThat(outcome).isNotInstanceOf(Answer.Outcome.class));
+    assertProblem(outcome, ProblemCode.NOT_FOUND);
   }
 
   private SignedRequest signRecoveryToStranger() {

@@ -55,6 +55,44 @@ class ForgottenIdTest {
         .isEqualTo(SimulatedRequest.State.COMPLETED);
   }
 
+  /**
+   * The SDKs sign a chosen id without a lookup. The id is dated dateOffset after its first use, and
+   * backfillingCount honest members have only a snapshot when it is signed again.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "PT0S, 0, false",
+    "PT0S, 0, true",
+    "PT0S, 2, false",
+    "PT0S, 2, true",
+    "PT60S, 2, false",
+    "PT1H, 2, false",
+    "PT1H, 2, true",
+    "P400D, 2, false"
+  })
+  void dishonestLeaderGainsNothingFromADatedIdThatIsSignedAgain(
+      Duration dateOffset, int backfillingCount, boolean isRow) {
+    Scenario scenario = new Scenario(5, 1);
+    SignedRequest first =
+        scenario.wallets.signRequest(
+            scenario.getWallet(0),
+            createDatedId(scenario, dateOffset),
+            signPayment(scenario).request().action(),
+            30);
+    scenario.awaitOutcome(scenario.wallets.submitRequest(first), 1);
+    scenario.simulation.runBlocks(BLOCKS_PAST_REPLAY_WINDOW);
+    wipeLastMembers(scenario, backfillingCount);
+    long balance = scenario.getBalance(0);
+
+    proposeRequest(scenario, isRow ? signAsRow(scenario, first) : signAgain(scenario, first));
+    scenario.simulation.runBlocks(0.3);
+    scenario.freezeLedger(0);
+    scenario.simulation.runBlocks(40);
+
+    assertThat(scenario.listOutcomes()).isNotEmpty();
+    assertThat(scenario.getBalance(0)).isEqualTo(balance);
+  }
+
   @Test
   void membersWithADamagedHeaderOfThePaymentCommitNoRepeatAndRepairIt() {
     Scenario scenario = new Scenario(3, 1);
@@ -189,13 +227,17 @@ class ForgottenIdTest {
     scenario.awaitOutcome(scenario.wallets.submitRequest(first), 5);
     loseHistory(scenario);
     assertThat(scenario.getReplica(0).health()).isEqualTo(Health.DEGRADED);
-    assertThat(isRefused(scenario, signWithdrawal(scenario, Duration.ZERO))).isTrue();
+    assertThat(isRefused(scenario, signAgain(scenario, first))).isTrue();
+    SignedRequest delayed = signWithdrawal(scenario, Duration.ofHours(1));
 
     scenario.world.skipTime(Duration.ofHours(25));
     scenario.simulation.runBlocks(10);
 
     assertThat(isRefused(scenario, signAgain(scenario, first))).isTrue();
-    assertThat(isRefused(scenario, signWithdrawal(scenario, Duration.ofDays(365)))).isTrue();
+    scenario.simulation.runBlocks(BLOCKS_PAST_REPLAY_WINDOW);
+    assertThat(isRefused(scenario, signAgain(scenario, delayed)))
+        .as("an old id from after the gap")
+        .isFalse();
     assertThat(isRefused(scenario, signPayment(scenario))).as("an id without a time").isTrue();
     SimulatedRequest withdrawal =
         scenario.wallets.submitRequest(signWithdrawal(scenario, Duration.ZERO));
@@ -232,16 +274,17 @@ class ForgottenIdTest {
   void newIdIsAdmittedOnTheDayOfALostUpdate() {
     Scenario scenario = createUnservedUpdate();
 
-    boolean isNewIdRefused = isRefused(scenario, signWithdrawal(scenario, Duration.ZERO));
+    SimulatedRequest withdrawal =
+        scenario.wallets.submitRequest(signWithdrawal(scenario, Duration.ZERO));
 
-    expectFailure("lost-update-delays-payments", () -> assertThat(isNewIdRefused).isFalse());
+    assertThat(scenario.awaitOutcome(withdrawal, 1)).isEqualTo(SimulatedRequest.State.COMPLETED);
   }
 
   /** Peers cannot tell a deleted body from a damaged one. */
   @Test
   void updateThatNoHolderCanServeRefusesOnlyTheIdsThatTheGapMayHold() {
     Scenario scenario = createUnservedUpdate();
-    assertThat(isRefused(scenario, signWithdrawal(scenario, Duration.ZERO))).isTrue();
+    assertThat(isRefused(scenario, signWithdrawal(scenario, Duration.ofHours(-1)))).isTrue();
 
     scenario.world.skipTime(Duration.ofHours(25));
     scenario.simulation.runBlocks(10);
@@ -284,8 +327,24 @@ class ForgottenIdTest {
 
   /** The id is a version 7 UUID whose time is clockOffset from now. */
   private static SignedRequest signWithdrawal(Scenario scenario, Duration clockOffset) {
+    return signWithdrawal(scenario, createDatedId(scenario, clockOffset));
+  }
+
+  private static UUID createDatedId(Scenario scenario, Duration clockOffset) {
     long timeMillis = scenario.world.getEpochMillis() + clockOffset.toMillis();
-    return signWithdrawal(scenario, new UUID(timeMillis << 16 | 0x7000, Long.MIN_VALUE));
+    return new UUID(timeMillis << 16 | 0x7000, Long.MIN_VALUE);
+  }
+
+  /** Signs the payment of first again, as the row of a MultiTransfer with a new id. */
+  static SignedRequest signAsRow(Scenario scenario, SignedRequest first) {
+    Action.Transfer transfer = (Action.Transfer) first.request().action();
+    Action.Row row =
+        new Action.Row(first.request().id(), transfer.recipient(), transfer.amount(), "");
+    return scenario.wallets.signRequest(
+        scenario.getWallet(0),
+        scenario.wallets.createDatedId(),
+        new Action.MultiTransfer(List.of(row), transfer.maxFee(), row.id(), false),
+        30);
   }
 
   private static SignedRequest signWithdrawal(Scenario scenario, UUID id) {
@@ -323,8 +382,12 @@ class ForgottenIdTest {
         30);
   }
 
-  /** Corrupts the operator and the largest minority of the members, who sign every proposal. */
   private static void proposeRepeat(Scenario scenario, SignedRequest first) {
+    proposeRequest(scenario, signAgain(scenario, first));
+  }
+
+  /** Corrupts the operator and the largest minority of the members, who sign every proposal. */
+  private static void proposeRequest(Scenario scenario, SignedRequest request) {
     assertThat(scenario.simulation.findLeader(0)).isZero();
     List<VotingPolicy.Schedule> schedules =
         Stream.of(Attestation.Kind.PREVOTE, Attestation.Kind.VOTE, Attestation.Kind.COSIGN)
@@ -340,7 +403,7 @@ class ForgottenIdTest {
             new Strategy(true, false, 0, new VotingPolicy(schedules, false), null, List.of()));
     Branch branch = Objects.requireNonNull(coalition.startBranch(0, 0));
     branch.requestLock();
-    branch.proposeUpdate(List.of(new Entry.Submission(signAgain(scenario, first))));
+    branch.proposeUpdate(List.of(new Entry.Submission(request)));
   }
 
   static SignedRequest payAndForget(Scenario scenario) {

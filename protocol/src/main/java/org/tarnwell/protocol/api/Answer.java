@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.encoding.Tag;
+import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
@@ -60,4 +61,13 @@ public sealed interface Answer {
   /** One member's statement. It counts only together with those of a majority. */
   @Tag(6)
   record SignedStatement(Statement statement, NodeSignature signature) implements Answer {}
+
+  /**
+   * The newest certificate, whose header has the ledger's totals.
+   *
+   * @param credits absent before format 4, and for a moment after the node's start
+   */
+  @Tag(7)
+  record ProvenTotals(QuorumProof.Certificate certificate, CreditTotal.@Nullable Proof credits)
+      implements Answer {}
 }

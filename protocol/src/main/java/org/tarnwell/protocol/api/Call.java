@@ -113,4 +113,8 @@ public sealed interface Call {
    */
   @Tag(11)
   record CheckOpen(PublicKey wallet) implements Call {}
+
+  /** Answered with an {@link Answer.ProvenTotals} by any replica. */
+  @Tag(12)
+  record GetTotals() implements Call {}
 }

@@ -1,9 +1,11 @@
 package org.tarnwell.protocol.crypto;
 
+import java.nio.ByteBuffer;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Objects;
+import java.util.UUID;
 import org.tarnwell.protocol.encoding.BinaryWriter;
 import org.tarnwell.protocol.encoding.Encoding;
 
@@ -61,6 +63,12 @@ public final class Hashing {
     } finally {
       writer.resetBuffer();
     }
+  }
+
+  /** Returns the first 128 bits of {@link #hashRecord}. */
+  public static UUID computeFingerprint(Record value) {
+    ByteBuffer words = ByteBuffer.wrap(hashRecord(value).getArray());
+    return new UUID(words.getLong(), words.getLong());
   }
 
   /** Returns plain SHA-256, without a domain. Never sign it or use it as a Merkle leaf. */

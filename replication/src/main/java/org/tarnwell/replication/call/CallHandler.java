@@ -76,6 +76,8 @@ public final class CallHandler {
 
   private boolean wasLeading;
   private List<Submission> unverified = new ArrayList<>();
+
+  /** The weight of the submissions whose signatures are being checked. */
   private int verifyingCount;
 
   public CallHandler(
@@ -149,9 +151,11 @@ public final class CallHandler {
     switch (call) {
       case Call.Submit _ when !isLeading && slotAdmission.isRefusing(client) ->
           reply.accept(pendingCalls.createOverloaded());
-      case Call.Submit _ -> offerCall(submissionAdmission, client, start, reply);
+      case Call.Submit submit ->
+          offerCall(
+              submissionAdmission, client, submit.request().request().getWeight(), start, reply);
       case Call.Read read when isLeading || read.nonce() != null ->
-          offerCall(slotAdmission, client, start, reply);
+          offerCall(slotAdmission, client, 1, start, reply);
       default -> start.run();
     }
   }
@@ -167,9 +171,14 @@ public final class CallHandler {
   }
 
   private void offerCall(
-      FairAdmission admission, Object client, Runnable onAdmitted, Consumer<Answer> reply) {
+      FairAdmission admission,
+      Object client,
+      int weight,
+      Runnable onAdmitted,
+      Consumer<Answer> reply) {
     admission.offerCall(
         client,
+        weight,
         context.getTimeMicros() + MAX_ADMISSION_WAIT_TICKS * context.getTickMicros(),
         onAdmitted,
         () -> reply.accept(pendingCalls.createOverloaded()));
@@ -203,7 +212,11 @@ public final class CallHandler {
               client, new LedgerCall(log.getLedgerId(), escalate, new Call.GetHead()), reply);
         }
       }
-      case Call.GetHead _, Call.GetUpdates _, Call.GetAbsence _, Call.GetCommit _ ->
+      case Call.GetHead _,
+          Call.GetTotals _,
+          Call.GetUpdates _,
+          Call.GetAbsence _,
+          Call.GetCommit _ ->
           reply.accept(createUnavailable("this node holds no certificate yet"));
     }
   }
@@ -265,6 +278,12 @@ public final class CallHandler {
     QuorumProof.Certificate certificate = log.findCertificate();
     return switch (call) {
       case Call.GetHead _ -> certificate == null ? null : new Answer.Head(certificate);
+      case Call.GetTotals _ ->
+          certificate == null
+              ? null
+              : new Answer.ProvenTotals(
+                  certificate,
+                  ledger == null ? null : ledger.findCreditProof(certificate.header()));
       case Call.GetOutcome get ->
           findOutcome(index.findRequest(new RequestKey(get.wallet(), get.id())));
       case Call.GetCredit get ->
@@ -327,7 +346,7 @@ public final class CallHandler {
           .accept(PendingCalls.createProblem(request, Admission.DESTINATION_UNAVAILABLE));
       return;
     }
-    verifyingCount++;
+    verifyingCount += request.getWeight();
     unverified.add(submission);
     if (unverified.size() == 1) {
       context.host().scheduleTask(0, this::verifyBatch);
@@ -342,7 +361,8 @@ public final class CallHandler {
         .verifySignatures(
             batch.stream().map(submission -> submission.request().createCheck()).toList(),
             passed -> {
-              verifyingCount -= batch.size();
+              verifyingCount -=
+                  batch.stream().mapToInt(item -> item.request().request().getWeight()).sum();
               for (int index = 0; index < batch.size(); index++) {
                 Submission submission = batch.get(index);
                 if (passed.get(index)) {
@@ -404,35 +424,30 @@ public final class CallHandler {
     if (answer == null) {
       answer = findRefusal(submission.escalate());
     }
+    if (answer == null && location == null) {
+      answer = findUsedRowId(signed.request());
+    }
     if (answer != null) {
       return answer;
     }
 
     // The missing history may hold the id. Members that have it still forward escalations.
-    if (location == null && HistoryGap.mayHoldId(context, log, key.id())) {
+    if (location == null && HistoryGap.mayHoldId(context, log, signed.request())) {
       return createUnavailable("this node is fetching the history of ledger=" + log.getLedgerId());
-    }
-    // The leader still includes one that a member forwards, or older members would accuse it.
-    // So the refusal is not final before the expiry.
-    if (location == null
-        && log.isObsoleteRecovery(signed)
-        && checkRequest(signed) != Admission.EXPIRED) {
-      return createUnavailable(
-          "the recovery's key has been replaced as the signing key of wallet=%s; recover to a new key"
-              .formatted(signed.request().wallet()));
     }
     if (location == null && !leadership.isLeading()) {
       Admission admission = checkRequest(signed);
       if (admission != Admission.APPLIED) {
         return PendingCalls.createProblem(signed.request(), admission);
       }
-      if (!HistoryGap.canMajorityCheckId(context, log, leadership, key.id())) {
+      if (!HistoryGap.canMajorityCheckIds(context, log, leadership, signed.request())) {
         return pendingCalls.createMembersBackfilling();
       }
       if (!hasSlot) {
         offerCall(
             slotAdmission,
             submission.client(),
+            signed.request().getWeight(),
             () -> answerSubmission(submission, true),
             submission.reply());
         return null;
@@ -442,6 +457,21 @@ public final class CallHandler {
     pendingCalls.awaitSubmission(signed.request(), submission.reply());
     if (location == null && leadership.isLeading()) {
       queue.addRequest(signed);
+    }
+    return null;
+  }
+
+  private @Nullable Answer findUsedRowId(Request request) {
+    for (Action.Row row : request.listRows()) {
+      Lookup lookup = lookUpRequest(new RequestKey(request.wallet().key(), row.id())).orElse(null);
+      if (lookup == null) {
+        return PendingCalls.DAMAGED_UPDATE;
+      }
+      if (lookup.location() != null) {
+        // An uncommitted outcome may still be rolled back.
+        return PendingCalls.createProblem(
+            request, lookup.outcome() == null ? Admission.DUPLICATE : Admission.ROW_ID_USED);
+      }
     }
     return null;
   }
@@ -461,9 +491,9 @@ public final class CallHandler {
    */
   private @Nullable Answer findOwnOutcome(Request request, @Nullable Location location) {
     return findOutcome(location) instanceof Answer.Outcome outcome
-            && outcome.proof().result() instanceof Result.Posting entry
+            && !(outcome.proof().result() instanceof Result.Rejection)
             && !(request.action() instanceof Action.Cancel)
-            && OutcomeChecks.hasSameContent(request, entry)
+            && OutcomeChecks.hasSameContent(request, outcome.proof().result())
         ? outcome
         : null;
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.Execution;
@@ -14,6 +15,7 @@ import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletState;
@@ -47,6 +49,14 @@ public final class Escalations {
    */
   private final Set<SignedRequest> paused = new LinkedHashSet<>();
 
+  /**
+   * The only MultiTransfer among requests that is forwarded, and timed unless it is paused. One
+   * from each member fits in an update, whereas MAX_OPEN would not. The others wait in order of
+   * arrival.
+   */
+  private @Nullable SignedRequest currentPart;
+
+  private int partRotationCount;
   private boolean hasResumedRequest;
   private int admittedInTickCount;
 
@@ -75,8 +85,27 @@ public final class Escalations {
   public void addRequest(SignedRequest request) {
     if (requests.putIfAbsent(request, 0L) == null) {
       countAdmission();
-      sendToLeader(new PeerMessage.Forward(log.getLedgerId(), List.of(request), List.of()));
+      if (!isPart(request)) {
+        forwardRequest(request);
+      } else if (currentPart == null) {
+        setCurrentPart(request);
+      }
     }
+  }
+
+  private static boolean isPart(SignedRequest signed) {
+    return signed.request().action() instanceof Action.MultiTransfer;
+  }
+
+  private void setCurrentPart(SignedRequest part) {
+    if (!part.equals(currentPart)) {
+      currentPart = part;
+      forwardRequest(part);
+    }
+  }
+
+  private void forwardRequest(SignedRequest request) {
+    sendToLeader(new PeerMessage.Forward(log.getLedgerId(), List.of(request), List.of()));
   }
 
   public void addNonce(ReadNonce nonce) {
@@ -110,13 +139,6 @@ public final class Escalations {
             && (entry.type() == EntryType.SIGNING_KEY_SET
                 || entry.type() == EntryType.RECOVERY_KEY_SET)) {
           restartTimers(entry);
-          requests
-              .keySet()
-              .removeIf(
-                  signed ->
-                      signed.request().wallet().key().equals(entry.wallet())
-                          && log.isObsoleteRecovery(signed));
-          paused.retainAll(requests.keySet());
         }
       }
     }
@@ -147,7 +169,10 @@ public final class Escalations {
    */
   public void forwardAll() {
     List<SignedRequest> forwarded =
-        requests.keySet().stream().filter(signed -> !divergedChannels.isDeferred(signed)).toList();
+        requests.keySet().stream()
+            .filter(signed -> !isPart(signed) || signed.equals(currentPart))
+            .filter(signed -> !divergedChannels.isDeferred(signed))
+            .toList();
     if (!forwarded.isEmpty() || !nonces.isEmpty()) {
       sendToLeader(
           new PeerMessage.Forward(log.getLedgerId(), forwarded, List.copyOf(nonces.keySet())));
@@ -167,12 +192,9 @@ public final class Escalations {
     for (SignedRequest signed : List.copyOf(requests.keySet())) {
       switch (checkRequest(signed)) {
         case APPLIED -> {
-          if (!HistoryGap.canMajorityCheckId(context, log, leadership, signed.request().id())) {
+          if (!HistoryGap.canMajorityCheckIds(context, log, leadership, signed.request())) {
             paused.add(signed);
-            continue;
           }
-          longestMicros = Math.max(longestMicros, requests.merge(signed, watchedMicros, Long::sum));
-          hasResumedRequest |= pausedBefore.contains(signed);
         }
         // The leader can cause this at will, and must not reset a timer that way.
         case DESTINATION_UNAVAILABLE -> paused.add(signed);
@@ -182,6 +204,18 @@ public final class Escalations {
           requests.put(signed, 0L);
         }
         default -> requests.remove(signed);
+      }
+    }
+    SignedRequest previousPart = currentPart;
+    chooseCurrentPart();
+    for (Map.Entry<SignedRequest, Long> request : requests.entrySet()) {
+      SignedRequest signed = request.getKey();
+      if (!paused.contains(signed) && (!isPart(signed) || signed.equals(currentPart))) {
+        hasResumedRequest |=
+            pausedBefore.contains(signed)
+                || (isPart(signed) && !signed.equals(previousPart) && request.getValue() > 0);
+        request.setValue(request.getValue() + watchedMicros);
+        longestMicros = Math.max(longestMicros, request.getValue());
       }
     }
     nonces.replaceAll((_, micros) -> micros + watchedMicros);
@@ -201,6 +235,24 @@ public final class Escalations {
     return longestMicros;
   }
 
+  /** Keeps a part that can be timed, so that no other part can stop its timer. */
+  private void chooseCurrentPart() {
+    List<SignedRequest> parts = requests.keySet().stream().filter(Escalations::isPart).toList();
+    List<SignedRequest> timeable = parts.stream().filter(part -> !paused.contains(part)).toList();
+    List<SignedRequest> forwardable =
+        parts.stream().filter(part -> !divergedChannels.isDeferred(part)).toList();
+    if (currentPart != null && timeable.contains(currentPart)) {
+      return;
+    }
+    if (!timeable.isEmpty()) {
+      setCurrentPart(timeable.getFirst());
+    } else if (!forwardable.isEmpty()) {
+      setCurrentPart(forwardable.get(Math.floorMod(partRotationCount++, forwardable.size())));
+    } else {
+      currentPart = null;
+    }
+  }
+
   /** See {@link InboundChannels#getLateWaitMicros}. */
   public long getLateDeliveryWaitMicros() {
     return inbound.getLateWaitMicros();
@@ -209,7 +261,9 @@ public final class Escalations {
   private Admission checkRequest(SignedRequest signed) {
     Ledger ledger = log.findLedger();
     // The state forgets an id after its replay window, but the leader's index does not.
-    if (ledger == null || log.mayHaveOutcome(HistoryIndex.RequestKey.createKey(signed.request()))) {
+    if (ledger == null
+        || HistoryIndex.RequestKey.listKeys(signed.request()).stream()
+            .anyMatch(log::mayHaveOutcome)) {
       return Admission.DUPLICATE;
     }
     Admission admission = ledger.checkEscalation(signed, context.chain());

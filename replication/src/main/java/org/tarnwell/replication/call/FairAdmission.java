@@ -16,7 +16,7 @@ final class FairAdmission {
   static final int MAX_WAITING_CALLS = 64;
 
   private record WaitingCall(
-      Object client, long deadlineMicros, Runnable onAdmitted, Runnable onRefused) {}
+      Object client, int weight, long deadlineMicros, Runnable onAdmitted, Runnable onRefused) {}
 
   private final BooleanSupplier hasRoom;
   private final Deque<Object> recentClients = new ArrayDeque<>();
@@ -28,15 +28,19 @@ final class FairAdmission {
     this.hasRoom = hasRoom;
   }
 
-  /** Runs exactly one of onAdmitted and onRefused, possibly within this call. */
-  void offerCall(Object client, long deadlineMicros, Runnable onAdmitted, Runnable onRefused) {
+  /**
+   * Runs exactly one of onAdmitted and onRefused, possibly within this call, which counts as weight
+   * calls.
+   */
+  void offerCall(
+      Object client, int weight, long deadlineMicros, Runnable onAdmitted, Runnable onRefused) {
     admitWaitingCalls();
     if (hasRoom.getAsBoolean()) {
-      admitCall(client, onAdmitted);
+      admitCall(client, weight, onAdmitted);
     } else if (mayWait(client)) {
       addCount(waitingCounts, client, 1);
       waitingCalls.addValue(
-          client, new WaitingCall(client, deadlineMicros, onAdmitted, onRefused), 1);
+          client, new WaitingCall(client, weight, deadlineMicros, onAdmitted, onRefused), weight);
     } else {
       onRefused.run();
     }
@@ -57,7 +61,7 @@ final class FairAdmission {
     while (waitingCalls.getCount() > 0 && hasRoom.getAsBoolean()) {
       WaitingCall call = waitingCalls.removeNext();
       addCount(waitingCounts, call.client(), -1);
-      admitCall(call.client(), call.onAdmitted());
+      admitCall(call.client(), call.weight(), call.onAdmitted());
     }
   }
 
@@ -70,10 +74,12 @@ final class FairAdmission {
     }
   }
 
-  private void admitCall(Object client, Runnable onAdmitted) {
-    recentClients.add(client);
-    addCount(recentCounts, client, 1);
-    if (recentClients.size() > RECENT_ADMISSIONS) {
+  private void admitCall(Object client, int weight, Runnable onAdmitted) {
+    for (int count = 0; count < weight; count++) {
+      recentClients.add(client);
+    }
+    addCount(recentCounts, client, weight);
+    while (recentClients.size() > RECENT_ADMISSIONS) {
       addCount(recentCounts, recentClients.remove(), -1);
     }
     onAdmitted.run();

@@ -19,7 +19,12 @@ final class ForwardedItems<T> {
   /** Least recently forwarded first. No set is empty. */
   private final Map<Integer, SequencedSet<T>> byMember = new TreeMap<>();
 
+  private final int maxPerMember;
   private int count;
+
+  ForwardedItems(int maxPerMember) {
+    this.maxPerMember = maxPerMember;
+  }
 
   /** Counts an item once per member that forwarded it. */
   int getCount() {
@@ -34,7 +39,7 @@ final class ForwardedItems<T> {
     SequencedSet<T> items = byMember.computeIfAbsent(member, _ -> new LinkedHashSet<>());
     count -= items.size();
     items.addLast(item);
-    if (items.size() > MAX_PER_MEMBER) {
+    if (items.size() > maxPerMember) {
       items.removeFirst();
     }
     count += items.size();

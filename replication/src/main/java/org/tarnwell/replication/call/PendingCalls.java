@@ -392,6 +392,18 @@ public final class PendingCalls {
           Answer.Problem.createProblem(
               ProblemCode.CONFLICT,
               "the id of a row of request id=" + request.id() + " is already used");
+      case FUTURE_ID ->
+          Answer.Problem.createProblem(
+              ProblemCode.NOT_FOUND,
+              "the wallet is not open, and id="
+                  + request.id()
+                  + " is dated over 60 s ahead of the ledger's time");
+      // The replacement may be uncommitted, so the refusal is not final before the expiry.
+      case REPLACED_KEY ->
+          Answer.Problem.createProblem(
+              ProblemCode.UNAVAILABLE,
+              "the recovery's key has been replaced as the signing key of wallet=%s; recover to a new key"
+                  .formatted(request.wallet()));
       case RATIONED ->
           Answer.Problem.createProblem(
               ProblemCode.RATIONED,

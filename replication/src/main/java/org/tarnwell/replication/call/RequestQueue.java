@@ -6,7 +6,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.UpdateBuilder;
@@ -15,6 +14,8 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.channel.DivergedChannels;
 import org.tarnwell.replication.context.Leadership;
@@ -33,6 +34,9 @@ public final class RequestQueue {
   /** The queue's bound when the window shrinks. One halving refuses no admitted request. */
   private static final int MAX_RETAINED_WINDOWS = 2 * MAX_QUEUED_WINDOWS;
 
+  /** An honest member forwards about two per tick. Each costs a lookup per row. */
+  private static final int MAX_FORWARDED_PARTS_PER_TICK = 8;
+
   private final NodeContext context;
   private final LedgerHead log;
   private final Leadership leadership;
@@ -40,13 +44,24 @@ public final class RequestQueue {
   private final DivergedChannels divergedChannels;
 
   /** Escalated requests go first, so that overload never looks like censorship. */
-  private final ForwardedItems<SignedRequest> escalated = new ForwardedItems<>();
+  private final ForwardedItems<SignedRequest> escalated =
+      new ForwardedItems<>(ForwardedItems.MAX_PER_MEMBER);
+
+  /** A member times only the last MultiTransfer that it has forwarded. */
+  private final ForwardedItems<SignedRequest> escalatedParts = new ForwardedItems<>(1);
+
+  private final Map<Integer, Integer> forwardedPartCounts = new HashMap<>();
 
   private final Map<Integer, Integer> forwardedCounts = new HashMap<>();
-  private final ForwardedItems<ReadNonce> escalatedNonces = new ForwardedItems<>();
+  private final ForwardedItems<ReadNonce> escalatedNonces =
+      new ForwardedItems<>(ForwardedItems.MAX_PER_MEMBER);
   private final Deque<SignedRequest> requests = new ArrayDeque<>();
   private final Deque<ReadNonce> nonces = new ArrayDeque<>();
-  private int maxRequestCount = MAX_QUEUED_CALLS;
+
+  /** The sum of {@link Request#getWeight} over requests. */
+  private int queuedWeight;
+
+  private int maxQueuedWeight = MAX_QUEUED_CALLS;
   private boolean hasRefused;
 
   public RequestQueue(
@@ -62,8 +77,9 @@ public final class RequestQueue {
     this.divergedChannels = divergedChannels;
   }
 
+  /** Counts each row of a queued MultiTransfer. */
   public int getRequestCount() {
-    return requests.size() + escalated.getCount();
+    return queuedWeight + escalated.getCount() + escalatedParts.getCount();
   }
 
   public boolean isEmpty() {
@@ -75,15 +91,18 @@ public final class RequestQueue {
    * newest requests if a much larger window admitted them.
    */
   public void setWindowSize(int size) {
-    maxRequestCount = Math.min(MAX_QUEUED_CALLS, MAX_QUEUED_WINDOWS * size);
-    while (requests.size() > MAX_RETAINED_WINDOWS * size) {
-      pendingCalls.refuseAsOverloaded(requests.removeLast().request());
+    maxQueuedWeight = Math.min(MAX_QUEUED_CALLS, MAX_QUEUED_WINDOWS * size);
+    while (!requests.isEmpty()
+        && queuedWeight - requests.getLast().request().getWeight() >= MAX_RETAINED_WINDOWS * size) {
+      Request refused = requests.removeLast().request();
+      queuedWeight -= refused.getWeight();
+      pendingCalls.refuseAsOverloaded(refused);
     }
   }
 
-  /** verifyingCount is the number of admitted requests that have yet to arrive here. */
+  /** verifyingCount is the weight of admitted requests that have yet to arrive here. */
   boolean hasRoomForRequest(int verifyingCount) {
-    boolean hasRoom = requests.size() + verifyingCount < maxRequestCount;
+    boolean hasRoom = queuedWeight + verifyingCount < maxQueuedWeight;
     hasRefused |= !hasRoom;
     return hasRoom;
   }
@@ -101,6 +120,7 @@ public final class RequestQueue {
 
   void addRequest(SignedRequest request) {
     requests.add(request);
+    queuedWeight += request.request().getWeight();
     leadership.scheduleProposal();
   }
 
@@ -114,44 +134,60 @@ public final class RequestQueue {
     if (forwardedCounts.merge(member, count, Integer::sum) > 4 * Escalations.MAX_OPEN) {
       return;
     }
-    Ledger ledger = log.findLedger();
     for (SignedRequest signed : forward.requests()) {
-      HistoryIndex.RequestKey key = HistoryIndex.RequestKey.createKey(signed.request());
-      if (escalated.containsItem(signed)
-          || (ledger != null
-              && ledger.checkRequest(signed, context.chain()) == Admission.APPLIED
-              && !log.mayHaveOutcome(key)
-              && context.settings().verifier().verifySignature(signed.createCheck()))) {
-        escalated.addItem(member, signed);
+      boolean isPart = signed.request().action() instanceof Action.MultiTransfer;
+      ForwardedItems<SignedRequest> items = isPart ? escalatedParts : escalated;
+      if (items.containsItem(signed)
+          || ((!isPart
+                  || forwardedPartCounts.merge(member, 1, Integer::sum)
+                      <= MAX_FORWARDED_PARTS_PER_TICK)
+              && isAdmissible(signed))) {
+        items.addItem(member, signed);
       }
     }
     forward.nonces().forEach(nonce -> escalatedNonces.addItem(member, nonce));
     leadership.scheduleProposal();
   }
 
+  private boolean isAdmissible(SignedRequest signed) {
+    Ledger ledger = log.findLedger();
+    return ledger != null
+        && ledger.checkRequest(signed, context.chain()) == Admission.APPLIED
+        && HistoryIndex.RequestKey.listKeys(signed.request()).stream()
+            .noneMatch(log::mayHaveOutcome)
+        && context.settings().verifier().verifySignature(signed.createCheck());
+  }
+
   public void onTick() {
     forwardedCounts.clear();
+    forwardedPartCounts.clear();
   }
 
   public void addEscalatedRequests(UpdateBuilder builder) {
+    escalatedParts.takeItems().forEach(request -> addEntry(builder, request));
     escalated.takeItems().forEach(request -> addEntry(builder, request));
   }
 
-  /** Adds the oldest requests, at most limit. Returns their number. */
+  /** Adds the oldest requests until their weight reaches limit. Returns that weight. */
   public int addOtherRequests(UpdateBuilder builder, int limit) {
-    int initialEntryCount = builder.getEntryCount();
-    while (!requests.isEmpty() && builder.getEntryCount() - initialEntryCount < limit) {
+    int addedWeight = 0;
+    while (!requests.isEmpty() && addedWeight < limit) {
       SignedRequest request = requests.getFirst();
+      int entryCount = builder.getEntryCount();
       if (hasStalledDestination(request)) {
         pendingCalls.refuseRequest(request.request(), Admission.DESTINATION_UNAVAILABLE);
       } else if (!addEntry(builder, request)) {
         break;
-      } else if (request.request().action() instanceof Action.Transfer transfer) {
-        context.leaders().recordDebit(transfer.recipient().ledger(), context.getTimeMicros());
+      } else {
+        for (Address recipient : request.request().action().listRecipients()) {
+          context.leaders().recordDebit(recipient.ledger(), context.getTimeMicros());
+        }
       }
-      requests.removeFirst();
+      int weight = requests.removeFirst().request().getWeight();
+      queuedWeight -= weight;
+      addedWeight += builder.getEntryCount() > entryCount ? weight : 0;
     }
-    return builder.getEntryCount() - initialEntryCount;
+    return addedWeight;
   }
 
   /**
@@ -160,19 +196,21 @@ public final class RequestQueue {
    * the leader obeys a pause, or a false one would make the members refuse every escalation too.
    */
   boolean hasStalledDestination(SignedRequest signed) {
-    return signed.request().action() instanceof Action.Transfer transfer
-        && transfer.recipient().ledger() != log.getLedgerId()
-        && (context.leaders().getStallWatcher().isStalled(transfer.recipient().ledger())
-            || divergedChannels.isDeferred(signed)
-            || (leadership.isLeading()
-                && context
-                    .leaders()
-                    .isPaused(transfer.recipient().ledger(), context.getTimeMicros())));
+    for (Address recipient : signed.request().action().listRecipients()) {
+      int destination = recipient.ledger();
+      if (destination != log.getLedgerId()
+          && (context.leaders().getStallWatcher().isStalled(destination)
+              || (leadership.isLeading()
+                  && context.leaders().isPaused(destination, context.getTimeMicros())))) {
+        return true;
+      }
+    }
+    return divergedChannels.isDeferred(signed);
   }
 
   /** Returns false if the update has no room for the request, which then stays queued. */
   private boolean addEntry(UpdateBuilder builder, SignedRequest request) {
-    if (!mayProposeId(request.request().id())) {
+    if (!mayProposeIds(request.request())) {
       pendingCalls.refuseAsUncheckable(request.request());
       return true;
     }
@@ -187,14 +225,14 @@ public final class RequestQueue {
    * A dishonest member can forward a repeat. A leader with a seat votes for its own proposals, so
    * it must have checked the id itself.
    */
-  private boolean mayProposeId(UUID id) {
-    if (HistoryGap.mayHoldId(context, log, id)) {
+  private boolean mayProposeIds(Request request) {
+    if (HistoryGap.mayHoldId(context, log, request)) {
       EpochRecord epoch = leadership.findLiveEpoch();
       if (epoch == null || epoch.findSeat(context.self()) != null) {
         return false;
       }
     }
-    return HistoryGap.canMajorityCheckId(context, log, leadership, id);
+    return HistoryGap.canMajorityCheckIds(context, log, leadership, request);
   }
 
   public boolean hasEscalatedNonces() {
@@ -212,6 +250,8 @@ public final class RequestQueue {
 
   void clearQueue() {
     requests.clear();
+    queuedWeight = 0;
+    escalatedParts.clearItems();
     nonces.clear();
     escalated.clearItems();
     escalatedNonces.clearItems();

@@ -13,7 +13,7 @@ import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
-import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.context.FreezeHistory.Freeze;
 import org.tarnwell.replication.context.NodeContext;
@@ -52,10 +52,16 @@ public final class DivergedChannels {
 
   /** Returns whether signed pays to another ledger whose channel is not known to be intact. */
   public boolean isDeferred(SignedRequest signed) {
-    LedgerRecord peer =
-        signed.request().action() instanceof Action.Transfer transfer
-            ? findPeerLedger(transfer.recipient().ledger())
-            : null;
+    for (Address recipient : signed.request().action().listRecipients()) {
+      if (isDeferred(recipient.ledger())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isDeferred(int destination) {
+    LedgerRecord peer = findPeerLedger(destination);
     return peer != null
         && (peer.takeover() != null
             || divergedLedgers.contains(peer.id())

@@ -15,7 +15,6 @@ import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.SnapshotReader;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
@@ -26,9 +25,6 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
-import org.tarnwell.protocol.wallet.Action;
-import org.tarnwell.protocol.wallet.SignedRequest;
-import org.tarnwell.protocol.wallet.WalletState;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.DamagedUpdates;
@@ -361,19 +357,6 @@ public final class LedgerHead implements LogView {
   /** Returns whether a stored update holds request's outcome, or a damaged one may hold it. */
   public boolean mayHaveOutcome(HistoryIndex.RequestKey request) {
     return damagedUpdates.readOrDefault(() -> log.getIndex().findRequest(request) != null, true);
-  }
-
-  /** Returns whether signed is a recovery to a key that has been installed and then replaced. */
-  public boolean isObsoleteRecovery(SignedRequest signed) {
-    if (!(signed.request().action() instanceof Action.SetSigningKey(PublicKey key))) {
-      return false;
-    }
-    Ledger head = findLedger();
-    WalletState wallet = head == null ? null : head.findWallet(signed.request().wallet().key());
-    return wallet != null
-        && signed.getSigner().equals(wallet.getKeys().recoveryKey())
-        && !key.equals(wallet.getKeys().signingKey())
-        && damagedUpdates.readOrDefault(() -> log.getIndex().hasRotation(wallet.key(), key), true);
   }
 
   public UncheckedSignatures getUncheckedSignatures() {

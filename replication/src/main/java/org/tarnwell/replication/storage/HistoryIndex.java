@@ -26,7 +26,6 @@ public final class HistoryIndex {
   private static final long HISTORY_KEYS = -1;
 
   private static final long CREDIT_KEYS = -2;
-  private static final long ROTATION_KEYS = -3;
 
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -36,8 +35,7 @@ public final class HistoryIndex {
     HISTORY,
     REQUEST,
     CREDIT,
-    REFUND,
-    SIGNING_KEY
+    REFUND
   }
 
   private interface EntrySink {
@@ -64,6 +62,13 @@ public final class HistoryIndex {
 
     public static RequestKey createKey(Request request) {
       return new RequestKey(request.wallet().key(), request.id());
+    }
+
+    /** Returns the key of each id that request can consume. */
+    public static List<RequestKey> listKeys(Request request) {
+      return request.listIds().stream()
+          .map(id -> new RequestKey(request.wallet().key(), id))
+          .toList();
     }
   }
 
@@ -148,10 +153,6 @@ public final class HistoryIndex {
               location);
           entryCount++;
         }
-        if (entry.type() == EntryType.SIGNING_KEY_SET && counterparty != null) {
-          sink.addEntry(createRotationKey(entry.wallet(), counterparty.key()), 0, location);
-          entryCount++;
-        }
       }
     }
     return entryCount;
@@ -178,20 +179,6 @@ public final class HistoryIndex {
                 && entry.id().equals(call.id())
                 && entry.wallet().equals(call.wallet())
                 && (counterparty == null || counterparty.equals(entry.counterparty())));
-  }
-
-  /** Returns whether a rotation installed signingKey. Release 0.3.0 indexed no rotations. */
-  public boolean hasRotation(PublicKey wallet, PublicKey signingKey) {
-    return findEarliest(
-            createRotationKey(wallet, signingKey),
-            _ -> true,
-            result ->
-                result instanceof Result.WalletEntry entry
-                    && entry.type() == EntryType.SIGNING_KEY_SET
-                    && entry.wallet().equals(wallet)
-                    && entry.counterparty() != null
-                    && entry.counterparty().key().equals(signingKey))
-        != null;
   }
 
   public @Nullable Location findCredit(CreditKey credit) {
@@ -295,12 +282,6 @@ public final class HistoryIndex {
   private IndexKey createCreditKey(CreditKey credit) {
     return new IndexKey(
         CREDIT_KEYS, ((long) credit.source() << 40) + credit.sequence(), (int) seed);
-  }
-
-  private IndexKey createRotationKey(PublicKey wallet, PublicKey signingKey) {
-    int variant = Role.SIGNING_KEY.ordinal();
-    return new IndexKey(
-        ROTATION_KEYS, hashKey(signingKey, variant), (int) hashKey(wallet, variant));
   }
 
   private int hashAddress(Address address) {

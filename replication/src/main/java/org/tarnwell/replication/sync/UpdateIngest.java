@@ -453,7 +453,7 @@ public final class UpdateIngest {
     }
     return !validator.maySkipIdCheck(branch)
         && UncheckedSignatures.listRequests(candidate.update).stream()
-            .anyMatch(signed -> HistoryGap.mayHoldId(context, log, signed.request().id()));
+            .anyMatch(signed -> HistoryGap.mayHoldId(context, log, signed.request()));
   }
 
   /** Resumes an update that waits for other members' votes, or for the backfill. */
@@ -470,9 +470,12 @@ public final class UpdateIngest {
    */
   private boolean repeatsForgottenId(Update update) {
     long minRememberedHeight = update.header().chainHeight() - Limits.MAX_EXPIRY_BLOCKS;
-    for (SignedRequest signed : UncheckedSignatures.listRequests(update)) {
-      Location first =
-          log.getStorage().getIndex().findRequest(RequestKey.createKey(signed.request()));
+    List<RequestKey> keys =
+        UncheckedSignatures.listRequests(update).stream()
+            .flatMap(signed -> RequestKey.listKeys(signed.request()).stream())
+            .toList();
+    for (RequestKey key : keys) {
+      Location first = log.getStorage().getIndex().findRequest(key);
       // LedgerHead.findHeader would report a damaged header as absent.
       LedgerLog.SignedHeader applied =
           first == null ? null : log.getStorage().findHeader(first.height());

@@ -14,12 +14,14 @@ class FairAdmissionTest {
   private final List<String> admitted = new ArrayList<>();
   private final List<String> refused = new ArrayList<>();
   private int freeCount = CAPACITY;
+  private int weight = 1;
   private final FairAdmission admission = new FairAdmission(() -> freeCount > 0);
 
   private void offerCalls(String client, int callCount) {
     for (int index = 0; index < callCount; index++) {
       admission.offerCall(
           client,
+          weight,
           DEADLINE_MICROS,
           () -> {
             assertThat(freeCount--).isPositive();

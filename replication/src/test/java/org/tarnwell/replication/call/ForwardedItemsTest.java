@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ForwardedItemsTest {
-  private final ForwardedItems<Integer> items = new ForwardedItems<>();
+  private final ForwardedItems<Integer> items = new ForwardedItems<>(ForwardedItems.MAX_PER_MEMBER);
 
   @Test
   void floodEvictsOnlyItsSendersCopy() {

@@ -45,7 +45,7 @@ final class ReadAuthorizer {
 
   void handleCall(InetAddress client, LedgerCall call, Consumer<Answer> reply) {
     switch (call.call()) {
-      case Call.Submit _, Call.GetHead _, Call.GetCommit _, Call.CheckOpen _ ->
+      case Call.Submit _, Call.GetHead _, Call.GetTotals _, Call.GetCommit _, Call.CheckOpen _ ->
           node.onCall(client, call, reply);
       case Call.Read read -> readWallet(client, call, read.wallet(), reply);
       case Call.Watch watch -> readWallet(client, call, watch.wallet(), reply);

@@ -11,6 +11,8 @@ import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.verification.OutcomeChecks;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Request;
 
@@ -56,10 +58,44 @@ public final class NoSilentLoss implements CommittedUpdateListener {
       }
     }
     for (Result result : committedResults) {
-      if (result instanceof Result.Rejection rejection) {
-        results.put(new RequestKey(rejection.request().wallet(), rejection.request().id()), result);
+      Request request = result.findRequest();
+      if (request != null) {
+        addResult(new RequestKey(request.wallet(), request.id()), result);
       } else if (result instanceof Result.WalletEntry entry && entry.type().isRequestOutcome()) {
-        results.put(new RequestKey(new Address(ledger, entry.wallet()), entry.id()), result);
+        addResult(new RequestKey(new Address(ledger, entry.wallet()), entry.id()), result);
+      }
+      if (result instanceof Result.RowOutcomes outcomes) {
+        checkRows(outcomes);
+      }
+    }
+  }
+
+  private void addResult(RequestKey key, Result result) {
+    Result earlier = results.put(key, result);
+    if (earlier != null) {
+      throw new InvariantViolation(NAME, "%s has result=%s after result=%s", key, result, earlier);
+    }
+  }
+
+  /** Each row has the outcome that outcomes states, and an atomic request has no rejected row. */
+  private void checkRows(Result.RowOutcomes outcomes) {
+    boolean isAtomic = ((Action.MultiTransfer) outcomes.request().action()).isAtomic();
+    List<Request> rows = outcomes.request().listRowRequests();
+    for (int index = 0; index < rows.size(); index++) {
+      Request row = rows.get(index);
+      Result result = results.get(new RequestKey(row.wallet(), row.id()));
+      Result.RowOutcome actual =
+          switch (result) {
+            case Result.Rejection rejection when !isAtomic ->
+                new Result.RowOutcome(rejection.reason(), 0);
+            case Result.WalletEntry debit -> new Result.RowOutcome(null, debit.channelSequence());
+            case null, default -> null;
+          };
+      if (result == null
+          || !outcomes.rows().get(index).equals(actual)
+          || !OutcomeChecks.hasSameContent(row, result)) {
+        throw new InvariantViolation(
+            NAME, "row=%s of %s has result=%s", row, outcomes, String.valueOf(result));
       }
     }
   }
@@ -80,9 +116,10 @@ public final class NoSilentLoss implements CommittedUpdateListener {
   /** Checks the sender's conclusion that request has expired without moving value. */
   public void checkExpired(Request request) {
     RequestKey key = new RequestKey(request.wallet(), request.id());
-    if (results.get(key) instanceof Result.WalletEntry entry) {
+    Result result = results.get(key);
+    if (result != null && !(result instanceof Result.Rejection)) {
       throw new InvariantViolation(
-          NAME, "request=%s was proven expired, but has entry=%s", request, entry);
+          NAME, "request=%s was proven expired, but has result=%s", request, result);
     }
     expiredRequests.add(key);
   }

@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator.traffic;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -8,6 +9,7 @@ import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
@@ -59,7 +61,16 @@ public final class RandomTraffic {
   private void startOperation(int ledger) {
     Address wallet = drawWallet(ledger);
     long amount = random.nextLong(1, 1000);
-    switch (random.nextInt(26)) {
+    switch (random.nextInt(29)) {
+      case 26, 27 -> sendCompetingParts(wallet, amount / 8 + 1);
+      case 28 ->
+          wallets.submitRequest(
+              wallets.signRequest(
+                  wallet,
+                  wallets.createDatedId(),
+                  new Action.Transfer(
+                      drawWallet(drawLedger()), amount, SimulatedWallets.MAX_FEE, ""),
+                  Limits.MAX_EXPIRY_BLOCKS / 2));
       case 25 -> payRequestRepeatedly(wallet, amount);
       case 22 -> accounts.depositFunds(getLateWallet(ledger), amount);
       case 23 -> {
@@ -97,6 +108,31 @@ public final class RandomTraffic {
       }
       case 11, 12, 13, 14 -> wallets.sendPayment(drawWallet(drawLedger()), wallet, amount);
       default -> wallets.sendPayment(wallet, drawWallet(drawLedger()), amount);
+    }
+  }
+
+  /**
+   * Sends a MultiTransfer, and sometimes another under its id, as concurrent runs of a batch do.
+   */
+  private void sendCompetingParts(Address wallet, long amount) {
+    List<Address> recipients =
+        Stream.generate(
+                () ->
+                    wallets.getAddress(
+                        drawLedger(), random.nextInt(Topology.WALLETS_PER_LEDGER + 1)))
+            .limit(random.nextInt(1, 6))
+            .toList();
+    Request first =
+        wallets
+            .submitRequest(
+                wallets.signMultiTransfer(wallet, recipients, amount, random.nextInt(3) == 0))
+            .getRequest();
+    if (random.nextBoolean()) {
+      Action second =
+          new Action.MultiTransfer(
+              first.listRows().subList(0, 1), SimulatedWallets.MAX_FEE, new UUID(0, 0), false);
+      wallets.submitRequest(
+          wallets.signRequest(wallet, first.id(), second, Limits.MAX_EXPIRY_BLOCKS / 2));
     }
   }
 

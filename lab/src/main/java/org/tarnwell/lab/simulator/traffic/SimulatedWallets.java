@@ -102,6 +102,20 @@ public final class SimulatedWallets {
         .forEach(this::submitRequest);
   }
 
+  /** Signs a MultiTransfer with a row of amount for each recipient. Its ids are of version 7. */
+  public SignedRequest signMultiTransfer(
+      Address sender, List<Address> recipients, long amount, boolean isAtomic) {
+    List<Action.Row> rows =
+        recipients.stream()
+            .map(recipient -> new Action.Row(createDatedId(), recipient, amount, ""))
+            .toList();
+    return signRequest(
+        sender,
+        createDatedId(),
+        new Action.MultiTransfer(rows, MAX_FEE, createId(), isAtomic),
+        Limits.MAX_EXPIRY_BLOCKS / 2);
+  }
+
   boolean hasEntries(Address wallet) {
     return !invariants.getLinearHistory().listEntries(wallet).isEmpty();
   }
@@ -115,8 +129,11 @@ public final class SimulatedWallets {
   }
 
   public SignedRequest signRequest(Address wallet, Action action, int expiryBlocks) {
-    Request request =
-        new Request(wallet, createId(), world.getChain().getHeight() + expiryBlocks, action);
+    return signRequest(wallet, createId(), action, expiryBlocks);
+  }
+
+  public SignedRequest signRequest(Address wallet, UUID id, Action action, int expiryBlocks) {
+    Request request = new Request(wallet, id, world.getChain().getHeight() + expiryBlocks, action);
     return new SignedRequest(
         request, Objects.requireNonNull(signers.get(wallet)).signRecord(request));
   }
@@ -212,7 +229,13 @@ public final class SimulatedWallets {
   }
 
   private void handleOutcome(SimulatedRequest pending, Answer.Outcome outcome) {
-    if (!(outcome.proof().result() instanceof Result.Posting entry)) {
+    if (outcome.proof().result() instanceof Result.RowOutcomes rows) {
+      pending.setState(SimulatedRequest.State.COMPLETED);
+      // Each row has the outcome of a transfer, which a repeat as a transfer must return.
+      Signer signer = Objects.requireNonNull(signers.get(rows.request().wallet()));
+      Request row = rows.request().listRowRequests().getLast();
+      submitRequest(SignedRequest.signRequest(signer, row));
+    } else if (!(outcome.proof().result() instanceof Result.Posting entry)) {
       pending.setState(SimulatedRequest.State.REJECTED);
     } else if (entry.type() == EntryType.WITHDRAWAL) {
       // The ledger's nodes must bring the payout to the chain, so the wallet does nothing more.
@@ -343,7 +366,16 @@ public final class SimulatedWallets {
     return true;
   }
 
+  /** Returns a version 7 id with the current time, as the SDKs choose. */
+  public UUID createDatedId() {
+    return new UUID(
+        (world.getEpochMillis() << 16) | 0x7000,
+        (world.getRandom().nextLong() >>> 2) | Long.MIN_VALUE);
+  }
+
+  /** Returns a version 4 id, which has no date and so needs the history. */
   private UUID createId() {
-    return new UUID(world.getRandom().nextLong(), world.getRandom().nextLong());
+    return new UUID(
+        (world.getRandom().nextLong() & ~0xf000) | 0x4000, world.getRandom().nextLong());
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.invariant.Progress;
@@ -17,7 +18,7 @@ import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
-import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
 
 /**
  * Delivers wallet API calls as the SDKs do: to the leader that the wallets last saw, then to one
@@ -102,9 +103,12 @@ public final class WalletCalls {
     /** Returns the ledgers on which an answer depends. */
     List<Integer> listLedgers() {
       return switch (call) {
-        case Call.Submit submit
-            when submit.request().request().action() instanceof Action.Transfer transfer ->
-            List.of(ledger, transfer.recipient().ledger());
+        case Call.Submit submit ->
+            Stream.concat(
+                    Stream.of(ledger),
+                    submit.request().request().action().listRecipients().stream()
+                        .map(Address::ledger))
+                .toList();
         case Call.GetCredit credit -> List.of(ledger, credit.source());
         default -> List.of(ledger);
       };
