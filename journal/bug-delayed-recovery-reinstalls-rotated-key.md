@@ -9,7 +9,13 @@ The recovery key still controls the wallet.
 
 **Cause.** The SDKs check the history before they sign. Only the recovery key can use up the id of a recovery, and the ledger accepts any earlier key.
 
-**Fix.** The history index also finds a rotation by its wallet and key. No node admits a recovery to a key that the index has, unless that is the signing key. A member drops one that it has escalated once the key is replaced.
+**Fix in format 4.** Each replacement of a signing key puts a fingerprint of that key into the replay window, and a recovery to such a key is inadmissible. A recovery that was signed earlier expires before the fingerprint does.
+No client changes, and the nodes' index of rotations is deleted.
+
+A key version that the recovery names was considered and rejected: a thief who holds the signing key could raise the version with every update, and no recovery would ever apply.
+The rule first allowed a replaced key that had become the signing key again. The owner could then have made an escalated recovery admissible at each member's tick and inadmissible at the leader.
+
+**Partial fix in format 3.** The history index also finds a rotation by its wallet and key. No node admits a recovery to a key that the index has, unless that is the signing key. A member drops one that it has escalated once the key is replaced.
 A thief who sees the recovery cannot block it that way: he can install A, but only A can replace itself. The state and the rules of replay are unchanged.
 
 **Failed attempt.** The leader also dropped such a recovery when a member forwarded it. That closed the remaining case for an honest leader.
@@ -23,7 +29,7 @@ These options for clients were examined, and not built:
 | Recover to a temporary key, which checks the history and rotates to A | An interrupted or delayed recovery leaves a signing key that nobody has stored. |
 | Derive a rotation's id from A, and let a recovery use up that id first | A permanent gap refuses derived ids, so [no key could be replaced](bug-gap-blocks-first-rotation.md) after one. |
 
-**Cost.** One index entry per rotation. Rotations that 0.3.0 indexed have none. The caller of a refused recovery [waits for its expiry](bug-refused-recovery-applies.md).
+**Cost.** One fingerprint per rotation. A replacement before the upgrade has none. The caller of a refused recovery [waits for its expiry](bug-refused-recovery-applies.md).
 
 **Tests.** "a delayed recovery does not reinstall a key that the signing key has installed and replaced" in `sdk-typescript/test/key-sequences.test.ts` failed before the fix, on real processes. `CallScenariosTest` covers a restart, an escalated recovery and the thief.
-`CallScenariosTest.forwardedRecoveryDoesNotReinstallAReplacedKey` is marked as expected to fail.
+`CallScenariosTest.forwardedRecoveryDoesNotReinstallAReplacedKey` failed in format 3.

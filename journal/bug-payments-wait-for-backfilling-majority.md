@@ -1,6 +1,6 @@
 # Payments wait while most members fetch the history
 
-**Status:** open
+**Status:** open for ids without a recent date, and on an upgraded ledger for the first day. The [id horizon](id-horizon.md) fixed it for the others.
 
 ## How it shows
 
@@ -17,4 +17,4 @@ A member with a gap sees the same messages whether a minority with the history i
 
 ## Test
 
-`BackfillingMembersTest.paymentIsDecidedWhileAMajorityBackfills` is marked as expected to fail.
+`BackfillingMembersTest.paymentWithAnUndatedIdIsDecidedWhileAMajorityBackfills` is marked as expected to fail.
