@@ -179,7 +179,7 @@ test("an operator restored from a stale backup loses no entry and no stake", OPT
   await runLauncher("tarnwell", "operator", "backup", "--dir", directory, "--output", backup);
   await session.chain.waitForBlocks(2);
   await cluster.getProcess(operator).killProcess();
-  await runLauncher("tarnwell", "operator", "restore", "--dir", directory, backup);
+  await runLauncher("tarnwell", "operator", "restore", "--discard", "--dir", directory, backup);
   const { epoch } = session.chain.getCurrentEpoch(6);
   await restartProcess(operator);
   // Another participant serves meanwhile, so recovery alone does not show the restored node's state.

@@ -37,7 +37,9 @@ final class ServerCommands {
     ChainBackupCommands.BackupCommand.class,
     ChainBackupCommands.RestoreCommand.class,
     ChainBackupCommands.TrimJournalCommand.class,
-    SkipWaitCommand.class
+    SkipWaitCommand.class,
+    FreezeCommands.StatusCommand.class,
+    FreezeCommands.DeclareLostCommand.class
   })
   static final class ChainCommand extends BaseCommand {
     @Mixin private ConfigFile config;

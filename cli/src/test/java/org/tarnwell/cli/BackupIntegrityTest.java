@@ -68,7 +68,7 @@ class BackupIntegrityTest {
   }
 
   private CommandRun restoreOperator(Path target) {
-    return runMain("operator", "restore", "--dir", target, archive);
+    return runMain("operator", "restore", "--discard", "--dir", target, archive);
   }
 
   private void replaceInConfig(String text, String replacement) throws IOException {

@@ -88,8 +88,10 @@ class BackupTest {
         .isEqualTo("rw-------");
     runMain("operator", "backup", "--dir", operator, "--output", archive)
         .requireFailure("never overwritten");
+    runMain("operator", "restore", "--dir", operator, archive).requireFailure("--discard");
+    assertThat(storeFile).hasContent("new content");
     String previous =
-        runMain("operator", "restore", "--dir", operator, archive, "--json")
+        runMain("operator", "restore", "--discard", "--dir", operator, archive, "--json")
             .requireSuccess()
             .getString("previous_data");
     assertThat(storeFile).hasContent("old content");
@@ -123,7 +125,7 @@ class BackupTest {
             content.substring(0, content.length() / 2),
             "")) {
       Files.writeString(archive, damaged, StandardCharsets.ISO_8859_1);
-      runMain("operator", "restore", "--dir", operator, archive)
+      runMain("operator", "restore", "--discard", "--dir", operator, archive)
           .requireFailure("not an intact backup");
     }
     assertThat(storeFile).hasContent("new content");

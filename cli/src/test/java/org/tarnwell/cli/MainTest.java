@@ -102,6 +102,9 @@ class MainTest {
         "operator separate-key",
         "operator backup",
         "operator restore",
+        "operator salvage",
+        "chain status",
+        "chain declare-lost",
         "operator resign"
       })
   void everyCommandHasHelpAndJsonAndIsDocumented(String command) throws IOException {

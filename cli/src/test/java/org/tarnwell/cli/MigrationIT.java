@@ -136,6 +136,7 @@ class MigrationIT {
     CommandRun.runMain(
             "operator",
             "restore",
+            "--discard",
             "--dir",
             getOperatorDirectory(),
             directory.resolve("operator-0.zip"))

@@ -100,7 +100,8 @@ class OperatorStatusIT {
         process.stopProcess();
       }
       for (Path path : directories) {
-        CommandRun.runMain("operator", "restore", "--dir", path, path + ".zip").requireSuccess();
+        CommandRun.runMain("operator", "restore", "--discard", "--dir", path, path + ".zip")
+            .requireSuccess();
         if (areStoresRemoved) {
           try (DirectoryStream<Path> stores =
               Files.newDirectoryStream(path.resolve("data"), "before-restore-*")) {

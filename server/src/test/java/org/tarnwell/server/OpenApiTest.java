@@ -24,6 +24,7 @@ import org.tarnwell.protocol.encoding.Shape;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.server.admin.AdminStatus;
 import org.tarnwell.server.chain.ChainRuntime;
+import org.tarnwell.server.chain.DeclarationResult;
 import org.tarnwell.server.chain.Overview;
 import org.tarnwell.server.chain.Reachability;
 import org.tarnwell.server.config.ChainConfig;
@@ -76,6 +77,7 @@ class OpenApiTest {
             AdminStatus.class,
             NodeHealth.class,
             Reachability.class,
+            DeclarationResult.class,
             Overview.class)
         .forEach(type -> describeShape(Shape.getShape(type)));
     ObjectNode expected = (ObjectNode) OpenApiDocument.ROOT.deepCopy();

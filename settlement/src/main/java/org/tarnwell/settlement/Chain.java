@@ -137,6 +137,11 @@ public final class Chain {
     }
   }
 
+  /** Returns whether the mempool holds a transaction with the effect of transaction. */
+  public boolean isQueued(Transaction transaction) {
+    return mempool.containsEffect(transaction);
+  }
+
   /** Creates the next block. The caller must make it durable before it publishes it. */
   public SignedBlock createBlock(long timestampMs) {
     List<Transaction> transactions = mempool.applyTransactions();

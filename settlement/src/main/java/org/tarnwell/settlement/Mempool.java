@@ -66,6 +66,10 @@ final class Mempool {
     this.executor = executor;
   }
 
+  boolean containsEffect(Transaction transaction) {
+    return entries.containsKey(Deduplication.computeKey(transaction));
+  }
+
   int getSize() {
     return entries.size();
   }

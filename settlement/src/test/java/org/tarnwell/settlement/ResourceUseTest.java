@@ -42,8 +42,7 @@ class ResourceUseTest {
     runConstantLoad(network, 200);
     int laterBytes = network.chain.createSnapshot().length;
 
-    expectFailure(
-        "j42-unbounded-growth", () -> assertThat(laterBytes).isLessThanOrEqualTo(earlierBytes));
+    assertThat(laterBytes).isLessThanOrEqualTo(earlierBytes);
   }
 
   private static void runConstantLoad(TestNetwork network, int blockCount) {
@@ -54,5 +53,6 @@ class ResourceUseTest {
       Transaction payout = network.createWithdrawal(0, height + 1, 50, 1, height);
       assertThat(network.commitTransactions(order, payout).transactions()).contains(order, payout);
     }
+    network.chain.archiveRecords();
   }
 }

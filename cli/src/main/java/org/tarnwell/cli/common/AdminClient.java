@@ -15,6 +15,8 @@ import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.admin.AdminEndpoint;
 import org.tarnwell.server.admin.AdminListeners;
 import org.tarnwell.server.admin.AdminStatus;
+import org.tarnwell.server.chain.BlockedLedgers;
+import org.tarnwell.server.chain.DeclarationResult;
 
 /** Calls the administration API of the node or chain that runs in a data directory. */
 public final class AdminClient {
@@ -43,12 +45,30 @@ public final class AdminClient {
   /** Ends a starting chain's wait for operators and, with includesClocks, for matching clocks. */
   public void skipWait(List<Integer> operators, boolean includesClocks)
       throws IOException, InterruptedException {
-    String ids = operators.stream().map(String::valueOf).collect(Collectors.joining(","));
+    String ids = joinIds(operators);
     sendRequest(
         "POST",
         "/admin/v1/skip-wait?clocks="
             + includesClocks
             + (ids.isEmpty() ? "" : "&operators=" + ids));
+  }
+
+  public BlockedLedgers getBlockedLedgers() throws IOException, InterruptedException {
+    return Json.readValue(BlockedLedgers.class, sendRequest("GET", "/admin/v1/blocked-ledgers"));
+  }
+
+  /** Returns once a block has applied the declaration, or the chain has refused its risks. */
+  public DeclarationResult declareLost(
+      List<Integer> operators, boolean isWithheld, boolean isForced)
+      throws IOException, InterruptedException {
+    String path =
+        "/admin/v1/declare-lost?operators=%s&withheld=%b&force=%b"
+            .formatted(joinIds(operators), isWithheld, isForced);
+    return Json.readValue(DeclarationResult.class, sendRequest("POST", path));
+  }
+
+  private static String joinIds(List<Integer> operators) {
+    return operators.stream().map(String::valueOf).collect(Collectors.joining(","));
   }
 
   /** Returns a consistent copy of the store inside dataDirectory. The caller deletes it. */

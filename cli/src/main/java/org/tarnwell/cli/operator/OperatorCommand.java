@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
   RegistryCommands.SeparateKeyCommand.class,
   BackupCommand.class,
   RestoreCommand.class,
+  SalvageCommand.class,
   ResignCommand.class
 })
 public final class OperatorCommand {}

@@ -5,7 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.tarnwell.cli.backup.Restoration;
 import org.tarnwell.cli.cluster.ProcessFiles;
+import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.server.storage.StoreSalvage;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -16,12 +19,23 @@ final class RestoreCommand extends OperatorSubcommand {
   @Parameters(paramLabel = "FILE", description = "The backup.")
   private Path archive;
 
+  @Option(
+      names = "--discard",
+      description =
+          "Replace a store that is intact. The node then no longer vouches for its payments.")
+  private boolean discardsIntactStore;
+
   @Override
   public Integer call() throws IOException {
     Path configFile = new ProcessFiles(directory).getConfigFile();
     Restoration.Owner owner = null;
     if (Files.exists(configFile)) {
       OperatorDirectory operator = OperatorDirectory.openDirectory(directory);
+      if (!discardsIntactStore && StoreSalvage.hasIntactStore(operator.getDataDirectory())) {
+        throw new CommandException(
+            "the store in %s is intact, and may hold payments that the backup lacks. Start the node with it, or replace it with --discard. Nothing was changed."
+                .formatted(operator.getDataDirectory()));
+      }
       owner =
           new Restoration.Owner(
               operator.readNetwork().networkId(),

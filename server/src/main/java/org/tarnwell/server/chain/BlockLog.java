@@ -83,7 +83,7 @@ public final class BlockLog {
             genesis.networkId(), Hashing.hashBytes(signer.getPublicKey().getArray()));
     byte[] snapshot = store.getValue(SNAPSHOT_KEY);
     if (snapshot == null) {
-      chain = Chain.createChain(genesis, signer, verifier);
+      chain = Chain.createChain(genesis, new StoredArchive(store), signer, verifier);
       store.putValue(GENESIS_KEY, identity.getArray());
       tipMarker = new TipMarker(identity);
       markOutdated();
@@ -96,7 +96,7 @@ public final class BlockLog {
               + " key="
               + signer.getPublicKey());
     }
-    chain = Chain.restoreChain(snapshot, signer, verifier);
+    chain = Chain.restoreChain(snapshot, new StoredArchive(store), signer, verifier);
     overviewIndex.restoreSnapshot(store.getValue(OVERVIEW_KEY));
     byte[] block;
     while ((block = store.getValue(createBlockKey(getHeight() + 1))) != null) {
@@ -265,6 +265,8 @@ public final class BlockLog {
     overviewIndex.addBlock(signed.block(), chain.getReader());
     clock.recordTimestamp(signed.block().timestampMs());
     if (height % SNAPSHOT_INTERVAL_BLOCKS == 1) {
+      // The writes of one event are atomic, so the archive always matches the snapshot.
+      chain.archiveRecords();
       store.putValue(SNAPSHOT_KEY, chain.createSnapshot());
       store.putValue(
           OVERVIEW_KEY, Encoding.encodeValue(Overview.History.class, overviewIndex.getHistory()));

@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.NodeUrlPolicy;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.server.admin.AdminListeners;
@@ -54,6 +56,7 @@ public final class ChainRuntime {
   private final BlockLog log;
   private final NodeMonitor monitor;
   private final ChainApi api;
+  private final FreezeAdministration freezes;
   private final Router router = new Router();
   private final TenuredHeapLimiter heapLimiter = new TenuredHeapLimiter(64 << 20);
   private final HttpListener listener;
@@ -120,6 +123,11 @@ public final class ChainRuntime {
     router.setFallback(StaticFiles::serveFile);
     this.adminRouter = new AdminListeners(loop, store, dataDirectory).getRouter();
     adminRouter.addRoute("POST", "/admin/v1/skip-wait", this::handleSkipWait);
+    this.freezes = new FreezeAdministration(log.getChain(), signer, monitor::isAnswering);
+    adminRouter.addRoute(
+        "GET", "/admin/v1/blocked-ledgers", requireRecovered(freezes::handleStatus));
+    adminRouter.addRoute(
+        "POST", "/admin/v1/declare-lost", requireRecovered(freezes::handleDeclaration));
     if (Files.exists(dataDirectory.resolve(RESTORED_FILE))) {
       log.markRestored();
     }
@@ -141,6 +149,15 @@ public final class ChainRuntime {
       throw new ApiException(ProblemCode.UNAVAILABLE, recovery.getStatus());
     }
     router.dispatchExchange(exchange);
+  }
+
+  private Consumer<Exchange> requireRecovered(Consumer<Exchange> handler) {
+    return exchange -> {
+      if (recovery != null) {
+        throw new ApiException(ProblemCode.UNAVAILABLE, recovery.getStatus());
+      }
+      handler.accept(exchange);
+    };
   }
 
   private void handleSkipWait(Exchange exchange) {
@@ -188,8 +205,10 @@ public final class ChainRuntime {
   }
 
   private void produceBlock() {
-    transactionCount += log.appendBlock().block().transactions().size();
+    Block block = log.appendBlock().block();
+    transactionCount += block.transactions().size();
     api.publishBlock();
+    freezes.answerDeclarations(block);
     monitor.updateParticipants(log.listParticipants());
     scheduleBlock();
     // Readers of old blocks leave much garbage. Deferred, so that the new block goes out first.

@@ -44,6 +44,12 @@ final class NodeMonitor {
     probes = next;
   }
 
+  /** Returns whether the operator is polled, and its last poll succeeded. */
+  boolean isAnswering(int operator) {
+    NodeProbe probe = probes.get(operator);
+    return probe != null && probe.findStatus() != null;
+  }
+
   @Nullable Reachability findReachability(int operator) {
     NodeProbe probe = probes.get(operator);
     return probe == null ? null : probe.getReachability();

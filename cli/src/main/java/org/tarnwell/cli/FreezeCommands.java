@@ -1,0 +1,136 @@
+package org.tarnwell.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.tarnwell.cli.common.AdminClient;
+import org.tarnwell.cli.common.BaseCommand;
+import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.JsonFiles;
+import org.tarnwell.server.chain.BlockedLedgers;
+import org.tarnwell.server.chain.DeclarationResult;
+import org.tarnwell.server.config.ChainConfig;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands with which the chain's administrator sees and ends a ledger's wait. */
+final class FreezeCommands {
+  private FreezeCommands() {}
+
+  abstract static class RunningChainCommand extends BaseCommand {
+    @Option(
+        names = "--config",
+        required = true,
+        paramLabel = "FILE",
+        description = "The chain's configuration file.")
+    private Path configFile;
+
+    final AdminClient openClient() throws IOException {
+      ChainConfig config =
+          JsonFiles.readFile(ChainConfig.class, configFile, "the chain's configuration");
+      AdminClient client =
+          AdminClient.findClient(configFile.resolveSibling(config.dataDirectory()));
+      if (client == null) {
+        throw new CommandException("the chain of config=" + configFile + " is not running");
+      }
+      return client;
+    }
+  }
+
+  @Command(
+      name = "status",
+      description =
+          "Name the members and witnesses that frozen or stalled ledgers wait for. Exits with 1 if a ledger waits.")
+  static final class StatusCommand extends RunningChainCommand {
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      BlockedLedgers blocked = openClient().getBlockedLedgers();
+      printResult(blocked, describeLedgers(blocked));
+      return blocked.ledgers().isEmpty() ? EXIT_SUCCESS : EXIT_FAILURE;
+    }
+  }
+
+  @Command(
+      name = "declare-lost",
+      description =
+          "Let ledgers resume without operators that are gone for good or lost their data. They lose their ledgers and seats, and their stakes unless their nodes redeem them.")
+  static final class DeclareLostCommand extends RunningChainCommand {
+    @Parameters(arity = "1..*", split = ",", paramLabel = "ID", description = "The operators' ids.")
+    private List<Integer> operators;
+
+    @Option(
+        names = "--withheld",
+        description = "They withhold their reports: convict them, which forfeits their stakes.")
+    private boolean isWithheld;
+
+    @Option(
+        names = "--force",
+        description = "Declare them even if completed payments can be lost, or their nodes run.")
+    private boolean isForced;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      DeclarationResult result = openClient().declareLost(operators, isWithheld, isForced);
+      result
+          .lossRisks()
+          .forEach(risk -> printDiagnostic("tarnwell: can lose completed payments: " + risk));
+      if (!result.runningOperators().isEmpty()) {
+        printDiagnostic(
+            "tarnwell: the nodes of operators=%s answer, and no frozen ledger waits for them"
+                .formatted(result.runningOperators()));
+      }
+      if (!result.applied()) {
+        throw new CommandException(
+            "nothing was declared. Check the ids and recover the operators' disks if you can; otherwise repeat the command with --force");
+      }
+      return printOutcome(
+          result,
+          "Declared operators=%s lost.%n%s"
+              .formatted(operators, describeLedgers(result.blocked())));
+    }
+  }
+
+  static String describeLedgers(BlockedLedgers blocked) {
+    return blocked.ledgers().isEmpty()
+        ? "No ledger waits at height=" + blocked.chainHeight() + "."
+        : blocked.ledgers().stream()
+            .map(FreezeCommands::describeLedger)
+            .collect(Collectors.joining("\n"));
+  }
+
+  private static String describeLedger(BlockedLedgers.Ledger ledger) {
+    List<String> clauses = new ArrayList<>();
+    clauses.add(
+        "ledger=%d with members=%s is %s"
+            .formatted(
+                ledger.id(),
+                ledger.members(),
+                ledger.frozenAt() == 0 ? "stalled" : "frozen since height=" + ledger.frozenAt()));
+    addClause(clauses, "members=%s do not answer", ledger.unreachableMembers());
+    addClause(clauses, "members=%s are declared lost", ledger.lostMembers());
+    if (ledger.isEndorsed()) {
+      clauses.add("its base is endorsed, and it waits for its next members");
+    } else {
+      addClause(clauses, "members=%s have not reported", ledger.missingMembers());
+      addClause(clauses, "members=%s lost their data", ledger.recoveredMembers());
+      if (ledger.witnessShortfall() > 0) {
+        addClause(
+            clauses,
+            "a witness read needs "
+                + ledger.witnessShortfall()
+                + " of witnesses=%s, which do not answer",
+            ledger.unreachableWitnesses());
+      }
+    }
+    return String.join("; ", clauses);
+  }
+
+  private static void addClause(List<String> clauses, String template, List<Integer> operators) {
+    if (!operators.isEmpty()) {
+      clauses.add(template.replace("%s", operators.toString()));
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package org.tarnwell.cli.operator;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.tarnwell.cli.common.TextTable;
+import org.tarnwell.protocol.chain.NetworkDescriptor;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.replication.log.LedgerSalvage;
+import org.tarnwell.server.config.ResourceLimits;
+import org.tarnwell.server.storage.StoreSalvage;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "salvage",
+    description =
+        "Import the committed updates of a damaged or replaced store into a stopped node. Exits with 1 if some are unusable.")
+final class SalvageCommand extends OperatorSubcommand {
+  @Parameters(
+      paramLabel = "STORE",
+      description = "A store of any operator, such as data/store-corrupt-1. It is not changed.")
+  private Path source;
+
+  record Salvaged(List<LedgerSalvage.Result> ledgers) {}
+
+  @Override
+  public Integer call() throws IOException {
+    OperatorDirectory operator = OperatorDirectory.openDirectory(directory);
+    NetworkDescriptor network = operator.readNetwork();
+    List<LedgerSalvage.Result> results =
+        StoreSalvage.salvageStore(
+            operator.getDataDirectory(),
+            Objects.requireNonNullElse(operator.config().limits(), ResourceLimits.DEFAULTS),
+            new NodeSettings(
+                network,
+                operator.createSigner(),
+                new Verifier(Ed25519.SCHEME, network.networkId()),
+                0,
+                false),
+            source);
+    TextTable table = new TextTable("LEDGER", "BEFORE", "AFTER", "IN STORE");
+    results.forEach(
+        row ->
+            table.addRow(
+                row.ledger(), row.previousHeight(), row.salvagedHeight(), row.sourceHeight()));
+    printResult(new Salvaged(results), table.toString());
+    List<Integer> incompleteLedgers =
+        results.stream()
+            .filter(row -> row.salvagedHeight() < row.sourceHeight())
+            .map(LedgerSalvage.Result::ledger)
+            .toList();
+    if (results.isEmpty()) {
+      printDiagnostic("tarnwell: " + source + " has no readable update");
+    } else if (!incompleteLedgers.isEmpty()) {
+      printDiagnostic(
+          "tarnwell: the later updates of ledgers=%s are damaged, void, in conflict with this node's log, or newer than its last block. Let the node read the chain, salvage another operator's store, and repeat the command."
+              .formatted(incompleteLedgers));
+    }
+    return results.isEmpty() || !incompleteLedgers.isEmpty() ? EXIT_FAILURE : EXIT_SUCCESS;
+  }
+}

@@ -1,0 +1,134 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
+import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.replication.log.LedgerSalvage;
+import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.SnapshotStore;
+import org.tarnwell.replication.storage.Table;
+
+/** Salvages copies of a member's disk, which holds ledger 0 across a freeze. */
+class LedgerSalvageTest {
+  private final Scenario scenario = new Scenario(3, 1);
+  private final int member = scenario.listMembers().getFirst();
+  private final SimulatedDisk backup;
+  private SimulatedDisk source = new SimulatedDisk();
+  private long certifiedHeight;
+
+  LedgerSalvageTest() {
+    completePayments(2);
+    backup = copyMemberDisk();
+    scenario.freezeLedger(0);
+    scenario.awaitOutcome();
+    completePayments(5);
+    captureSource();
+  }
+
+  private void captureSource() {
+    source = copyMemberDisk();
+    certifiedHeight = readState(source).certifiedHeight();
+  }
+
+  private void completePayments(int paymentCount) {
+    for (int index = 0; index < paymentCount; index++) {
+      assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 1, 1), 25))
+          .isEqualTo(State.COMPLETED);
+    }
+  }
+
+  private SimulatedDisk copyMemberDisk() {
+    return scenario.world.getNode(member).getDisk().createCopy();
+  }
+
+  private static LedgerLog.State readState(SimulatedDisk disk) {
+    return new LedgerLog(disk, 0).getState();
+  }
+
+  private LedgerSalvage.Result salvageInto(SimulatedDisk disk) {
+    return LedgerSalvage.salvageLedger(
+        new LedgerSalvage.Target(
+            disk, () -> {}, scenario.world.getChain(), scenario.world.getVerifier(), 1),
+        source,
+        0);
+  }
+
+  private void assertHoldsTheSourcesLog(SimulatedDisk disk, long fromHeight) {
+    LedgerLog expected = new LedgerLog(source, 0);
+    LedgerLog actual = new LedgerLog(disk, 0);
+    assertThat(actual.getState().certifiedHeight()).isEqualTo(certifiedHeight);
+    for (long height = fromHeight; height <= certifiedHeight; height++) {
+      assertThat(actual.loadResults(Objects.requireNonNull(actual.findUpdate(height))))
+          .isEqualTo(expected.loadResults(Objects.requireNonNull(expected.findUpdate(height))));
+    }
+  }
+
+  @Test
+  void extendsAnEmptyOrOldStoreAndIsSafeToRepeat() {
+    for (SimulatedDisk disk : List.of(new SimulatedDisk(), backup)) {
+      assertThat(salvageInto(disk).salvagedHeight()).isEqualTo(certifiedHeight);
+      assertThat(salvageInto(disk))
+          .isEqualTo(
+              new LedgerSalvage.Result(0, certifiedHeight, certifiedHeight, certifiedHeight));
+      assertHoldsTheSourcesLog(disk, 1);
+    }
+  }
+
+  @Test
+  void stopsBeforeAnUnreadableUpdate() {
+    source.deleteKey(Table.BODY.createKey(0, certifiedHeight - 1));
+
+    assertThat(salvageInto(backup).salvagedHeight()).isLessThan(certifiedHeight - 1);
+    assertThat(readState(backup).headHeight()).isLessThan(certifiedHeight - 1);
+  }
+
+  @Test
+  void importsNoUpdateWithAnotherBody() {
+    source.putValue(
+        Table.BODY.createKey(0, certifiedHeight),
+        Objects.requireNonNull(source.getValue(Table.BODY.createKey(0, 1))));
+
+    assertThat(salvageInto(backup).salvagedHeight()).isLessThan(certifiedHeight);
+  }
+
+  @Test
+  void importsNoUpdateUnderAForgedCertificate() {
+    Certificate valid =
+        Objects.requireNonNull(new LedgerLog(source, 0).findCertificate(certifiedHeight));
+    List<NodeSignature> forged =
+        valid.signatures().stream()
+            .map(
+                signed ->
+                    new NodeSignature(signed.signer(), valid.signatures().getFirst().signature()))
+            .toList();
+    source.putValue(
+        Table.CERTIFICATE.createKey(0, certifiedHeight),
+        Encoding.encodeValue(Certificate.class, new Certificate(valid.header(), forged)));
+
+    assertThat(salvageInto(backup).salvagedHeight()).isLessThan(certifiedHeight);
+    assertThat(readState(backup).headHeight()).isLessThan(certifiedHeight);
+  }
+
+  @Test
+  void passesAnUnreadableUpdateWithALaterSnapshot() {
+    long damagedHeight = certifiedHeight;
+    completePayments(150);
+    captureSource();
+    source.deleteKey(Table.BODY.createKey(0, damagedHeight));
+    long snapshotHeight =
+        Objects.requireNonNull(new SnapshotStore(source, 0).findManifest()).header().height();
+    assertThat(snapshotHeight).isGreaterThan(damagedHeight);
+    SimulatedDisk disk = new SimulatedDisk();
+
+    assertThat(salvageInto(disk).salvagedHeight()).isEqualTo(certifiedHeight);
+    assertThat(readState(disk).backfillHeight()).isEqualTo(snapshotHeight);
+    assertHoldsTheSourcesLog(disk, snapshotHeight + 1);
+  }
+}

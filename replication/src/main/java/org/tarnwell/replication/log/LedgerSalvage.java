@@ -1,0 +1,240 @@
+package org.tarnwell.replication.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.protocol.update.ExecutedUpdate;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.verification.QuorumChecks;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.message.SnapshotManifest;
+import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.SnapshotStore;
+
+/**
+ * Extends one ledger of a stopped node by the committed updates of another store, which may be
+ * damaged or foreign. It imports only what a certificate or the chain proves.
+ */
+public final class LedgerSalvage {
+  private static final int SYNC_INTERVAL_UPDATES = 256;
+
+  /**
+   * The committed heights of a ledger.
+   *
+   * @param sourceHeight what the other store claims; above salvagedHeight if a part is unusable
+   */
+  public record Result(int ledger, long previousHeight, long salvagedHeight, long sourceHeight) {}
+
+  /** The stopped node's side. syncStore makes the writes so far durable, as one batch. */
+  public record Target(
+      Store store, Runnable syncStore, ChainReader chain, Verifier verifier, long indexSeed) {}
+
+  private final Target target;
+  private final int ledgerId;
+  private final LedgerLog log;
+  private final SnapshotStore snapshots;
+  private final Store sourceStore;
+  private final LedgerLog sourceLog;
+
+  /** The state at the log's head, or null until an update is appended. */
+  private @Nullable Ledger ledger;
+
+  /** The highest update that the log is known to have committed. */
+  private long finalHeight;
+
+  private LedgerSalvage(Target target, Store source, int ledgerId) {
+    this.target = target;
+    this.ledgerId = ledgerId;
+    this.log = new LedgerLog(target.store(), ledgerId, target.indexSeed());
+    this.snapshots = new SnapshotStore(target.store(), ledgerId);
+    this.sourceStore = source;
+    this.sourceLog = new LedgerLog(source, ledgerId);
+    SnapshotManifest manifest = snapshots.findManifest();
+    finalHeight =
+        Math.max(
+            log.getState().certifiedHeight(), manifest == null ? 0 : manifest.header().height());
+  }
+
+  /** source must answer null for a row that it cannot read. */
+  public static Result salvageLedger(Target target, Store source, int ledgerId) {
+    LedgerSalvage salvage = new LedgerSalvage(target, source, ledgerId);
+    long previousHeight = salvage.finalHeight;
+    salvage.importUpdates();
+    // A snapshot leaves a gap in the history, so it only serves to pass an unreadable update.
+    if (salvage.importSnapshot()) {
+      salvage.importUpdates();
+    }
+    target.syncStore().run();
+    return new Result(
+        ledgerId,
+        previousHeight,
+        salvage.finalHeight,
+        salvage.sourceLog.getState().certifiedHeight());
+  }
+
+  /** Follows the source's hash chain from finalHeight, and imports it up to its last proof. */
+  private void importUpdates() {
+    List<Update> unproven = new ArrayList<>();
+    UpdateId parent = findOwnId(finalHeight);
+    long syncedHeight = finalHeight;
+    while (parent != null) {
+      Update update = sourceLog.findUpdate(parent.height() + 1);
+      if (update == null || !canFollow(update, parent)) {
+        return;
+      }
+      parent = update.header().computeId();
+      unproven.add(update);
+      Certificate certificate = sourceLog.findCertificate(parent.height());
+      boolean isCertified =
+          certificate != null
+              && certificate.header().equals(update.header())
+              && isValid(certificate);
+      if (isCertified || isRecordedOnChain(parent)) {
+        appendUpdates(unproven, isCertified ? certificate : null);
+        unproven.clear();
+        if (finalHeight - syncedHeight >= SYNC_INTERVAL_UPDATES) {
+          syncedHeight = finalHeight;
+          target.syncStore().run();
+        }
+      }
+    }
+  }
+
+  /** An uncommitted update of the log stays, because the node may have signed it. */
+  private boolean canFollow(Update update, UpdateId parent) {
+    Header header = update.header();
+    UpdateId own = findOwnId(header.height());
+    return header.ledger() == ledgerId
+        && header.height() == parent.height() + 1
+        && header.parent().equals(parent.hash())
+        && header.chainHeight() <= target.chain().getHeight()
+        && update.hasMatchingCore()
+        && (own == null || own.equals(header.computeId()));
+  }
+
+  private @Nullable UpdateId findOwnId(long height) {
+    if (height == 0) {
+      return UpdateId.createOrigin(ledgerId);
+    }
+    LedgerLog.SignedHeader signed =
+        height > log.getState().headHeight() ? null : log.findHeader(height);
+    return signed == null ? null : signed.header().computeId();
+  }
+
+  private void appendUpdates(List<Update> updates, @Nullable Certificate certificate) {
+    for (Update update : updates) {
+      if (update.header().height() > log.getState().headHeight()) {
+        Execution execution = loadLedger().executeUpdate(update, target.chain());
+        log.appendUpdate(new ExecutedUpdate(update, execution.results()), execution.resultsTree());
+      }
+    }
+    Header last = updates.getLast().header();
+    finalHeight = last.height();
+    if (certificate != null) {
+      log.addCertificate(certificate);
+      if (last.handoverEpoch() != 0) {
+        log.putHandover(certificate);
+      }
+    } else if (last.epoch() == 0) {
+      // A replica starts from a snapshot, or else from a ledger without genesis updates.
+      storeSnapshot(loadLedger().createSnapshot(), last, null);
+    }
+    while (log.needsMaintenance()) {
+      log.runMaintenance();
+    }
+  }
+
+  private Ledger loadLedger() {
+    if (ledger == null) {
+      SnapshotManifest manifest = snapshots.findManifest();
+      ledger =
+          manifest == null
+              ? Ledger.createEmpty(ledgerId)
+              : Ledger.restoreLedger(manifest.header(), listChunks(snapshots, manifest));
+      ledger.replayUpdates(
+          LongStream.rangeClosed(ledger.getHeadId().height() + 1, log.getState().headHeight())
+              .mapToObj(height -> Objects.requireNonNull(log.findUpdate(height)))
+              .iterator(),
+          target.chain(),
+          _ -> {});
+    }
+    return ledger;
+  }
+
+  /** Returns whether the source has an intact, committed snapshot above the log's head. */
+  private boolean importSnapshot() {
+    SnapshotStore sourceSnapshots = new SnapshotStore(sourceStore, ledgerId);
+    SnapshotManifest manifest = sourceSnapshots.findManifest();
+    if (manifest == null
+        || manifest.header().height() <= log.getState().headHeight()
+        || !isCommitted(manifest)) {
+      return false;
+    }
+    List<Bytes> chunks = listChunks(sourceSnapshots, manifest);
+    try {
+      ledger = Ledger.restoreLedger(manifest.header(), chunks);
+    } catch (MalformedException missingOrWrongChunk) {
+      return false;
+    }
+    log.skipTo(manifest.header());
+    storeSnapshot(chunks, manifest.header(), manifest.proof());
+    if (manifest.proof() != null && manifest.proof().ancestors().isEmpty()) {
+      log.addCertificate(manifest.proof().certificate());
+    }
+    finalHeight = manifest.header().height();
+    return true;
+  }
+
+  /** Returns the chunks before the first unreadable one. */
+  private static List<Bytes> listChunks(SnapshotStore store, SnapshotManifest manifest) {
+    List<Bytes> chunks = new ArrayList<>();
+    for (int index = 0; index < manifest.chunkCount(); index++) {
+      Bytes chunk = store.findChunk(index);
+      if (chunk == null) {
+        break;
+      }
+      chunks.add(chunk);
+    }
+    return chunks;
+  }
+
+  private void storeSnapshot(List<Bytes> chunks, Header header, @Nullable HeaderProof proof) {
+    SnapshotStore.Draft draft = snapshots.createDraft();
+    chunks.forEach(draft::addChunk);
+    draft.commitSnapshot(header, proof);
+  }
+
+  private boolean isCommitted(SnapshotManifest manifest) {
+    HeaderProof proof = manifest.proof();
+    return manifest.header().ledger() == ledgerId
+        && manifest.header().chainHeight() <= target.chain().getHeight()
+        && (proof == null
+            ? isRecordedOnChain(manifest.header().computeId())
+            : proof.getHeader().equals(manifest.header())
+                && QuorumChecks.isLinked(proof)
+                && isValid(proof.certificate()));
+  }
+
+  private boolean isValid(Certificate certificate) {
+    EpochRecord epoch = target.chain().findEpoch(ledgerId, certificate.header().epoch());
+    return epoch != null && QuorumChecks.isValid(certificate, epoch, target.verifier());
+  }
+
+  private boolean isRecordedOnChain(UpdateId update) {
+    EpochRecord epoch = target.chain().findEpoch(ledgerId, Math.max(1, update.epoch()));
+    return epoch != null && update.equals(update.epoch() == 0 ? epoch.start() : epoch.end());
+  }
+}

@@ -1,0 +1,31 @@
+package org.tarnwell.server.chain;
+
+import java.util.List;
+
+/** The ledgers that are frozen, or that too few members answer for to commit. */
+public record BlockedLedgers(long chainHeight, List<Ledger> ledgers) {
+  /**
+   * One ledger in its current epoch. All lists hold operator ids.
+   *
+   * @param frozenAt the height of the freeze, or 0
+   * @param unreachableMembers those whose nodes do not answer the chain
+   * @param missingMembers those whose reports the freeze awaits
+   * @param recoveredMembers those that reported the loss of their state
+   * @param lostMembers those that are declared lost
+   * @param isEndorsed whether the base is fixed, so that only the next epoch's seats are awaited
+   * @param unreachableWitnesses those whose nodes do not answer the chain
+   * @param witnessShortfall how many of those must return before the members can read the witnesses
+   */
+  public record Ledger(
+      int id,
+      int epoch,
+      List<Integer> members,
+      long frozenAt,
+      List<Integer> unreachableMembers,
+      List<Integer> missingMembers,
+      List<Integer> recoveredMembers,
+      List<Integer> lostMembers,
+      boolean isEndorsed,
+      List<Integer> unreachableWitnesses,
+      int witnessShortfall) {}
+}

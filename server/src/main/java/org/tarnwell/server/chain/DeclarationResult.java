@@ -1,0 +1,17 @@
+package org.tarnwell.server.chain;
+
+import java.util.List;
+
+/**
+ * The answer to a declaration that operators are lost.
+ *
+ * @param applied false if it has risks and was not forced; then nothing has changed
+ * @param lossRisks one sentence for each epoch that can lose completed payments
+ * @param runningOperators those whose nodes answer, although no freeze awaits them
+ * @param blocked the state after the declaration
+ */
+public record DeclarationResult(
+    boolean applied,
+    List<String> lossRisks,
+    List<Integer> runningOperators,
+    BlockedLedgers blocked) {}
