@@ -33,6 +33,7 @@ import org.tarnwell.replication.context.MacKeys;
 import org.tarnwell.replication.context.NetworkClock;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.context.Timeouts;
+import org.tarnwell.replication.host.DiskLevel;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeQueries;
@@ -45,6 +46,7 @@ import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.replica.FormerReplicas;
 import org.tarnwell.replication.replica.PeerRequests;
 import org.tarnwell.replication.replica.Replica;
+import org.tarnwell.replication.replica.ReplicaPauses;
 import org.tarnwell.replication.replica.SilenceCountSender;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
@@ -85,6 +87,7 @@ public final class Node implements NodeEvents {
   private @Nullable NodeContext context;
   private @Nullable PeerRequests requests;
   private @Nullable FormerReplicas formerReplicas;
+  private @Nullable ReplicaPauses pauses;
   private @Nullable RedemptionRelay redemptionRelay;
   private @Nullable SilenceCountSender silenceCounts;
   private long lostStateHeight;
@@ -113,7 +116,9 @@ public final class Node implements NodeEvents {
     submitter.setCapacityCheck(
         _ ->
             host.getLoadPercent() < MAX_SUCCESSOR_LOAD_PERCENT
+                && store.getDiskLevel() == DiskLevel.NORMAL
                 && replicas.values().stream().noneMatch(Replica::isResigning));
+    submitter.setSeatCheck(() -> !store.getDiskLevel().pausesSeats());
     this.leaders = new LeaderDirectory(chain, timeouts);
     this.clock = new NetworkClock(host, store, settings.network().blockIntervalMs());
     this.blockPacer = new FetchPacer(host::getTimeMicros, timeouts.getTickMicros());
@@ -234,9 +239,15 @@ public final class Node implements NodeEvents {
       }
       if (isParticipant) {
         former.removeLedger(ledger.id());
-        replicas.computeIfAbsent(ledger.id(), id -> new Replica(current, id)).onChainAdvanced();
+        if (!Objects.requireNonNull(pauses).updatePause(ledger.id())) {
+          replicas.computeIfAbsent(ledger.id(), id -> new Replica(current, id)).onChainAdvanced();
+        } else if (replicas.containsKey(ledger.id())) {
+          replicas.remove(ledger.id()).pauseReplica();
+        }
       } else if (replicas.containsKey(ledger.id())) {
         replicas.remove(ledger.id()).closeReplica();
+        former.addLedger(ledger.id());
+      } else if (Objects.requireNonNull(pauses).removeLedger(ledger.id())) {
         former.addLedger(ledger.id());
       }
     }
@@ -273,6 +284,7 @@ public final class Node implements NodeEvents {
           requests = new PeerRequests(context);
           formerReplicas = new FormerReplicas(context);
           for (LedgerRecord ledger : chain.listLedgers()) {
+            pauses = new ReplicaPauses(context);
             formerReplicas.addLedger(ledger.id());
           }
         }
@@ -300,6 +312,9 @@ public final class Node implements NodeEvents {
     long queueDelayMicros =
         Math.max(host.getTimeMicros() - pollDueAtMicros, host.getCallDelayMicros());
     schedulePoll();
+    if (pauses != null && pauses.isChangeDue(replicas.keySet())) {
+      reconcileReplicas(List.of());
+    }
     replicas.values().forEach(replica -> replica.onPoll(queueDelayMicros));
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
@@ -56,6 +57,7 @@ public final class TransactionSubmitter {
   private final Map<Integer, Conviction> convictions = new TreeMap<>();
   private final List<Transaction.Redeem> redemptions = new ArrayList<>();
   private IntPredicate hasCapacity = _ -> true;
+  private BooleanSupplier canHoldSeats = () -> true;
 
   public TransactionSubmitter(NodeSettings settings, NodeHost host, ChainView chain) {
     this.signer = settings.signer();
@@ -66,6 +68,11 @@ public final class TransactionSubmitter {
   /** Sets the check of whether this node can operate a ledger; if it cannot, it passes its turn. */
   public void setCapacityCheck(IntPredicate check) {
     hasCapacity = check;
+  }
+
+  /** Sets the check without which this node claims no seat, so that the chain redraws them. */
+  public void setSeatCheck(BooleanSupplier check) {
+    canHoldSeats = check;
   }
 
   /** Submits verified evidence against an operator until the chain shows the conviction. */
@@ -100,8 +107,9 @@ public final class TransactionSubmitter {
     if (operator == null || operator.convicted()) {
       return;
     }
-    if (operator.absent()
-        || chain.listLedgers().stream().anyMatch(ledger -> ledger.isRemovalPending(self))) {
+    if (canHoldSeats.getAsBoolean()
+        && (operator.absent()
+            || chain.listLedgers().stream().anyMatch(ledger -> ledger.isRemovalPending(self)))) {
       MemberPresence presence = new MemberPresence(self, chain.getHeight());
       submitAfterSync(new Transaction.ProvePresence(presence, signer.signRecord(presence)));
     }
@@ -146,6 +154,7 @@ public final class TransactionSubmitter {
     Seat seat = record.findSeat(self);
     // A repeat forms a new ledger whose remaining members the chain cannot replace.
     if (seat != null
+        && canHoldSeats.getAsBoolean()
         && (!seat.hasCommitment() || record.state() == EpochRecord.State.FORMING)
         && record.stoppedAt() == 0) {
       submitAfterSync(

@@ -5,7 +5,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
-import org.tarnwell.replication.storage.Table;
 
 /**
  * A node's ordered key-value storage. Reads see all earlier writes. A write is durable once a later
@@ -59,14 +58,11 @@ public interface Store {
   }
 
   /**
-   * Deletes ledger's rows of {@link Table#LEDGER_TABLES}, atomically and possibly after this event.
+   * Deletes ledger's rows of {@code Table.LEDGER_TABLES}, atomically and possibly after this event.
    * The caller writes none of them until they are gone, and repeats the call after a restart.
    */
   default void purgeLedger(int ledger) {
-    for (Table table : Table.LEDGER_TABLES) {
-      scanRange(table.createKey(ledger), table.createKey(ledger + 1), Integer.MAX_VALUE)
-          .forEach(row -> deleteKey(row.key().getArray()));
-    }
+    throw new UnsupportedOperationException("this store cannot purge ledger=" + ledger);
   }
 
   /** One key and its value. */

@@ -39,6 +39,7 @@ public final class Replica {
 
   final ReplicaParts parts;
   private final NodeContext context;
+  private final StoppableHost host;
   private final LedgerHead log;
   private final EpochSessions sessions;
   private final MessageRouter router;
@@ -50,7 +51,8 @@ public final class Replica {
 
   public Replica(NodeContext context, int id) {
     this.context = context;
-    parts = new ReplicaParts(context, id, this::finishEvent);
+    host = new StoppableHost(context.host());
+    parts = new ReplicaParts(context.withHost(host), id, this::finishEvent);
     log = parts.log;
     sessions = parts.sessions;
     router = new MessageRouter(parts);
@@ -238,6 +240,16 @@ public final class Replica {
 
   PeerMessage.Status createHeartbeat(int recipient) {
     return getLiveSession().heartbeats.createStatus(recipient);
+  }
+
+  /** Stops as in a crash. It keeps what it has signed, so a new replica may continue its epochs. */
+  public void pauseReplica() {
+    parts.download.stopDownload();
+    parts.snapshotter.resetSnapshot();
+    parts.calls.expireHeldCalls(Long.MAX_VALUE);
+    parts.pendingCalls.failAll("the node's disk is nearly full");
+    log.closeLog();
+    host.stopCallbacks();
   }
 
   public void closeReplica() {

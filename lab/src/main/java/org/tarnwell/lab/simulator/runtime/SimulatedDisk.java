@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.replication.host.DiskLevel;
 import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.storage.Table;
 
 /** An in-memory store that can lose its unsynced writes. */
 public final class SimulatedDisk implements Store {
@@ -109,6 +110,14 @@ public final class SimulatedDisk implements Store {
   @Override
   public DiskLevel getDiskLevel() {
     return diskLevel;
+  }
+
+  @Override
+  public void purgeLedger(int ledger) {
+    for (Table table : Table.LEDGER_TABLES) {
+      rows.listRows(table.createKey(ledger), table.createKey(ledger + 1), Integer.MAX_VALUE)
+          .forEach(row -> deleteKey(row.key().getArray()));
+    }
   }
 
   public void setDiskLevel(DiskLevel level) {

@@ -1,0 +1,85 @@
+package org.tarnwell.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.cluster.ManagedProcess;
+import org.tarnwell.cli.common.AdminClient;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RequestResult;
+import org.tarnwell.client.Wallet;
+import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.server.admin.AdminStatus;
+import org.tarnwell.server.storage.DiskUsage;
+
+/** A node on a file system that another program fills. */
+class FullDiskIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void nodeKeepsItsLedgerAtTheReserveAndResignsOnAFullDisk() throws Exception {
+    try (SmallDisk disk = new SmallDisk(directory.resolve("disk"), 160 << 20);
+        TestCluster cluster =
+            TestCluster.startCluster(
+                directory, ClusterSpec.createSpec(5, 3).withBlockIntervalMs(1000));
+        NetworkClient client = cluster.openClient()) {
+      ManagedProcess node = cluster.processes.getNode(0);
+      Path operator = node.getFiles().directory();
+      Callable<CommandRun> status =
+          () -> CommandRun.runMain("operator", "status", "--dir", operator);
+      node.stopProcess();
+      disk.moveDirectory(node.getFiles().getDataDirectory());
+      node.startProcess();
+      Wallet payer = cluster.openWallet(client, 0, 10_000);
+      Wallet payee = cluster.openWallet(client, 0, 0);
+      TestCluster.waitUntil(
+          status, run -> run.exitCode() == 0 && run.output().matches("(?s).*until full +[0-9].*"));
+      assertThat(status.call().output()).contains("size of ledger 0");
+      DiskUsage usage = getStatus(node).disk();
+      assertThat(usage.ledgers()).hasSizeGreaterThan(1).allMatch(ledger -> ledger.bytes() > 0);
+
+      disk.fillUntil(usage.reserveBytes() - (1 << 20));
+      TestCluster.waitUntil(
+          status, run -> run.errors().contains("only the ledgers that it operates"));
+      requirePayment(payer, payee);
+      assertThat(getStatus(node).replicas())
+          .map(NodeStatus.ReplicaStatus::role)
+          .containsExactly(NodeStatus.Role.OPERATOR);
+
+      disk.fillUntil(0);
+      TestCluster.waitUntil(status, run -> run.errors().contains("is full"));
+      requirePayment(payer, payee);
+      node.killProcess();
+      disk.fillUntil(0);
+      node.startProcess();
+      CommandRun.runMain("operator", "resign", "--dir", operator).requireSuccess();
+      status.call().requireFailure("is full");
+      node.requireRunning();
+
+      disk.deleteFiller();
+      TestCluster.waitUntil(status, run -> run.output().contains("store size"));
+      requirePayment(payer, payee);
+      assertThat(payee.getHistory(0, 100).join().entries().getLast().balance()).isEqualTo(3);
+      assertThat(Files.readString(node.getFiles().getLogFile()))
+          .contains("disk_full")
+          .doesNotContain("process_halted", "store_corrupt");
+      cluster.requireCleanAudit();
+    }
+  }
+
+  private static AdminStatus getStatus(ManagedProcess node) throws Exception {
+    return AdminClient.findClient(node.getFiles().getDataDirectory()).getStatus();
+  }
+
+  private static void requirePayment(Wallet payer, Wallet payee) {
+    assertThat(payer.sendPayment(payee.getAddress(), 1, "").join().status())
+        .isEqualTo(RequestResult.Status.COMPLETED);
+  }
+}
