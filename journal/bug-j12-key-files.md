@@ -12,6 +12,9 @@
 
 **What is open.** Any default location is readable by a thief of the user's files, and the command has no second secret. Writing no recovery key is worse: the thief then names one.
 
+**Why the rest is a limit.** The brief's adversaries are operators and members, not a reader of the user's files. Whoever reads every file that `wallet create` could write, and knows its passphrase, holds all that the owner holds.
+What is guaranteed: `--recovery-key` writes that key only where the user says, such as to removable storage; the command says to move it; and a recovery key that is kept apart takes the wallet back.
+
 **Failed attempts.** Two changes were built, and run on a real cluster:
 
 | change | result |

@@ -13,6 +13,10 @@
 **What is open.** A client that has not learned of the end takes the former members for the current ones: during a chain outage, or for its first call after up to 10 (Java) or 30 (TypeScript) idle blocks.
 Closing that needs the chain for every answer, and payments must go on without it. The check of a receipt always asks the chain. The chain itself still accepts an ended epoch's certificate for 30 blocks ([chain.md](../docs/chain.md)).
 
+**Why the rest is a limit.** The forgery needs a certificate, so a majority of one epoch's members. The promises assume an honest majority in each quorum, and the same coalition could have certified anything while it served.
+Nor can a client do better. To a client that reaches only the former members, a chain outage without a handover and a hidden handover look the same. Refusing both would stop all payments in every chain outage.
+What is guaranteed: the check of a receipt asks the chain, and fails if it cannot.
+
 **Tests.** `DishonestNodeTest`: `formerMembersForgeNoReceiptInTheFirstBlockAfterTheirEpoch` and `formerMembersOfACachedRouteConfirmNoReceipt` failed before the fix, as did "a proof of an ended epoch" in `statements.test.ts`.
 `formerMembersForgeNoOutcomeForAClientThatCannotReachTheChain` is marked as expected to fail.
 

@@ -12,4 +12,6 @@
 
 **Test.** `OperatorKeysTest` and `FaultPlanTest.operatorThatJoinedDuringTheRunIsNoTarget`. The same run now writes its report.
 
+**A second cause.** The same error came when a deposed operator opened a new ledger, and that ledger changed hands too: the report looked up its longest wait. It now counts as 0 (`PhaseMergerTest`).
+
 **Cost.** The joined ledger is not checked. The lab still reports a deposit from outside the workload as a violation, and cannot check a ledger that such an operator takes over.

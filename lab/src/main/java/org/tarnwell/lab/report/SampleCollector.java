@@ -187,7 +187,12 @@ public final class SampleCollector {
             row ->
                 (log.getStatus(row) == Status.UNRESOLVED || log.getFinishedUs(row) >= fromUs)
                     && log.getSentUs(row) <= untilUs);
-    return new TakeoverWait(takeover.epoch(), takeover.frozen(), waits.get(takeover.ledger()));
+    // A ledger that was opened during the run carries none of its transfers.
+    int ledger = takeover.ledger();
+    return new TakeoverWait(
+        takeover.epoch(),
+        takeover.frozen(),
+        ledger < waits.size() ? waits.get(ledger) : new LedgerWait(ledger, 0.0, 0));
   }
 
   private List<LedgerWait> findLongestWaits(IntPredicate isIncluded) {

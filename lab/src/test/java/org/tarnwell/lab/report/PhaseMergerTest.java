@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tarnwell.lab.check.ChainAudit.TakeoverRecord;
 import org.tarnwell.lab.network.Seeds;
 import org.tarnwell.lab.network.WalletDirectory;
 import org.tarnwell.lab.network.WalletLayout;
@@ -51,6 +52,16 @@ class PhaseMergerTest {
   void otherLedgersExcludeTheOutflowLedger() {
     assertThat(mergePhase(0).p99Ms()).isBetween(24_000.0, 24_100.0);
     assertThat(mergePhase(0).otherLedgersP99Ms()).isBetween(1000.0, 1010.0);
+  }
+
+  @Test
+  void takeoverOfALedgerOutsideTheWorkloadDelaysNoTransfer() {
+    int ledger = record.wallets().getLayout().getLedgerCount();
+    TakeoverRecord takeover =
+        new TakeoverRecord(ledger, 1, "unresponsive", false, 0, null, null, null, 0);
+
+    assertThat(new SampleCollector(record).findTakeoverWait(takeover, 0).longest().maxWaitMs())
+        .isZero();
   }
 
   /** The transfers are scheduled at 1 s. */
