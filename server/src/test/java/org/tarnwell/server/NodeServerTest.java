@@ -568,6 +568,7 @@ class NodeServerTest {
             0,
             0,
             0,
+            null,
             null);
     fixture.node.formerReplicas = List.of(former);
 

@@ -179,6 +179,7 @@ final class StubNode implements NodeEvents, NodeQueries {
                 0,
                 5,
                 0,
+                null,
                 null)),
         formerReplicas,
         isReadingChain);

@@ -10,19 +10,29 @@ import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.UpdateId;
 
 /** The updates that one report names: its proof, then one hash per height. */
-record ReportedChain(UpdateId proven, List<Hash> hashes) {
+public record ReportedChain(UpdateId proven, List<Hash> hashes) {
   static ReportedChain createChain(EpochRecord epoch, Report report) {
-    QuorumProof proof = report.proof();
-    return new ReportedChain(
-        proof == null ? Objects.requireNonNull(epoch.start()) : proof.header().computeId(),
-        report.hashes());
+    return createChain(Objects.requireNonNull(epoch.start()), report);
   }
 
-  long getHeadHeight() {
+  public static ReportedChain createChain(UpdateId epochStart, Report report) {
+    QuorumProof proof = report.proof();
+    return new ReportedChain(
+        proof == null ? epochStart : proof.header().computeId(), report.hashes());
+  }
+
+  public long getHeadHeight() {
     return proven.height() + hashes.size();
   }
 
-  @Nullable Hash findHash(long height) {
+  /** epoch is that of the report; proven may be its start, which belongs to an earlier one. */
+  public UpdateId getHead(int epoch) {
+    return hashes.isEmpty()
+        ? proven
+        : new UpdateId(proven.ledger(), epoch, getHeadHeight(), hashes.getLast());
+  }
+
+  public @Nullable Hash findHash(long height) {
     if (height < proven.height() || height - proven.height() > hashes.size()) {
       return null;
     }
@@ -31,7 +41,7 @@ record ReportedChain(UpdateId proven, List<Hash> hashes) {
         : hashes.get((int) (height - proven.height()) - 1);
   }
 
-  boolean containsUpdate(UpdateId update) {
+  public boolean containsUpdate(UpdateId update) {
     return update.hash().equals(findHash(update.height()));
   }
 }

@@ -147,6 +147,15 @@ final class StatusCommand extends NetworkSubcommand {
             "ledger=%d is stalled with %d voting members; start its participants, and any operators that the log event recovery_waiting or base_waiting names; if they all run, follow the runbook TarnwellLedgerStalled"
                 .formatted(replica.ledger(), replica.votingMemberCount()));
       }
+      NodeStatus.FreezeWait wait = replica.freezeWait();
+      if (wait != null) {
+        problems.add(
+            "the freeze of ledger=%d waits for members=%s%s; start them, or have the chain's administrator run `tarnwell chain declare-lost` for members whose disks are gone for good"
+                .formatted(
+                    replica.ledger(),
+                    wait.members(),
+                    wait.witnesses().isEmpty() ? "" : ", or witnesses=" + wait.witnesses()));
+      }
       if (replica.phase() == NodeStatus.Phase.AMNESIA) {
         problems.add(
             "this node lost its state of ledger=%d, and signs nothing in epoch=%d; keep it running"

@@ -31,6 +31,7 @@ class StatusCommandTest {
     "MEMBER, SERVING, 9, false,,",
     "MEMBER, SERVING, 0, true,,",
     "MEMBER, SERVING, 0, false, ledgers=[4] refuse payments, 4",
+    "MEMBER, FROZEN, 0, false, 'members=[4, 5], or witnesses=[9]',",
     "NEWCOMER, SYNCING, 9, false,,"
   })
   void replicaIsAProblemIfItCannotSignOrNeedsAQuarantinedStoreOrHasDiverged(
@@ -59,7 +60,10 @@ class StatusCommandTest {
             0,
             4,
             0,
-            divergedLedger == null ? null : List.of(divergedLedger));
+            divergedLedger == null ? null : List.of(divergedLedger),
+            phase == NodeStatus.Phase.FROZEN
+                ? new NodeStatus.FreezeWait(List.of(4, 5), List.of(9))
+                : null);
     assertThat(
             StatusCommand.listProblems(
                 new AdminStatus(

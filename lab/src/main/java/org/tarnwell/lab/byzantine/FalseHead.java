@@ -7,5 +7,9 @@ public enum FalseHead {
   /** The epoch's start. */
   START,
   /** A hash that no operator signed. */
-  INVENTED
+  INVENTED,
+  /** The parent of ECHOED. Only a hidden certificate of the omitted update could convict it. */
+  TRUNCATED,
+  /** ECHOED towards the members with an even id, and INVENTED towards the others. */
+  SPLIT
 }

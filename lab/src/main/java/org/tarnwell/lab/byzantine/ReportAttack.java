@@ -1,13 +1,16 @@
 package org.tarnwell.lab.byzantine;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.Endorsement;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.SignedAccusation;
@@ -21,13 +24,17 @@ import org.tarnwell.settlement.Lottery;
 
 /**
  * A member that accuses without cause, withholds its report, or lies in it. A liar submits the
- * first majority of reports that it sees, so that the window opens without the others.
+ * first majority of reports that it sees, so that the window opens without the others. It shows
+ * each member an endorsement of the epoch's start, and then of that member's own selection.
  */
 final class ReportAttack implements Attack {
   private record EpochKey(int ledger, int epoch) {}
 
   private final AttackContext context;
   private final Map<EpochKey, SortedMap<Integer, SignedReport>> collectedReports = new HashMap<>();
+
+  /** With their recipients. Two liars would otherwise answer each other without end. */
+  private final Set<Map.Entry<Integer, Endorsement>> echoedEndorsements = new HashSet<>();
 
   ReportAttack(AttackContext context) {
     this.context = context;
@@ -62,6 +69,10 @@ final class ReportAttack implements Attack {
   public @Nullable PeerMessage filterInbound(int peer, PeerMessage message) {
     if (message instanceof PeerMessage.Reports reports) {
       reports.reports().forEach(this::collectReport);
+    } else if (message instanceof PeerMessage.Endorse endorse
+        && isLiar(endorse.ledger(), endorse.endorsement().epoch())
+        && echoedEndorsements.add(Map.entry(peer, endorse.endorsement()))) {
+      context.sendMessage(peer, signEndorsement(endorse.endorsement()));
     }
     return message;
   }
@@ -72,6 +83,13 @@ final class ReportAttack implements Attack {
         switch (message) {
           case PeerMessage.Reports reports ->
               reports.reports().stream().anyMatch(this::isSuppressed);
+          case PeerMessage.Endorse(int ledger, Endorsement endorsement, var _) ->
+              isLiar(ledger, endorsement.epoch())
+                  || context.findCorruptSeat(Behavior.WITHHOLD_REVEAL, ledger, endorsement.epoch())
+                      != null;
+          case PeerMessage.RelayLock relay -> isLiar(relay.ledger(), relay.lock().update().epoch());
+          case PeerMessage.Branch branch ->
+              branch.headers().stream().anyMatch(header -> isLiar(header.ledger(), header.epoch()));
           case PeerMessage.Accuse accuse ->
               accuse.accusations().stream()
                   .map(SignedAccusation::accusation)
@@ -120,6 +138,15 @@ final class ReportAttack implements Attack {
             List.of(new SignedAccusation(accusation, context.signRecord(accusation)))));
   }
 
+  private boolean isLiar(int ledger, int epoch) {
+    return context.findCorruptSeat(Behavior.FALSE_REPORT, ledger, epoch) != null;
+  }
+
+  private PeerMessage signEndorsement(Endorsement endorsement) {
+    return new PeerMessage.Endorse(
+        endorsement.ledger(), endorsement, context.signRecord(endorsement));
+  }
+
   /** A liar relays no honest report; a withholder hides only its own. */
   private boolean isSuppressed(SignedReport signed) {
     Report report = signed.report();
@@ -140,9 +167,14 @@ final class ReportAttack implements Attack {
         collectedReports.computeIfAbsent(
             new EpochKey(epoch.ledger(), epoch.epoch()), _ -> new TreeMap<>());
     if (reports.isEmpty()) {
-      SignedReport lie = createFalseReport(epoch, report);
-      reports.put(context.getOperatorId(), lie);
-      context.sendToMembers(epoch, new PeerMessage.Reports(epoch.ledger(), List.of(lie)));
+      reports.put(context.getOperatorId(), createFalseReport(epoch, report, 0));
+      for (int member : epoch.listMembers()) {
+        SignedReport lie = createFalseReport(epoch, report, member);
+        context.sendMessage(member, new PeerMessage.Reports(epoch.ledger(), List.of(lie)));
+      }
+      if (epoch.start() != null) {
+        context.sendToMembers(epoch, signEndorsement(Endorsement.createEndorsement(epoch, null)));
+      }
     }
     if (reports.putIfAbsent(report.member(), signed) == null
         && reports.size() == epoch.getThresholds().majority()) {
@@ -150,13 +182,17 @@ final class ReportAttack implements Attack {
     }
   }
 
-  private SignedReport createFalseReport(EpochRecord epoch, Report firstSeen) {
+  private SignedReport createFalseReport(EpochRecord epoch, Report firstSeen, int recipient) {
     FalseHead head = context.collusion.chooseFalseHead(epoch);
+    List<Hash> invented = List.of(Hashing.hashBytes(epoch.operatorKey().getArray()));
     List<Hash> hashes =
         switch (head) {
           case ECHOED -> firstSeen.hashes();
           case START -> List.of();
-          case INVENTED -> List.of(Hashing.hashBytes(epoch.operatorKey().getArray()));
+          case INVENTED -> invented;
+          case TRUNCATED ->
+              firstSeen.hashes().subList(0, Math.max(0, firstSeen.hashes().size() - 1));
+          case SPLIT -> recipient % 2 == 0 ? firstSeen.hashes() : invented;
         };
     boolean accusing = context.isEnabled(Behavior.FALSE_ACCUSATION);
     Report report =

@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.FreezeRule;
 import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Verdict;
@@ -632,17 +633,20 @@ public final class SigningRules {
     return isMember
         && !isReportOnChain
         && handshake.answerCount() >= thresholds.majority()
-        && (!state.hasLostState() || handshake.hasRecovered());
+        && (FreezeRule.IS_ENDORSED || !state.hasLostState() || handshake.hasRecovered());
   }
 
   private SignedReport signReport(EpochState.Freeze freeze) {
-    Header last = state.proof() == null ? null : state.proof().header();
+    // A disk that lost its state proves no omission, so its report lists nothing.
+    boolean isEmpty = FreezeRule.IS_ENDORSED && state.hasLostState();
+    QuorumProof proof = isEmpty ? null : state.proof();
+    Header last = proof == null ? null : proof.header();
     UpdateId parent = last != null ? last.computeId() : record.start();
     List<Hash> hashes = new ArrayList<>();
-    while (hashes.size() < Limits.MAX_UNCERTIFIED_UPDATES) {
+    while (!isEmpty && hashes.size() < Limits.MAX_UNCERTIFIED_UPDATES) {
       Header header = log.findHeader(getProofHeight() + hashes.size() + 1);
       if (header == null
-          || header.height() > supportedHeight
+          || header.height() > (FreezeRule.IS_ENDORSED ? getPrevotedHeight() : supportedHeight)
           || header.epoch() != record.epoch()
           || (parent != null && !header.parent().equals(parent.hash()))) {
         break;
@@ -656,7 +660,7 @@ public final class SigningRules {
             record.ledger(),
             record.epoch(),
             self,
-            state.proof(),
+            proof,
             hashes,
             last != null && last.handoverEpoch() != 0 ? last : null,
             freeze.verdict(),

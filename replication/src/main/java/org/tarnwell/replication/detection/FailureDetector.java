@@ -3,6 +3,7 @@ package org.tarnwell.replication.detection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.FreezeRule;
 import org.tarnwell.replication.context.Deadline;
 import org.tarnwell.replication.context.RunClock;
 import org.tarnwell.replication.context.Timeouts;
@@ -196,7 +197,12 @@ public final class FailureDetector {
 
   /** Returns whether the epoch should be frozen. */
   public boolean isStalled() {
-    return progress.isTiming(epoch) && progress.isStalled() && !areMembersStarting();
+    return progress.isTiming(epoch)
+        && (progress.isStalled()
+            || (FreezeRule.IS_ENDORSED
+                && progress.hasStoppedCommitting()
+                && !peers.isVoteThresholdHeard()))
+        && !areMembersStarting();
   }
 
   /** Returns whether a commit has been due for longer than on an idle ledger. */

@@ -292,6 +292,11 @@ public final class PeerTable {
     return countMembers(this::isRecent) >= record.getThresholds().majority();
   }
 
+  /** Returns whether enough members to commit have a recent heartbeat. */
+  boolean isVoteThresholdHeard() {
+    return countMembers(this::isRecent) >= record.getThresholds().voteThreshold();
+  }
+
   /** Returns whether a majority of the members has sent any message after timeMicros. */
   boolean isMajorityHeardAfter(long timeMicros) {
     return countMembers(peer -> peer.messageAtMicros > timeMicros)

@@ -45,6 +45,7 @@ public final class ProgressTimer {
   private long committedAtMicros;
   private long runningSinceMicros;
   private long chainHeightAtProgress;
+  private long blockAtMicros;
   private long leaderMicros;
   private long workWaitMicros;
 
@@ -91,6 +92,9 @@ public final class ProgressTimer {
     }
     if (!isRunning || isNewView || !next.isAtCertificate()) {
       idleLeader.restartTimeout(timeouts.getActivityMicros());
+    }
+    if (next.chainHeight() > observed.chainHeight()) {
+      blockAtMicros = now;
     }
     observed = next;
     observedAtMicros = now;
@@ -152,6 +156,18 @@ public final class ProgressTimer {
   boolean isStalled() {
     return getDelayMicros() >= observed.stallMicros()
         && observed.chainHeight() > chainHeightAtProgress;
+  }
+
+  /**
+   * Returns whether commits have stopped for the activity timeout while no block is overdue. A wait
+   * for the next block, as in {@link #isStalled}, would make the freeze miss that block.
+   */
+  boolean hasStoppedCommitting() {
+    return hasCommitted(observed.epoch())
+        && observed.chainHeight() > 0
+        && observedAtMicros - Math.max(committedAtMicros, runningSinceMicros)
+            >= timeouts.getActivityMicros()
+        && observedAtMicros - blockAtMicros <= timeouts.blockMicros() + timeouts.getTickMicros();
   }
 
   /** Returns whether an update of the epoch has committed lately. */

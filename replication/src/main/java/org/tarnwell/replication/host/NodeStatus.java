@@ -37,6 +37,14 @@ public record NodeStatus(
   }
 
   /**
+   * The nodes that keep a member from ending a freeze.
+   *
+   * @param members those whose report from an intact disk, or whose endorsement, is missing
+   * @param witnesses those that have not answered, if their answers can replace the missing reports
+   */
+  public record FreezeWait(List<Integer> members, List<Integer> witnesses) {}
+
+  /**
    * One replica.
    *
    * @param lagUpdates how far the head is behind the highest height that peers report
@@ -47,6 +55,7 @@ public record NodeStatus(
    * @param leader the operator id of the participant that orders updates, or -1 while there is none
    * @param missingLiquidity what the ledger lacks and this node, as its operator, cannot top up
    * @param divergedLedgers the peer ledgers whose channel has diverged; null if there are none
+   * @param freezeWait null unless this member waits for other nodes to end a freeze
    */
   public record ReplicaStatus(
       int ledger,
@@ -66,7 +75,8 @@ public record NodeStatus(
       int view,
       int votingMemberCount,
       long missingLiquidity,
-      @Nullable List<Integer> divergedLedgers) {
+      @Nullable List<Integer> divergedLedgers,
+      @Nullable FreezeWait freezeWait) {
     public ReplicaStatus withBackfillHeight(long height) {
       return new ReplicaStatus(
           ledger,
@@ -86,7 +96,8 @@ public record NodeStatus(
           view,
           votingMemberCount,
           missingLiquidity,
-          divergedLedgers);
+          divergedLedgers,
+          freezeWait);
     }
   }
 }

@@ -2,6 +2,7 @@ package org.tarnwell.replication.message;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.Endorsement;
 import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.SignedAccusation;
 import org.tarnwell.protocol.chain.SignedBlock;
@@ -14,6 +15,7 @@ import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.update.SignedAttestation;
@@ -235,6 +237,30 @@ public sealed interface PeerMessage {
 
   @Tag(18)
   record Reports(int ledger, List<SignedReport> reports) implements PeerMessage {}
+
+  /** The sender's signature on the base that it has selected and checked in a freeze. */
+  @Tag(90)
+  record Endorse(int ledger, Endorsement endorsement, Signature signature) implements PeerMessage {}
+
+  /** The highest lock that a frozen member has from a witness. */
+  @Tag(91)
+  record RelayLock(int ledger, LockId lock) implements PeerMessage {}
+
+  /** Asks for head and its ancestors from fromHeight, also if the recipient has dropped them. */
+  @Tag(92)
+  record FetchBranch(int ledger, UpdateId head, long fromHeight) implements PeerMessage {}
+
+  /** All headers of the requested range in ascending order, or none; and the first updates. */
+  @Tag(93)
+  record Branch(int ledger, List<Header> headers, List<Update> updates) implements PeerMessage {}
+
+  /** Asks a replica of ledger to prove the header at height, which a delivery relies on. */
+  @Tag(94)
+  record FetchHeaderProof(int ledger, int destination, long height) implements PeerMessage {}
+
+  /** Answers {@link FetchHeaderProof}. ledger is the destination. */
+  @Tag(95)
+  record SourceProof(int ledger, HeaderProof proof) implements PeerMessage {}
 
   /** Shows that the sender leads view, while it has nothing to propose. Members send it back. */
   @Tag(60)

@@ -27,6 +27,10 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
     if (!rules.mayAppend(proposal.attestation().update(), proposal.signer())) {
       return proposal.signer() == rules.getLeader() ? Permission.HOLD : Permission.DROP;
     }
+    // Another update would displace the selected one, and each switch reloads the state.
+    if (parts.branchFetcher.isFetchingSelection() && !isSelected(proposal.attestation().update())) {
+      return Permission.DROP;
+    }
     Header head = parts.log.findHeader(parts.log.getHeight());
     long parentMillis = head == null ? 0 : head.timeMillis();
     long nowMillis = parts.context.clock().getEpochMillis();
@@ -54,6 +58,11 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
             && (header.handoverEpoch() == 0 || mayHandOver(header))
         ? Permission.APPEND
         : Permission.HOLD;
+  }
+
+  @Override
+  public boolean isSelected(UpdateId update) {
+    return parts.branchFetcher.isSelected(update);
   }
 
   /**

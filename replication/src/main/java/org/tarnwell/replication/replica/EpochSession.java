@@ -103,7 +103,9 @@ final class EpochSession {
     witnessReader = new WitnessReader(context, record);
     witnessWriter = new WitnessWriter(context, rules);
     collector = new SignatureCollector(record.getThresholds(), context::verifyAttestation);
-    takeover = new TakeoverCoordinator(context, log, rules, peers, parts.writer);
+    takeover =
+        new TakeoverCoordinator(
+            context, log, rules, peers, parts.writer, witnessReader, parts.branchFetcher);
     fraud = new FraudReporter(context, log, rules, collector, parts.inboundTags, takeover);
     leadPolicy = new LeadPolicy(context, log, rules, peers, parts.meter);
     viewChanger = new ViewChanger(context, log, rules, peers, parts.synchronizer, parts.writer);
@@ -180,7 +182,8 @@ final class EpochSession {
                 sendSignatures(ready);
               });
     }
-    if (ready.needsChecks()) {
+    takeover.advanceFreeze();
+    if (ready.needsChecks() || takeover.needsChecks()) {
       log.getUncheckedSignatures().startChecks(parts.writer::onChecked);
     }
     relayPrevotes();

@@ -104,10 +104,19 @@ final class Heartbeats {
   void applyHandshake() {
     rules.applyHandshake(
         new Handshake(
-            peers.countAnswers(),
+            countAnswers(),
             context.chain().isRegisteredSinceStart(rules.getRecord()),
             session.recovery.hasRecovered()));
     updateProposalFloor();
+  }
+
+  /** The survivors of a declaration have no majority to hear, and sign only their reports. */
+  private int countAnswers() {
+    EpochRecord record = rules.getRecord();
+    return record.state() == EpochRecord.State.FROZEN
+            && !context.chain().listLostMembers(log.getLedgerId(), session.epoch).isEmpty()
+        ? record.members().size()
+        : peers.countAnswers();
   }
 
   /**

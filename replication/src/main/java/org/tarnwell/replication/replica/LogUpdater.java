@@ -58,10 +58,12 @@ final class LogUpdater implements LogWriter {
         session.onChainAdvanced(epoch);
       }
     }
+    EpochSession current = sessions.findCurrentSession();
+    log.getDroppedUpdates().discardThrough(log.getCertifiedHeight());
+    parts.branchFetcher.onChainAdvanced();
     parts.synchronizer.getIngest().drainCandidates();
     parts.synchronizer.fetchIfBehindChain();
     parts.download.onChainAdvanced();
-    EpochSession current = sessions.findCurrentSession();
     parts.certificateSubmitter.onChainAdvanced(
         current == null ? null : current.rules.getState().proof());
     parts.inbound.onChainAdvanced();
@@ -120,6 +122,16 @@ final class LogUpdater implements LogWriter {
     rules.recordTruncation();
     rollBack(height);
     return true;
+  }
+
+  @Override
+  public void dropUpdates(long height) {
+    EpochSession session = sessions.findSession(log.getId().epoch());
+    if (session != null) {
+      session.fraud.retainProposal(height + 1);
+      session.rules.recordTruncation();
+    }
+    rollBack(height);
   }
 
   private void rollBack(long height) {

@@ -3,6 +3,8 @@ package org.tarnwell.replication.replica;
 import java.util.function.Consumer;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.replication.message.LockId;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Passes each type of peer message to the part of a replica that handles it. */
@@ -122,11 +124,24 @@ record MessageRouter(ReplicaParts parts) {
           routeToEpochs(peer, session -> session.takeover.onAccusations(accuse.accusations()));
       case PeerMessage.Reports reports ->
           routeToEpochs(peer, session -> session.takeover.onReports(reports.reports()));
+      case PeerMessage.Endorse endorse ->
+          routeToEpoch(
+              peer,
+              endorse.endorsement().epoch(),
+              session -> session.takeover.onEndorsement(peer, endorse));
+      case PeerMessage.RelayLock(int _, LockId lock) ->
+          routeToEpoch(
+              peer, lock.update().epoch(), session -> session.takeover.onRelayedLock(lock));
+      case PeerMessage.Branch branch -> parts.branchFetcher.onBranch(peer, branch);
+      case PeerMessage.SourceProof(int _, HeaderProof proof) ->
+          parts.synchronizer.getIngest().onSourceProof(proof);
       case PeerMessage.Conflict(int _, Transaction.Equivocation evidence) ->
           routeToEpochs(
               peer, session -> session.fraud.inspectPair(evidence.first(), evidence.second()));
       case PeerMessage.FetchUpdates _,
           PeerMessage.FetchSnapshot _,
+          PeerMessage.FetchBranch _,
+          PeerMessage.FetchHeaderProof _,
           PeerMessage.FetchHistory _,
           PeerMessage.FetchCertificate _,
           PeerMessage.FetchBlocks _,

@@ -7,11 +7,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.Archive;
+import org.tarnwell.replication.log.BranchReader;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.witness.Witness;
 
 /**
@@ -58,6 +61,10 @@ public final class PeerRequests {
       case PeerMessage.FetchHistory fetch when fetch.throughHeight() == 0 ->
           respondAfterSync(peer, () -> replica == null ? null : replica.createHeartbeat(peer));
       case PeerMessage.FetchHistory fetch -> sendHistory(peer, fetch, replica);
+      case PeerMessage.FetchBranch fetch ->
+          respondAfterSync(
+              peer, () -> new BranchReader(context.store(), fetch.ledger()).readBranch(fetch));
+      case PeerMessage.FetchHeaderProof fetch -> sendResponse(peer, () -> findHeaderProof(fetch));
       case PeerMessage.FetchSnapshot fetch -> sendSnapshotChunk(peer, fetch, replica);
       case PeerMessage.FetchCertificate fetch ->
           sendResponse(
@@ -97,8 +104,12 @@ public final class PeerRequests {
     return switch (message) {
       case PeerMessage.FetchHistory fetch when fetch.throughHeight() == 0 ->
           !isParticipant(peer, message.ledger());
-      case PeerMessage.FetchUpdates _, PeerMessage.FetchHistory _, PeerMessage.FetchSnapshot _ ->
+      case PeerMessage.FetchUpdates _,
+          PeerMessage.FetchBranch _,
+          PeerMessage.FetchHistory _,
+          PeerMessage.FetchSnapshot _ ->
           isParticipant(peer, message.ledger());
+      case PeerMessage.FetchHeaderProof fetch -> isParticipant(peer, fetch.destination());
       case PeerMessage.ChannelPull pull -> isParticipant(peer, pull.destination());
       case PeerMessage.CompareChannel request -> isParticipant(peer, request.peerLedger());
       default -> true;
@@ -108,6 +119,13 @@ public final class PeerRequests {
   private boolean isParticipant(int peer, int ledger) {
     return context.chain().listOpenEpochs(ledger).stream()
         .anyMatch(epoch -> LedgerEpochs.isParticipant(epoch, peer));
+  }
+
+  private @Nullable PeerMessage findHeaderProof(PeerMessage.FetchHeaderProof fetch) {
+    HeaderProof proof =
+        new LedgerLog(context.store().getTolerantView(), fetch.ledger())
+            .findHeaderProof(fetch.height());
+    return proof == null ? null : new PeerMessage.SourceProof(fetch.destination(), proof);
   }
 
   public void sendBlocks(int peer, long fromHeight) {

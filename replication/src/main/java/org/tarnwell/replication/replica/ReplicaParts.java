@@ -18,6 +18,7 @@ import org.tarnwell.replication.failover.CapacityMeter;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.Snapshotter;
 import org.tarnwell.replication.sync.Backfill;
+import org.tarnwell.replication.sync.BranchFetcher;
 import org.tarnwell.replication.sync.SnapshotDownload;
 import org.tarnwell.replication.sync.Synchronizer;
 import org.tarnwell.replication.takeover.CertificateSubmitter;
@@ -44,6 +45,7 @@ final class ReplicaParts {
   final SnapshotDownload download;
   final Backfill backfill;
   final Synchronizer synchronizer;
+  final BranchFetcher branchFetcher;
   final CertificateSubmitter certificateSubmitter;
   final HandoverPolicy handoverPolicy;
   final ReplicaTimers timers;
@@ -78,6 +80,7 @@ final class ReplicaParts {
     backfill = new Backfill(context, log, writer);
     synchronizer =
         new Synchronizer(context, log, writer, download, inboundTags, new AppendPolicy(this));
+    branchFetcher = synchronizer.getBranchFetcher();
     certificateSubmitter = new CertificateSubmitter(context, log, sessions);
     handoverPolicy = new HandoverPolicy(context, log, clock);
     timeBounds = new TimeBounds(timeouts.convertToTicks(timeouts.getQueueingMicros()));

@@ -63,7 +63,8 @@ final class StatusReader {
         session.rules.getView().view(),
         votingCount,
         missingLiquidity,
-        divergedLedgers.isEmpty() ? null : divergedLedgers);
+        divergedLedgers.isEmpty() ? null : divergedLedgers,
+        session.takeover.findWait());
   }
 
   /** Returns whether a committed handover, which no block shows yet, has ended this node's part. */
@@ -120,6 +121,7 @@ final class StatusReader {
         0,
         0,
         0,
+        null,
         null);
   }
 

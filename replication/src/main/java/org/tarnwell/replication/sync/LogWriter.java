@@ -28,6 +28,9 @@ public interface LogWriter {
    */
   void abandonFork(long conflictHeight);
 
+  /** Drops the updates above height, which conflict with a freeze's selection or base. */
+  void dropUpdates(long height);
+
   /** Handles a snapshot from peer that has replaced the state. */
   void onSnapshotInstalled(int peer, SnapshotManifest manifest);
 }

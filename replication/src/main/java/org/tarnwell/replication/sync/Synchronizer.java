@@ -36,6 +36,7 @@ public final class Synchronizer {
   private final LogWriter writer;
   private final SnapshotDownload download;
   private final UpdateIngest ingest;
+  private final BranchFetcher branchFetcher;
   private final FetchPacer pacer;
 
   /** Unverified heights that peers claim. Each is dropped when used, and renewed by heartbeats. */
@@ -77,7 +78,12 @@ public final class Synchronizer {
     this.log = log;
     this.writer = writer;
     this.download = download;
+    branchFetcher = new BranchFetcher(context, log, writer, ingest);
     pacer = new FetchPacer(context::getTimeMicros, context.getTickMicros());
+  }
+
+  public BranchFetcher getBranchFetcher() {
+    return branchFetcher;
   }
 
   public UpdateIngest getIngest() {
@@ -162,6 +168,7 @@ public final class Synchronizer {
   }
 
   public void onTick() {
+    branchFetcher.onTick();
     logMissingBase();
     long headHeight = log.getHeight();
     claimedHeights.values().removeIf(height -> height <= headHeight);

@@ -20,6 +20,7 @@ import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateBody;
@@ -91,6 +92,9 @@ public final class UpdateIngest {
 
   private record Proposer(int epoch, int operator) {}
 
+  /** isProposerOnly is whether the only defect is a delivery's signature. */
+  private record Rejection(int epoch, boolean isProposerOnly) {}
+
   private final NodeContext context;
   private final LedgerHead log;
   private final InboundTags inboundTags;
@@ -102,6 +106,11 @@ public final class UpdateIngest {
 
   /** An invalid update costs a reload of the state, so each proposer gets one per epoch. */
   private final Set<Proposer> invalidProposers = new HashSet<>();
+
+  /** The updates that failed their checks in the open epochs, by hash. */
+  private final Map<Hash, Rejection> rejections = new HashMap<>();
+
+  private final DeliveryProofs deliveryProofs;
 
   private int lastProposer = -1;
 
@@ -131,6 +140,7 @@ public final class UpdateIngest {
     this.writer = writer;
     this.validator = validator;
     this.onAdvanced = onAdvanced;
+    deliveryProofs = new DeliveryProofs(context);
   }
 
   /**
@@ -207,9 +217,13 @@ public final class UpdateIngest {
     if (candidate.stage == Stage.COMMITTED) {
       return UpdateValidator.Permission.APPEND;
     }
-    if (log.getEpochs().findFinalUpdate(getEpoch(candidate)) != null
-        || invalidProposers.contains(
-            new Proposer(candidate.getId().epoch(), candidate.proposal.signer()))) {
+    // A proposer's other updates may be committed, so its ban does not cover a freeze's selection.
+    boolean isBanned =
+        validator.isSelected(candidate.getId())
+            ? isInvalid(candidate.getId().hash())
+            : invalidProposers.contains(
+                new Proposer(candidate.getId().epoch(), candidate.proposal.signer()));
+    if (log.getEpochs().findFinalUpdate(getEpoch(candidate)) != null || isBanned) {
       return UpdateValidator.Permission.DROP;
     }
     UpdateValidator.Permission permission =
@@ -277,8 +291,16 @@ public final class UpdateIngest {
         || getPermission(candidate) != UpdateValidator.Permission.APPEND) {
       return;
     }
+    boolean hasBadDelivery = rejections.containsKey(candidate.getId().hash());
+    if (hasBadDelivery
+        && !(candidate.update.header().parent().equals(log.getId().hash())
+            && deliveryProofs.proveDeliveries(candidate.update))) {
+      return;
+    }
     List<SignatureCheck> deliveryChecks =
-        inboundTags.listUntaggedChecks(candidate.update, candidate.tags);
+        hasBadDelivery
+            ? List.of()
+            : inboundTags.listUntaggedChecks(candidate.update, candidate.tags);
     if (deliveryChecks == null) {
       candidate.stage = Stage.BAD_SIGNATURE;
       return;
@@ -506,7 +528,40 @@ public final class UpdateIngest {
     invalidProposers.removeIf(
         proposer -> proposer.epoch() < log.getEpochs().getRecord().currentEpoch());
     invalidProposers.add(new Proposer(header.epoch(), proposal.signer()));
+    rejections
+        .values()
+        .removeIf(rejection -> rejection.epoch() < log.getEpochs().getRecord().currentEpoch());
+    rejections.put(header.computeId().hash(), new Rejection(header.epoch(), isProposerOnly));
     validator.onInvalidUpdate(update, proposal, isProposerOnly);
+  }
+
+  /** Returns whether the update with hash has a defect that no proof of a source excuses. */
+  boolean isInvalid(Hash hash) {
+    Rejection rejection = rejections.get(hash);
+    return rejection != null && !rejection.isProposerOnly();
+  }
+
+  /** Returns whether the update with hash has arrived, and extends the head. */
+  boolean isHeld(Hash hash) {
+    Candidate next = byParent.get(log.getId().hash());
+    return next != null && next.getId().hash().equals(hash);
+  }
+
+  /** Repeats the request for a source's proof, while the next update awaits one. */
+  void onTick() {
+    Candidate next = byParent.get(log.getId().hash());
+    if (next != null && validator.isSelected(next.getId())) {
+      drainCandidates();
+      if (rejections.containsKey(next.getId().hash())) {
+        deliveryProofs.requestNextProof();
+      }
+    }
+  }
+
+  public void onSourceProof(HeaderProof proof) {
+    if (deliveryProofs.offerProof(proof)) {
+      drainCandidates();
+    }
   }
 
   /** Returns whether the update after the head has arrived, and waits for checks or the thread. */

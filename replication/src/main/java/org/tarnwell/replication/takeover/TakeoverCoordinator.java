@@ -2,13 +2,13 @@ package org.tarnwell.replication.takeover;
 
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.EndorsedBase;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.FreezeRule;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.SignedAccusation;
@@ -24,14 +24,19 @@ import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.Deadline;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.PeerTable;
+import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.LockId;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.sync.BranchFetcher;
 import org.tarnwell.replication.sync.LogWriter;
+import org.tarnwell.replication.witness.WitnessReader;
 import org.tarnwell.settlement.ReportChecks;
 
 /**
  * A participant's dealings with the chain about one epoch (docs/protocol.md): it accuses, freezes,
- * gathers the reports and submits them, and asks for a new epoch. The chain does the rest.
+ * gathers the reports and the endorsed base and submits them, and asks for a new epoch. The chain
+ * does the rest.
  */
 public final class TakeoverCoordinator {
 
@@ -45,17 +50,29 @@ public final class TakeoverCoordinator {
   private final AccusationPool accusations;
 
   /** The reports that are durable at their signers, so this node's own only after its sync. */
-  private final Map<Integer, SignedReport> reports = new TreeMap<>();
+  private final ReportPool reports = new ReportPool();
+
+  private final BaseEndorser endorser;
 
   /** Expires when this node has been unable to do its part in the epoch for long. */
   private final Deadline renewal;
 
+  // These cover the submissions since the last block.
   private int submittedReportCount;
+  private boolean hasSubmittedBase;
 
   private long requestedAtHeight = -1;
+  private int waitTickCount;
+  private NodeStatus.@Nullable FreezeWait loggedWait;
 
   public TakeoverCoordinator(
-      NodeContext context, LedgerHead log, SigningRules rules, PeerTable peers, LogWriter writer) {
+      NodeContext context,
+      LedgerHead log,
+      SigningRules rules,
+      PeerTable peers,
+      LogWriter writer,
+      WitnessReader witnesses,
+      BranchFetcher fetcher) {
     this.context = context;
     this.log = log;
     this.rules = rules;
@@ -65,9 +82,10 @@ public final class TakeoverCoordinator {
     renewal = new Deadline(peers.getClock(), context.getTimeouts().getAbsenceMicros());
     thresholds = rules.getRecord().getThresholds();
     accusations = new AccusationPool(context, log.getEpochs(), rules.getRecord());
+    endorser = new BaseEndorser(context, log, rules, reports, witnesses, fetcher);
     SignedReport own = rules.getState().report();
     if (own != null) {
-      reports.put(context.self(), own);
+      reports.addReport(own);
     }
   }
 
@@ -98,11 +116,11 @@ public final class TakeoverCoordinator {
 
   /** Returns how many members accuse the operator or the epoch, or have reported. */
   public int countAccusers() {
-    return Math.max(accusations.countAccusers(), reports.size());
+    return Math.max(accusations.countAccusers(), reports.listReporters().size());
   }
 
   private void freezeIfAccused() {
-    Set<Integer> accusers = new HashSet<>(reports.keySet());
+    Set<Integer> accusers = new HashSet<>(reports.listReporters());
     accusations
         .listStallAccusations()
         .forEach(signed -> accusers.add(signed.accusation().accuser()));
@@ -153,8 +171,9 @@ public final class TakeoverCoordinator {
         aheadCount += status != null && status.head().height() > log.getHeight() ? 1 : 0;
       }
     }
-    return rules.getRecord().state() == EpochRecord.State.ACTIVE
-        && reports.size() < thresholds.majority()
+    return !FreezeRule.IS_ENDORSED
+        && rules.getRecord().state() == EpochRecord.State.ACTIVE
+        && reports.listReporters().size() < thresholds.majority()
         && silentCount > 0
         && aheadCount > 0
         && thresholds.memberCount() - silentCount - aheadCount < thresholds.agreementThreshold();
@@ -178,15 +197,15 @@ public final class TakeoverCoordinator {
 
   public void onReports(List<SignedReport> received) {
     for (SignedReport signed :
-        received.subList(0, Math.min(received.size(), thresholds.memberCount()))) {
+        received.subList(0, Math.min(received.size(), 2 * thresholds.memberCount()))) {
       Report report = signed.report();
       if (report.ledger() != log.getLedgerId()
           || report.epoch() != rules.getRecord().epoch()
-          || reports.containsKey(report.member())
+          || !reports.isNew(report)
           || !ReportChecks.isValid(signed, rules.getRecord(), context.settings().verifier())) {
         continue;
       }
-      if (report.member() == context.self()) {
+      if (report.member() == context.self() && rules.getState().report() == null) {
         rules.restoreReport(signed);
       }
       if (report.proof() != null) {
@@ -197,13 +216,55 @@ public final class TakeoverCoordinator {
   }
 
   private void addReport(SignedReport signed) {
-    reports.put(signed.report().member(), signed);
+    reports.addReport(signed);
     freezeIfAccused();
-    submitReports();
+  }
+
+  public void onEndorsement(int peer, PeerMessage.Endorse message) {
+    endorser.onEndorsement(peer, message);
+  }
+
+  public void onRelayedLock(LockId lock) {
+    endorser.onRelayedLock(lock);
+  }
+
+  /** Endorses and submits what the event has made due. */
+  public void advanceFreeze() {
+    if (!reports.listReporters().isEmpty()) {
+      endorser.advanceEndorsement();
+      submitFreeze();
+    }
+  }
+
+  /** Returns whether the endorsement awaits the log's unchecked signatures. */
+  public boolean needsChecks() {
+    return endorser.needsChecks();
+  }
+
+  public NodeStatus.@Nullable FreezeWait findWait() {
+    List<Integer> members = endorser.listAwaitedMembers();
+    return members.isEmpty()
+        ? null
+        : new NodeStatus.FreezeWait(members, endorser.listAwaitedWitnesses());
+  }
+
+  /** Names the nodes that a freeze has awaited for a block, whenever they change. */
+  private void logWait() {
+    NodeStatus.FreezeWait wait = findWait();
+    if (wait != null && !wait.equals(loggedWait) && ++waitTickCount > NodeContext.TICKS_PER_BLOCK) {
+      loggedWait = wait;
+      context
+          .host()
+          .logEvent(
+              "freeze_waiting",
+              log.getLedgerId(),
+              "epoch=%d members=%s witnesses=%s"
+                  .formatted(rules.getRecord().epoch(), wait.members(), wait.witnesses()));
+    }
   }
 
   public @Nullable SignedReport findReport(int member) {
-    return reports.get(member);
+    return reports.findReport(member);
   }
 
   /** Applies the chain's newest record of the epoch. */
@@ -217,7 +278,7 @@ public final class TakeoverCoordinator {
       freezeEpoch(Verdict.BLAMELESS, null);
     }
     submittedReportCount = 0;
-    submitReports();
+    hasSubmittedBase = false;
   }
 
   private List<Integer> listReporters(EpochRecord record) {
@@ -231,21 +292,23 @@ public final class TakeoverCoordinator {
     return log.getEpochs().findFinalUpdate(rules.getRecord()) != null;
   }
 
-  /** Submits the reports that the chain lacks. Its mempool merges them into one transaction. */
-  private void submitReports() {
+  /** Submits the reports and the base that the chain lacks. Its mempool merges the submissions. */
+  private void submitFreeze() {
     EpochRecord record = rules.getRecord();
     List<Integer> reporters = listReporters(record);
     List<SignedReport> missing =
-        reports.values().stream()
+        reports.listReports().stream()
             .filter(signed -> !reporters.contains(signed.report().member()))
             .toList();
-    if (missing.size() > submittedReportCount
+    EndorsedBase base = endorser.findEndorsedBase();
+    if ((missing.size() > submittedReportCount || (base != null && !hasSubmittedBase))
         && !isDecided()
         && (record.state() == EpochRecord.State.FROZEN
             || (record.state() == EpochRecord.State.ACTIVE
                 && missing.size() >= thresholds.majority()))) {
       submittedReportCount = missing.size();
-      context.host().submitTransaction(new Transaction.Freeze(missing));
+      hasSubmittedBase = base != null;
+      context.host().submitTransaction(new Transaction.Freeze(missing, base));
     }
   }
 
@@ -253,16 +316,18 @@ public final class TakeoverCoordinator {
   public void onTick(boolean isHeartbeat, boolean isBlocked) {
     boolean needsRenewal =
         rules.isFrozen()
-            ? reports.size() < thresholds.majority()
+            ? reports.listReporters().size() < thresholds.majority()
             : isBlocked && rules.getRecord().state() == EpochRecord.State.ACTIVE;
     if (!needsRenewal) {
       renewal.restartTimeout(context.getTimeouts().getAbsenceMicros());
     }
-    if (isHeartbeat && !reports.isEmpty() && !isDecided()) {
+    endorser.onTick(isHeartbeat);
+    logWait();
+    if (isHeartbeat && !reports.listReporters().isEmpty() && !isDecided()) {
       repeatStallAccusations();
       context.broadcastMessage(
           rules.listParticipants(),
-          new PeerMessage.Reports(log.getLedgerId(), List.copyOf(reports.values())));
+          new PeerMessage.Reports(log.getLedgerId(), reports.listAllReports()));
     }
     EpochRequest.Kind kind = findDueRequest();
     if (kind != null && requestedAtHeight < context.chain().getHeight()) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
@@ -21,6 +22,7 @@ import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.Endorsement;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.Transaction;
@@ -42,7 +44,8 @@ import org.tarnwell.replication.message.PeerMessage;
  * P1. An update counts as committed from the moment that a majority of co-signatures, or all
  * prevotes, exist anywhere, even if no node has collected them. Every committed update and every
  * takeover base must extend one history per ledger, and must be valid when executed on a reference
- * ledger.
+ * ledger. Every base that an honest member endorses must extend that history, whether or not the
+ * chain takes it.
  */
 public final class Durability implements SimulationObserver {
   private static final String NAME = "Durability";
@@ -53,6 +56,12 @@ public final class Durability implements SimulationObserver {
 
   /** Updates that lack only signatures of Byzantine members, who could add them at any time. */
   private final Set<UpdateId> certifiableUpdates = new LinkedHashSet<>();
+
+  /** The honest members' endorsements in the epochs that have not ended. */
+  private final Set<Endorsement> endorsements = new LinkedHashSet<>();
+
+  /** By ledger and epoch. Unlike the history, it omits the updates that only a base committed. */
+  private final Map<List<Integer>, UpdateId> certifiedHeads = new HashMap<>();
 
   private final Set<UpdateId> unseenBases = new HashSet<>();
   private final Map<Hash, Update> proposals = new HashMap<>();
@@ -96,6 +105,9 @@ public final class Durability implements SimulationObserver {
         updates.updates().forEach(this::recordProposal);
         recordCertificate(updates.certificate());
       }
+      case PeerMessage.Branch branch -> branch.updates().forEach(this::recordProposal);
+      case PeerMessage.Endorse endorse when !model.isByzantine(sender) ->
+          endorsements.add(endorse.endorsement());
       case PeerMessage.Invalid invalid -> recordProposal(invalid.update());
       case PeerMessage.Attest attest -> {
         Attestation attestation = attest.attestation().attestation();
@@ -136,6 +148,11 @@ public final class Durability implements SimulationObserver {
     if (block.height() == 1) {
       world.getGenesis().updates().forEach(updates -> updates.forEach(this::executeUpdate));
     }
+    endorsements.removeIf(endorsement -> model.isCaptured(endorsement.ledger()));
+    endorsements.forEach(this::checkEndorsement);
+    endorsements.removeIf(
+        endorsement ->
+            world.getChain().getEpoch(endorsement.ledger(), endorsement.epoch()).end() != null);
     block.outcomes().stream()
         .filter(outcome -> !model.isCaptured(outcome.base().ledger()))
         .forEach(outcome -> checkEnd(outcome.base(), "the takeover's base"));
@@ -158,6 +175,39 @@ public final class Durability implements SimulationObserver {
             NAME, "the chain cancelled the epoch of committed update=%s", head);
       }
     }
+  }
+
+  private void checkEndorsement(Endorsement endorsement) {
+    Stream.concat(
+            Stream.ofNullable(
+                certifiedHeads.get(List.of(endorsement.ledger(), endorsement.epoch()))),
+            certifiableUpdates.stream()
+                .filter(
+                    id -> id.ledger() == endorsement.ledger() && id.epoch() == endorsement.epoch()))
+        .filter(id -> omitsUpdate(endorsement.base(), id))
+        .findFirst()
+        .ifPresent(
+            id -> {
+              throw new InvariantViolation(
+                  NAME, "honest endorsement=%s omits committed update=%s", endorsement, id);
+            });
+  }
+
+  /** Returns false also if an ancestor of base has never been sent. */
+  private boolean omitsUpdate(UpdateId base, UpdateId update) {
+    List<UpdateId> history = histories.get(base.ledger());
+    Hash hash = base.hash();
+    for (long height = base.height(); height > update.height(); height--) {
+      if (height < history.size() && history.get((int) height).hash().equals(hash)) {
+        return !isCommitted(update);
+      }
+      Update proposal = proposals.get(hash);
+      if (proposal == null) {
+        return false;
+      }
+      hash = proposal.header().parent();
+    }
+    return !hash.equals(update.hash());
   }
 
   private void checkEnd(UpdateId base, String description) {
@@ -265,6 +315,7 @@ public final class Durability implements SimulationObserver {
           NAME, "update=%s was certified past the end of its epoch, state=%s", id, epoch.state());
     }
     markCommitted(id, "certified update");
+    certifiedHeads.put(List.of(id.ledger(), id.epoch()), id);
   }
 
   /** Appends id and its uncommitted ancestors to the ledger's history. */
