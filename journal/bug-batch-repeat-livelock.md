@@ -1,6 +1,6 @@
 # On a slow link, the repeat of a batch of thousands of rows times out
 
-**Status:** open.
+**Status:** fixed in format 4. Each lookup now has its own timeout, and their number shrinks from 2,048 to 64 while answers take over a second. "a repeat pays an appended row while a slow link answers its lookups steadily" in `batches.test.ts` passes at 4 answers a second on a mock clock. It was not run on a limited link. The text below describes the earlier state.
 
 **Found by** an independent tester of the clients.
 

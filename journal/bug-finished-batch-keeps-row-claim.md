@@ -1,6 +1,6 @@
 # A batch that was finished with an appended row counted as unfinished
 
-**Status:** open for a run that was interrupted between its two claims. The rest is fixed.
+**Status:** fixed in format 4. Batches are paid [in parts](typescript-batch-parts.md), and claim nothing. "batches with different ids do not wait for each other" in `batches.test.ts` passes. The text below describes the earlier state.
 
 **Found by** an independent tester of [the row log](bug-j1-concurrent-batch-row.md), which caused it.
 

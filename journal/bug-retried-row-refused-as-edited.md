@@ -1,6 +1,6 @@
 # A row that was refunded and then paid counted as edited while its recipient's ledger was down
 
-**Status:** open for one race with a concurrent run. The rest is fixed.
+**Status:** fixed in format 4. A run now reads the wallet's new entries after its last lookup. A refund precedes the retry of its row, so that read shows it whenever the lookups saw the retry. "a refund and a retry during the review are no edit while the recipient's ledger is silent" in `batches.test.ts` passes. The text below describes the earlier state.
 
 **Found by** an independent tester of the clients.
 

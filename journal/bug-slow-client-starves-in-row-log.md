@@ -1,6 +1,6 @@
 # A slow client's batch times out while faster clients of its wallet pay other batches
 
-**Status:** open. The hang is fixed.
+**Status:** fixed in format 4. Batches are paid [in parts](typescript-batch-parts.md), and share no log. "a batch is paid although other batches of the wallet finish before each of its calls" in `batches.test.ts` passes. The text below describes the earlier state.
 
 **Found by** an independent tester of [the row log](bug-j1-concurrent-batch-row.md), which caused it.
 

@@ -1,11 +1,13 @@
 import { parseAddress } from "./address.js";
 import type { CallDispatcher } from "./call-dispatcher.js";
-import { requireProof } from "./errors.js";
+import { hasProblemCode, requireProof } from "./errors.js";
 import { MemberTally } from "./member-poll.js";
 import type { Credential } from "./schema.generated.js";
 import { addAbortCallback } from "./timeouts.js";
 
 const MAX_IDS_PER_CALL = 1024;
+/** A dishonest member can answer too_large to any call. */
+const MIN_IDS_PER_CALL = 16;
 
 export interface AbsenceQuery {
   id: string;
@@ -17,9 +19,12 @@ export interface AbsenceQuery {
   onError(error: unknown): void;
 }
 
+type Tallies = Map<AbsenceQuery, { members: MemberTally; signal: AbortSignal }>;
+
 /** Asks the members whether one wallet's ids are unused. Concurrent queries share one call. */
 export class AbsenceProver {
-  #nextPoll?: { tallies: Map<AbsenceQuery, MemberTally>; controller: AbortController };
+  #nextPoll?: { tallies: Tallies; controller: AbortController };
+  #maxIdsPerCall = MAX_IDS_PER_CALL;
   #minUpdateHeight = 0n;
   /** By member, the update that it has last stated to be committed. */
   readonly #committedHeights = new Map<number, bigint>();
@@ -40,16 +45,16 @@ export class AbsenceProver {
 
   /** The query is repeated until `signal` aborts. */
   startQuery(query: AbsenceQuery, signal: AbortSignal): void {
-    if (!this.#nextPoll || this.#nextPoll.tallies.size === MAX_IDS_PER_CALL) {
+    if (!this.#nextPoll || this.#nextPoll.tallies.size >= this.#maxIdsPerCall) {
       const poll = { tallies: new Map(), controller: new AbortController() };
       this.#nextPoll = poll;
       queueMicrotask(() => {
         if (this.#nextPoll === poll) this.#nextPoll = undefined;
-        this.#runPoll(poll.tallies, poll.controller.signal);
+        this.#runPoll(poll.tallies, poll.controller);
       });
     }
     const { tallies, controller } = this.#nextPoll;
-    tallies.set(query, new MemberTally());
+    tallies.set(query, { members: new MemberTally(), signal });
     addAbortCallback(signal, () => {
       tallies.delete(query);
       if (tallies.size > 0) return;
@@ -58,7 +63,7 @@ export class AbsenceProver {
     });
   }
 
-  #runPoll(tallies: Map<AbsenceQuery, MemberTally>, signal: AbortSignal): void {
+  #runPoll(tallies: Tallies, controller: AbortController): void {
     const { address, getCredential } = this;
     const { ledger, key: wallet } = parseAddress(address);
     const minHeight = this.#minUpdateHeight;
@@ -85,17 +90,24 @@ export class AbsenceProver {
               `statement of member=${member} is not an absence for wallet=${address}`,
             );
             const absentIds = new Set(statement.ids);
-            for (const [query, tally] of tallies) {
+            for (const [query, { members }] of tallies) {
               if (!absentIds.has(query.id)) query.onOmitted();
               else if (
                 statement.chainHeight >= query.minChainHeight &&
-                tally.addMember(member, epoch)
+                members.addMember(member, epoch)
               )
                 query.onAbsent();
             }
           },
+          onFailure: (error) => {
+            if (!hasProblemCode(error, "too_large") || tallies.size <= MIN_IDS_PER_CALL) return;
+            this.#maxIdsPerCall = Math.min(this.#maxIdsPerCall, Math.ceil(tallies.size / 2));
+            for (const [query, { signal }] of tallies) this.startQuery(query, signal);
+            tallies.clear();
+            controller.abort(error);
+          },
         },
-        signal,
+        controller.signal,
       )
       .catch((error) => {
         for (const query of tallies.keys()) query.onError(error);

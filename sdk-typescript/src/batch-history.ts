@@ -1,5 +1,6 @@
 // Collects what a wallet's history shows about a batch beyond the ids of its rows: the recipients
 // that an edit may have removed, and payments under other ids (docs/client.md, "Batches").
+import type { RowFields } from "./batch-plan.js";
 import { canBeRowId, isNamedId } from "./ids.js";
 import { isAttemptId } from "./payment-request.js";
 import { isRefundMemo } from "./refunds.js";
@@ -8,12 +9,8 @@ import type { WalletEntry } from "./verification.js";
 /** Five days, which is below the period of a weekly payroll. */
 const LOOKBACK_MILLIS = 5n * 86_400_000n;
 const MAX_EARLY_ATTEMPTS = 8;
-
-export interface RowFields {
-  recipient: string;
-  amount: bigint;
-  memo: string;
-}
+/** Of a recipient without rows. Release 0.2 may have used a later slot and not slot 0. */
+const MAX_FIRST_SLOTS = 16;
 
 /** A debit under another id that equals a row, or differs from it in one field. */
 export interface SimilarPayment {
@@ -51,7 +48,7 @@ function isEarlyAttemptId(id: string): boolean {
 
 export class BatchHistory {
   /** Per recipient, the number of debits whose ids may be the batch's. */
-  readonly debitCounts = new Map<string, number>();
+  readonly #debitCounts = new Map<string, number>();
   /** The chain height of each of those debits, by id. */
   readonly debitHeights = new Map<string, bigint>();
   readonly refundedIds = new Set<string>();
@@ -66,7 +63,7 @@ export class BatchHistory {
     for (const key of rows.flatMap(listKeys)) this.#debitsByKey.set(key, []);
   }
 
-  /** Takes the ledger time of this run, or of a claim or slot of the batch. The earliest counts. */
+  /** Takes the ledger time of this run, or of a part, claim or slot of the batch. The earliest counts. */
   recordBatchTime(timeMillis = 0n): void {
     if (this.#startTimeMillis === undefined || timeMillis < this.#startTimeMillis)
       this.#startTimeMillis = timeMillis;
@@ -78,16 +75,26 @@ export class BatchHistory {
     if (entry.type !== "debit") return;
     const fields = getFields(entry);
     if (canBeRowId(this.batchUuid, entry.id)) {
-      this.debitCounts.set(fields.recipient, (this.debitCounts.get(fields.recipient) ?? 0) + 1);
+      this.#debitCounts.set(fields.recipient, (this.#debitCounts.get(fields.recipient) ?? 0) + 1);
       this.debitHeights.set(entry.id, entry.chainHeight);
     }
     for (const key of listKeys(fields)) this.#debitsByKey.get(key)?.push(entry);
   }
 
+  /** Returns, for each recipient of a debit that may be the batch's, how many first slots to read. */
+  countFirstSlots(rowCounts: Map<string, number>): Map<string, number> {
+    return new Map(
+      Array.from(this.#debitCounts, ([recipient, debitCount]) => [
+        recipient,
+        rowCounts.get(recipient) ?? Math.min(debitCount + 1, MAX_FIRST_SLOTS),
+      ]),
+    );
+  }
+
   /** Keeps for each key only the newest debit that was not refunded and is not the batch's own. */
-  excludeOwnDebits(ownIds: Set<string>): void {
+  excludeOwnDebits(isOwn: (id: string) => boolean): void {
     for (const [key, debits] of this.#debitsByKey) {
-      const others = debits.filter(({ id }) => !ownIds.has(id) && !this.refundedIds.has(id));
+      const others = debits.filter(({ id }) => !isOwn(id) && !this.refundedIds.has(id));
       this.#debitsByKey.set(key, others.slice(-1));
     }
   }

@@ -1,4 +1,4 @@
-import { FormatError, ProblemError } from "./errors.js";
+import { FormatError, hasProblemCode, ProblemError } from "./errors.js";
 import type { HttpTransport } from "./http.js";
 import { formatJson, parseJson } from "./json.js";
 import type { Answer, LedgerCall } from "./schema.generated.js";
@@ -26,6 +26,8 @@ interface QueuedCall {
 export class BatchSender {
   readonly #queue = new Set<QueuedCall>();
   #isFlushScheduled = false;
+  /** A proxy may have a lower limit than its node. */
+  #maxBatchCharacters = MAX_BATCH_CHARACTERS;
   #exchangeCount = 0;
   #submissionCount = 0;
   /** Limits #submissionCount. It shrinks on overloaded, so that retries do not add to the load. */
@@ -73,7 +75,7 @@ export class BatchSender {
       if (call.isSubmission && this.#submissionCount >= this.#submissionWindow) continue;
       characterCount += call.json.length;
       if (calls.length === MAX_BATCH_CALLS) break;
-      if (calls.length > 0 && characterCount > MAX_BATCH_CHARACTERS) break;
+      if (calls.length > 0 && characterCount > this.#maxBatchCharacters) break;
       this.#queue.delete(call);
       this.#submissionCount += Number(call.isSubmission);
       calls.push(call);
@@ -111,8 +113,8 @@ export class BatchSender {
     };
     let failure: Error | undefined;
     this.#exchangeCount++;
+    const body = `{"calls":[${calls.map(({ json }) => json).join()}]}`;
     try {
-      const body = `{"calls":[${calls.map(({ json }) => json).join()}]}`;
       await this.transport.fetchLines(
         `${this.apiUrl}/v1/batch`,
         body,
@@ -123,6 +125,16 @@ export class BatchSender {
       failure = error instanceof Error ? error : new Error(String(error));
     }
     this.#exchangeCount--;
+    if (hasProblemCode(failure, "too_large") && calls.length > 1) {
+      this.#maxBatchCharacters = Math.min(this.#maxBatchCharacters, body.length / 2);
+      for (const call of calls) {
+        this.#submissionCount -= Number(call.isSubmission);
+        call.onCancelled = undefined;
+        if (call.onSettled) this.#queue.add(call);
+      }
+      unansweredCalls.clear();
+      this.#scheduleFlush();
+    }
     for (const call of unansweredCalls.values()) {
       failure ??= new Error(`response of url=${this.apiUrl} ended before every call was answered`);
       settleCall(call, failure);

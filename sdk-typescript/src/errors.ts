@@ -97,25 +97,15 @@ export class ConflictError extends Error {
   override name = "ConflictError";
 }
 
-/** A run of the batch with other rows has signatures that may still apply. */
+/** A client of release 0.3.0 has left the batch unfinished with other rows, which may still apply. */
 export class BatchInUseError extends ConflictError {
   override name = "BatchInUseError";
+  /** Batches with different ids never wait for each other. */
+  readonly hasOtherId = false;
 
-  /**
-   * `remainingBlocks` is absent if that run started after this one. With `hasOtherId`, it has
-   * another batch id, and the recipient and amount of a row.
-   */
-  constructor(
-    readonly remainingBlocks?: bigint,
-    readonly hasOtherId = false,
-  ) {
-    const [subject, remedy] = hasOtherId
-      ? ["a batch with another id shares rows with this one", "finish that batch"]
-      : ["another run of this batch has other rows", "repeat it with those rows"];
+  constructor(readonly remainingBlocks: bigint) {
     super(
-      remainingBlocks === undefined
-        ? `${subject}, and has started to pay them, so this run sends no more`
-        : `${subject}, which may still be paid: ${remedy}, or wait ${remainingBlocks} blocks`,
+      `an earlier release left this batch unfinished with other rows, which may still be paid: repeat it with those rows, or wait ${remainingBlocks} blocks`,
     );
   }
 }

@@ -82,7 +82,8 @@ export class HttpTransport {
     } catch (error) {
       if (!(error instanceof FormatError)) throw error;
       // A reverse proxy answers for a server that is down, with a body in any format.
-      throw new ProblemError("unavailable", `url=${url} answered status=${response.status}`);
+      const code = response.status === 413 ? "too_large" : "unavailable";
+      throw new ProblemError(code, `url=${url} answered status=${response.status}`);
     }
   }
 

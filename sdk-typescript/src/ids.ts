@@ -5,7 +5,7 @@ import { v4, v7 } from "uuid";
 import { FormatError } from "./errors.js";
 
 const UUID_PATTERN = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
-export const BATCH_NAMESPACE = "00000000-0000-8000-8000-000000000000";
+const BATCH_NAMESPACE = "00000000-0000-8000-8000-000000000000";
 const RECOVERY_NAMESPACE = "ffffffff-ffff-8000-8000-000000000000";
 /** Runtimes agree on how these characters affect the lowercase form of a capital sigma. */
 const UNPORTABLE_SIGMA_CONTEXT =
@@ -96,7 +96,11 @@ export function isNamedId(id: string): boolean {
   return id[14] === "8" && canBeRowId(BATCH_NAMESPACE, id);
 }
 
-/** Returns the id of a slot of the recipient's SlotTree. */
+export function computePartId(batchUuid: string, partIndex: number): string {
+  return deriveId(batchUuid, `part:${partIndex}`);
+}
+
+/** Returns the id of one of the recipient's slots in a batch. */
 export function computeRowId(batchUuid: string, recipient: string, slotIndex: bigint): string {
   return deriveId(batchUuid, `row:${recipient.toLowerCase()}:${slotIndex}`);
 }

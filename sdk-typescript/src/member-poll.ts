@@ -14,6 +14,7 @@ export type PollSpecification = {
   | {
       /** Receives each statement that a member of the current epoch has signed. */
       onStatement(statement: Statement, member: number, epoch: EpochRecord): void;
+      onFailure?(error: unknown): void;
     }
   | {
       /** For a call without a signed answer. It is escalated, so that a member does not redirect it. */
@@ -70,6 +71,7 @@ export async function pollMembers(
       specification.onStatement(result.statement, seat.operator, epoch);
     } catch (error) {
       lastFailure = error;
+      specification.onFailure?.(error);
       if (hasProblemCode(error, "expiry_too_far")) router.onCredentialRefused();
       if (
         hasProblemCode(error, "unauthorized") &&

@@ -30,7 +30,7 @@ import {
 export type RequestResult = {
   id: string;
   /**
-   * The call sent nothing, because the id already had this outcome. Except for a refund, concurrent
+   * The call sent nothing, because the id already had this outcome. Except for a refund or a batch, concurrent
    * calls send one payment together and may all lack it.
    */
   isRepeat?: true;
@@ -111,6 +111,16 @@ export class OutcomeReader {
     const verifyAnswer = (outcome: Answer_Outcome) =>
       this.client.verifier.verifyOutcome(this.address, id, outcome);
     return this.#findAnswer(id, bound, verifyAnswer, signal);
+  }
+
+  /** Returns an outcome that is known to exist, so that not_found only means that a node is behind. */
+  fetchOutcome(id: string, signal: AbortSignal): Promise<Answer_Outcome> {
+    const call: Call = { kind: "get_outcome", wallet: this.#walletKey, id };
+    const { getCredential } = this;
+    return this.client.dispatcher.sendUntilVerified(
+      { ...this.specifyOutcomeCall(call, id), getCredential, finalCodes: ["unauthorized"] },
+      signal,
+    );
   }
 
   /** Follows a saved outcome to its final status, whatever its content. */

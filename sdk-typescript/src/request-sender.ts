@@ -7,7 +7,13 @@ import type { NetworkClient } from "./network-client.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
 import { computePaidRequestId } from "./payment-request.js";
 import { RequestSigner } from "./request-signer.js";
-import type { Action, Answer_Outcome, Request, SignedRequest } from "./schema.generated.js";
+import type {
+  Action,
+  Answer_Outcome,
+  ProblemCode,
+  Request,
+  SignedRequest,
+} from "./schema.generated.js";
 import { runWithTimeout } from "./timeouts.js";
 import { checkContent } from "./verification.js";
 
@@ -22,16 +28,12 @@ export interface Submission {
   isNewId: boolean;
   /** Called only if the id is unused, before the request leaves. If it throws, nothing is sent. */
   onSigned?(signed: SignedRequest): unknown;
-  /** Called before each signature of `action`, once the id is proven unused. If it throws, nothing is signed. */
+  /** Called before the signature, once the id is proven unused. If it throws, nothing is signed. */
   onUnused?(): Promise<void>;
   /** Whether the caller decides only after signing to send the request. onSigned implies it. */
   mayStayUnsent?: boolean;
-  /** Ends the call with the status unknown when the leader answers rationed. */
-  endsOnRationed?: boolean;
-  /** Signs an expired request again instead of cancelling its id. */
-  renewsOnExpiry?: boolean;
-  /** Lowers the expiry of each signature. If it throws, nothing is signed. */
-  limitExpiry?(expiry: bigint): Promise<bigint>;
+  /** Ends the call with the status unknown when a node answers with one of these. */
+  endingCodes?: ProblemCode[];
 }
 
 export class RequestSender {
@@ -58,32 +60,29 @@ export class RequestSender {
    * saved after this check is still remembered when the new one expires, so only one can apply.
    */
   async signIfUnused(
-    { id, action, isNewId, mayStayUnsent, onSigned, onUnused, limitExpiry }: Submission,
+    { id, action, isNewId, mayStayUnsent, onSigned, onUnused }: Submission,
     signal: AbortSignal,
   ): Promise<SignedRequest | Answer_Outcome> {
     const { lagDetector } = this.client;
     const estimateExpiry = () => this.#estimateExpiry(signal);
     // Invalid fields must fail before any wait.
     const fields = normalizeRecord("Request", { wallet: this.#address, id, expiry: 0n, action });
-    let usualExpiry = await lagDetector.limitExpiry(this.#ledger, await estimateExpiry(), signal);
+    let expiry = await lagDetector.limitExpiry(this.#ledger, await estimateExpiry(), signal);
     const ledgerHeight = lagDetector.getLedgerHeight(this.#ledger);
     const isOfflineSignature = mayStayUnsent && ledgerHeight === 0n;
-    if (ledgerHeight < usualExpiry - MAX_EXPIRY_BLOCKS && !isOfflineSignature) {
+    if (ledgerHeight < expiry - MAX_EXPIRY_BLOCKS && !isOfflineSignature) {
       const waitForLedger = (signal: AbortSignal) =>
         lagDetector.waitForAdmittedExpiry(this.#ledger, estimateExpiry, signal);
       // If the lookup ends first, the id has an outcome, or the members have reached that height.
-      usualExpiry = isNewId
+      expiry = isNewId
         ? await waitForLedger(signal)
         : await runWithTimeout(Number.POSITIVE_INFINITY, signal, (signal) =>
             Promise.race([
-              this.outcomes
-                .findOutcome(id, usualExpiry - MAX_EXPIRY_BLOCKS, signal)
-                .then(() => usualExpiry),
+              this.outcomes.findOutcome(id, expiry - MAX_EXPIRY_BLOCKS, signal).then(() => expiry),
               waitForLedger(signal),
             ]),
           );
     }
-    const expiry = limitExpiry ? await limitExpiry(usualExpiry) : usualExpiry;
     const request = { ...fields, expiry };
     const outcome = isNewId
       ? undefined
@@ -117,7 +116,22 @@ export class RequestSender {
     }
     if ("proof" in signedOrSaved) return this.resumeRequest({ id, action }, signedOrSaved, signal);
     await submission.onSigned?.(signedOrSaved);
-    return this.#sendUntilFinal(signedOrSaved, signal, submission);
+    return this.#sendUntilFinal(signedOrSaved, signal, submission.endingCodes);
+  }
+
+  /** Signs the action until the id has an outcome, and returns that, whatever its content. */
+  async commitAction(
+    id: string,
+    action: Action,
+    endingCodes: ProblemCode[],
+    signal: AbortSignal,
+  ): Promise<Answer_Outcome> {
+    while (true) {
+      const next = await this.signIfUnused({ id, action, isNewId: false }, signal);
+      const outcome =
+        "proof" in next ? next : await this.#submitUntilExpired(next, signal, endingCodes);
+      if (outcome) return outcome;
+    }
   }
 
   /** Follows a saved outcome to its final status. Throws ConflictError if its content differs. */
@@ -147,33 +161,15 @@ export class RequestSender {
   async #sendUntilFinal(
     signed: SignedRequest,
     signal: AbortSignal,
-    {
-      endsOnRationed = false,
-      renewsOnExpiry = false,
-      limitExpiry,
-      onUnused,
-    }: Partial<Submission> = {},
+    endingCodes: ProblemCode[] = [],
   ): Promise<RequestResult> {
     const { id, action } = signed.request;
     try {
-      let outcome = await this.#submitUntilExpired(signed, signal, endsOnRationed);
+      let outcome = await this.#submitUntilExpired(signed, signal, endingCodes);
       if (!outcome && (!this.#canCancel || action.kind === "open"))
         return { id, status: "expired" };
       // A saved cancellation makes expired final, also for a repeat from another machine.
-      const nextAction: Action = renewsOnExpiry ? action : { kind: "cancel" };
-      while (!outcome) {
-        const next = await this.signIfUnused(
-          {
-            id,
-            action: nextAction,
-            isNewId: false,
-            limitExpiry,
-            ...(renewsOnExpiry && { onUnused }),
-          },
-          signal,
-        );
-        outcome = "proof" in next ? next : await this.#submitUntilExpired(next, signal, false);
-      }
+      outcome ??= await this.commitAction(id, { kind: "cancel" }, [], signal);
       checkContent(signed.request, outcome);
       return await this.outcomes.completeOutcome(id, outcome, signal);
     } catch (cause) {
@@ -189,7 +185,7 @@ export class RequestSender {
   async #submitUntilExpired(
     signed: SignedRequest,
     parent: AbortSignal,
-    endsOnRationed: boolean,
+    endingCodes: ProblemCode[],
   ): Promise<Answer_Outcome | undefined> {
     const { id, expiry, action } = signed.request;
     const { chain, dispatcher, lagDetector } = this.client;
@@ -206,7 +202,7 @@ export class RequestSender {
           isCheckStarted = true;
         };
         const onFailure = (error: unknown) => {
-          if (endsOnRationed && hasProblemCode(error, "rationed")) reject(error);
+          if (hasProblemCode(error, ...endingCodes)) reject(error);
           if (hasProblemCode(error, "expired") || chain.clock.getHeight(this.#ledger) > expiry)
             startExpiryCheck();
         };

@@ -4,7 +4,7 @@ import type { Request, SignedRequest } from "./schema.generated.js";
 import { derivePublicKey, isValidSignature, signHash } from "./signatures.js";
 
 /** Each doubling adds 32 bytes to every request of the batch. */
-export const MAX_SIGNED_BATCH = 256;
+const MAX_SIGNED_BATCH = 256;
 
 interface QueuedRequest {
   request: Request;

@@ -3,7 +3,6 @@ import { formatAddress, parseAddress } from "./address.js";
 import { ConflictError, requireProof } from "./errors.js";
 import { hashRecord, hashResult, isValidPath, ZERO_HASH } from "./hashing.js";
 import type {
-  Action,
   Answer_Outcome,
   Answer_WalletPage,
   Call_Read,
@@ -85,15 +84,13 @@ export function checkEntryLink(previous: WalletEntry, entry: WalletEntry): void 
   );
 }
 
-function formatContent(action: Action): string {
-  return JSON.stringify(
-    Object.entries(action)
-      .filter(([field, value]) => field !== "maxFee" && value !== undefined)
-      .map(
-        ([field, value]) => `${field},${field === "terms" ? [value.expires, value.nonce] : value}`,
-      )
-      .sort(),
-  );
+/** Records differ in the order of their properties. */
+function formatContent(value: unknown): string {
+  if (typeof value !== "object" || value === null) return JSON.stringify(`${value}`);
+  const fields = Object.entries(value)
+    .filter(([field, content]) => field !== "maxFee" && content !== undefined)
+    .map(([field, content]) => `${field}:${formatContent(content)}`);
+  return `{${fields.sort()}}`;
 }
 
 type RequestContent = Omit<Request, "expiry">;
@@ -129,7 +126,7 @@ function isEntryOfRequest(entry: Posting, { wallet, action }: RequestContent): b
 /** Throws ConflictError unless a verified outcome has the content of `request`. */
 export function checkContent(request: RequestContent, { proof: { result } }: Answer_Outcome): void {
   const isSame =
-    result.kind === "rejection"
+    "request" in result
       ? result.request.action.kind === "cancel" ||
         formatContent(result.request.action) === formatContent(request.action)
       : isPosting(result) && isEntryOfRequest(result, request);
@@ -233,7 +230,7 @@ export class ProofVerifier {
     const { ledger, key } = parseAddress(wallet);
     const { result } = proof;
     requireProof(
-      result.kind === "rejection"
+      "request" in result
         ? result.request.wallet === wallet && result.request.id === id
         : isPosting(result) &&
             OUTCOME_TYPES.includes(result.type) &&

@@ -568,9 +568,9 @@ export class Wallet extends WalletReader {
           WORK_BIT_COUNTS[index] ?? 0,
           signal,
         );
-        const endsOnRationed = index < WORK_BIT_COUNTS.length - 1;
+        const endingCodes = index < WORK_BIT_COUNTS.length - 1 ? ["rationed" as const] : [];
         const result = await this.#sender.submitOnce(
-          { id, action, isNewId: true, endsOnRationed },
+          { id, action, isNewId: true, endingCodes },
           signal,
         );
         if (result.status !== "unknown" || !hasProblemCode(result.cause, "rationed")) return result;

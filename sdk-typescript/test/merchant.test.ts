@@ -89,6 +89,33 @@ test("an interrupted, reordered and repeated batch pays each row once", async ()
   assert.equal(await payer.getBalance(), 1_000_000n - 7500n - 3000n * (await payer.getFee()));
 });
 
+test("a batch and its repeat are split for a proxy that accepts 8 KiB", async () => {
+  const { key } = await cluster.createWallet(client, 0, 10_000n);
+  const { wallet: payee } = await cluster.createWallet(client, 1);
+  const rows = Array.from({ length: 600 }, (_, index) => ({
+    to: payee.address,
+    amount: 1n,
+    memo: `${index}`,
+  }));
+  for (const rowCount of [599, 600]) {
+    let refusalCount = 0;
+    const proxiedClient = cluster.createClient({
+      async fetch(url, init) {
+        if (`${init?.body}`.length <= 8192) return fetch(url, init);
+        refusalCount++;
+        return new Response("<h1>Request Entity Too Large</h1>", { status: 413 });
+      },
+    });
+    const results = await new Wallet(proxiedClient, key).sendBatch({
+      id: "proxied",
+      rows: rows.slice(0, rowCount),
+    });
+    assert.equal(results.filter(({ status }) => status === "completed").length, rowCount);
+    assert.ok(refusalCount > 0);
+  }
+  assert.equal(await payee.getBalance(), 600n);
+});
+
 test("the ledger shows a paid row's edited address, an equal payment and an unopened recipient", async () => {
   const { wallet: payer } = await cluster.createWallet(client, 0, 100n);
   const row = { to: treasury.address, amount: 5n, memo: "salary" };

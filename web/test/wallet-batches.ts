@@ -96,6 +96,61 @@ test("a failed row is named with its reason, and can be retried and corrected", 
   await page.context().close();
 });
 
+test("an unpaid row stays after a reload and another batch, until it is dismissed", async () => {
+  const [{ page }, payee] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
+  const lateKey = createKey(2);
+  const panel = page.locator("#batch");
+  await reviewFile(panel, `${HEADER}${payee.address},10,\n${getKeyAddress(lateKey)},20,\n`);
+  await confirmPayment(panel);
+  await waitForText(panel, "1 not paid, 1 paid during this run");
+  const latePayee = await createSdkWallet(lateKey);
+  await page.reload();
+  await unlockWallet(page);
+  await waitForText(panel, "1 not paid, 1 paid");
+  assert.match(await panel.locator("li").first().innerText(), /^Line 3: 20 .*No wallet has this/s);
+  await reviewFile(panel, `${HEADER}${payee.address},5,\n`, "Bonus");
+  await confirmPayment(panel);
+  await waitForText(panel, "1 paid during this run");
+  await clickButton(panel.locator(".batch-run", { hasText: "1 not paid" }), "Dismiss");
+  await page.reload();
+  await unlockWallet(page);
+  await panel.waitFor();
+  assert.equal(await panel.locator(".batch-run").count(), 0);
+  assert.deepEqual([await payee.getBalance(), await latePayee.getBalance()], [15n, 0n]);
+  await page.context().close();
+});
+
+test("the review names a repeated line and an ignored column", async () => {
+  const { page, wallet } = await openFundedWallet(900n);
+  const panel = page.locator("#batch");
+  const line = `${wallet.address},10,salary\n`;
+  await reviewFile(panel, `address,amount,Description\n${line}${wallet.address},7,\n${line}`);
+  await waitForText(panel, "the same address, amount and memo as 1 of these lines");
+  assert.match(await panel.locator("li").first().innerText(), /^Line 4: .*It repeats line 2/s);
+  await waitForText(panel, "These columns are ignored: Description.");
+  await page.context().close();
+});
+
+test("a batch that is confirmed offline can be stopped at once, and is not continued", async () => {
+  const [{ page }, payee] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
+  const panel = page.locator("#batch");
+  await reviewFile(panel, `${HEADER}${payee.address},700,\n`);
+  await waitForText(panel, "1 to pay");
+  await blockCalls(page, '"kind"');
+  await confirmPayment(panel);
+  await clickButton(panel, "Stop");
+  await waitForText(
+    panel,
+    "The batch has stopped. Lines that were already sent may still be paid.",
+  );
+  await reloadUnblocked(page);
+  await unlockWallet(page);
+  await clickButton(panel, "Review and retry");
+  await waitForText(panel, "1 to pay");
+  assert.equal(await payee.getBalance(), 0n);
+  await page.context().close();
+});
+
 test("the review accepts files as people save them, and knows the SDK's and an earlier page's batches", async () => {
   const { page, wallet } = await openFundedWallet(900n);
   const to = wallet.address;
@@ -146,15 +201,11 @@ test("the review accepts files as people save them, and knows the SDK's and an e
   await page.context().close();
 });
 
-test("the page continues an interrupted batch whose name is a UUID", async () => {
+test("the page continues a batch whose name is a UUID", async () => {
   const [{ page, wallet }, payee] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
   const id = createRequestId();
   const rows = [10n, 20n].map((amount) => ({ to: payee.address, amount }));
-  const controller = new AbortController();
-  await wallet.sendBatch(
-    { id, rows },
-    { signal: controller.signal, onResult: () => controller.abort() },
-  );
+  await wallet.sendBatch({ id, rows: rows.slice(0, 1) });
   const panel = page.locator("#batch");
   await reviewFile(panel, `${HEADER}${payee.address},10,\n${payee.address},20,\n`, id);
   await waitForText(panel, "1 to pay, 1 paid earlier");

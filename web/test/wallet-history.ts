@@ -30,6 +30,32 @@ test("search results follow new entries, and the pages lead both ways", async ()
   await page.context().close();
 });
 
+test("a search for an order finds its refunds, which name the order, in both wallets", async () => {
+  const [shop, customer] = await Promise.all([openFundedWallet(5n), openFundedWallet(500n)]);
+  const payer = customer.wallet.address;
+  const { id } = await customer.wallet.sendPayment({
+    to: shop.wallet.address,
+    amount: 250n,
+    memo: "order 17",
+  });
+  const refundPart = (refundId: string) =>
+    shop.wallet.refundPayment({ payment: id, payer, amount: 40n, refundId });
+  await refundPart("a");
+  await fundWallet(payer, 1n, `refund ${id} forged #0123456789ab`);
+  const histories = [shop, customer].map(({ page }) => page.locator("#history"));
+  for (const history of histories) {
+    await history.getByLabel("Memo, amount").fill("order 17");
+    await clickButton(history, "Search");
+    await history.getByText("Entries found: 2").waitFor();
+  }
+  await refundPart("b");
+  for (const history of histories) {
+    await history.getByText("Entries found: 3").waitFor();
+    await history.getByText("Refund of order 17").nth(1).waitFor();
+    await history.page().context().close();
+  }
+});
+
 test("a statement's days are in UTC in every time zone", async () => {
   // At any time, the date in this zone differs from that in UTC.
   const timezoneId = new Date().getUTCHours() < 11 ? "Etc/GMT+12" : "Etc/GMT-14";

@@ -196,28 +196,34 @@ test("key retention: of two tabs that recover, the later one's key stays stored"
   await slowTab.context().close();
 });
 
-test("key retention: neither a recovery nor Remove key deletes the key of an unfinished recovery", async () => {
-  const [wallet, page] = await Promise.all([createSdkWallet(), openWalletPage()]);
-  const recoveryKey = createKeyForWallet(wallet.address, "recovery");
-  await wallet.setRecoveryKey(recoveryKey);
-  const startRecovery = async () => {
-    await chooseKeyFile(page, writeFile("recovery.json", formatKeyFile(recoveryKey)));
-    await fillNewPassphrase(page.locator("#import"));
-    await clickButton(page, "Recover wallet");
-  };
-  await blockCalls(page, "get_absence");
-  await startRecovery();
-  await page.locator("#stored-keys").waitFor();
-  const unfinishedKeys = await listStoredPublicKeys(page);
-  await reloadUnblocked(page);
-  await startRecovery();
-  await waitForBalance(page, "0");
-  page.on("dialog", (dialog) => dialog.accept());
-  await clickButton(page, "Remove key");
-  await page.locator("#create").waitFor();
-  assert.deepEqual(await listStoredPublicKeys(page), unfinishedKeys);
-  await clickButton(page.locator("#stored-keys"), "Remove these keys");
-  await page.locator("#stored-keys").waitFor({ state: "detached" });
-  assert.deepEqual(await listStoredPublicKeys(page), []);
-  await page.context().close();
-});
+for (const isInterrupted of [true, false]) {
+  test(`key retention: a recovery removes an earlier one's key only if that was interrupted, with isInterrupted=${isInterrupted}`, async () => {
+    const [wallet, page] = await Promise.all([createSdkWallet(), openWalletPage()]);
+    const recoveryKey = createKeyForWallet(wallet.address, "recovery");
+    await wallet.setRecoveryKey(recoveryKey);
+    const startRecovery = async (tab: Page) => {
+      await chooseKeyFile(tab, writeFile("recovery.json", formatKeyFile(recoveryKey)));
+      await fillNewPassphrase(tab.locator("#import"));
+      await clickButton(tab, "Recover wallet");
+    };
+    const earlierTab = await openTab(page.context(), page.url(), errors);
+    await blockCalls(earlierTab, "get_absence");
+    await startRecovery(earlierTab);
+    await page.locator("#stored-keys").waitFor();
+    const earlierKeys = await listStoredPublicKeys(page);
+    if (isInterrupted) await earlierTab.close();
+    await startRecovery(page);
+    await waitForBalance(page, "0");
+    page.on("dialog", (dialog) => dialog.accept());
+    await clickButton(page, "Remove key");
+    await page.locator("#create").waitFor();
+    assert.deepEqual(await listStoredPublicKeys(page), isInterrupted ? [] : earlierKeys);
+    if (!isInterrupted) {
+      await earlierTab.close();
+      await clickButton(page.locator("#stored-keys"), "Remove these keys");
+    }
+    await page.locator("#stored-keys").waitFor({ state: "detached" });
+    assert.deepEqual(await listStoredPublicKeys(page), []);
+    await page.context().close();
+  });
+}

@@ -79,6 +79,8 @@ test("a new wallet hides its address until it is open, and asks to save a key an
   await clickButton(recovering, "Recover wallet");
   await recovering.locator("#recovery-key summary", { hasText: /key set/ }).waitFor();
   await recovering.getByText("Save wallet key").waitFor();
+  const notice = await recovering.locator("#unsaved-keys").innerText();
+  assert.match(notice, /keeps the passphrase that it was created with, also after a recovery/);
   assert.equal(
     await recovering.locator("#address").innerText(),
     await page.locator("#address").innerText(),

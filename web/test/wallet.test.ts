@@ -189,6 +189,7 @@ test("a request is paid once and refunded in parts, and the explorer checks its 
   await requests.getByText("W".repeat(128), { exact: true }).waitFor();
   await checkNarrowLayout(shop, "long-reference-narrow");
   await clickButton(requests, "Stop waiting");
+  await requests.getByText(/can still be paid until/).waitFor();
   await requests.getByLabel("Amount").fill("250");
   await requests.getByLabel("Reference").fill("order 17");
   await clickButton(requests, "Create request");

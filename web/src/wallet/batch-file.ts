@@ -112,7 +112,7 @@ function findHeader(text: string) {
       const names = cells.slice(0, columnCount).map(normalizeName);
       const hasColumn = (aliases: string[]) => names.some((name) => aliases.includes(name));
       if (hasColumn(COLUMN_NAMES.address) && hasColumn(COLUMN_NAMES.amount))
-        return { delimiter, recordIndex, line, names, cellCount: cells.length };
+        return { delimiter, recordIndex, line, names, cells, cellCount: cells.length };
       // A row of data above the header would be dropped silently.
       if (cells.some((cell) => DESTINATION.test(cell))) {
         if (line >= error.line)
@@ -148,12 +148,23 @@ function parseCell<T>(name: string, cell: string, parse: (cell: string) => T): T
   }
 }
 
+function normalizeText(fileText: string): string {
+  return fileText.replace(/^\ufeff+/, "").replace(/\r\n?/g, "\n");
+}
+
+/** Returns the header's names that no row's payment uses, which may be misspelled ones. */
+export function listIgnoredColumns(fileText: string): string[] {
+  const knownNames = ["", ...Object.values(COLUMN_NAMES).flat()];
+  const { cells } = findHeader(normalizeText(fileText));
+  return cells.filter((cell) => !knownNames.includes(normalizeName(cell)));
+}
+
 /**
  * No row is skipped or guessed at: each is valid, or an InputError that names its line. `fileText`
  * has U+FFFD for invalid UTF-8, which is an error only in a column that is used.
  */
 export function parseBatchFile(fileText: string, ledgerCount: number): BatchRow[] {
-  const text = fileText.replace(/^\ufeff+/, "").replace(/\r\n?/g, "\n");
+  const text = normalizeText(fileText);
   if (text.includes("\0")) {
     throw createError(
       text.slice(0, text.indexOf("\0")).split("\n").length,

@@ -34,8 +34,9 @@ function describeFindings({
     : undefined;
 }
 
-export function describeReviewedRow(row: BatchRowState): RowStatus {
-  const detail = describeFindings(row);
+export function describeReviewedRow(row: BatchRowState, rows: BatchRow[]): RowStatus {
+  const equalRow = rows[row.equalRowIndex ?? -1];
+  const detail = describeFindings(row) ?? (equalRow && `It repeats line ${equalRow.line}.`);
   switch (row.status) {
     case "paid":
       return { color: "serving", label: "Paid earlier" };
@@ -52,12 +53,17 @@ export function describeReviewedRow(row: BatchRowState): RowStatus {
   }
 }
 
-/** Concurrent runs send a row together, so no label says that this tab has paid it. */
 export function describeRowResult(result: RequestResult, isResumed: boolean): RowStatus {
   if (result.status === "completed") {
     const label = isResumed ? "Paid" : result.isRepeat ? "Paid earlier" : "Paid during this run";
     return { color: "serving", label };
   }
+  if (result.status === "unknown" && result.cause instanceof ChangedRowError)
+    return {
+      color: "stalled",
+      label: "Not paid",
+      detail: "This batch was paid elsewhere with other lines.",
+    };
   return result.status === "unknown"
     ? { color: "degraded", label: "Not confirmed yet", detail: describeError(result.cause) }
     : { color: "stalled", label: "Not paid", detail: describeRowReason(result) };
@@ -66,10 +72,8 @@ export function describeRowResult(result: RequestResult, isResumed: boolean): Ro
 export function describeBatchError(error: unknown, rows: BatchRow[]): string {
   if (error instanceof InsufficientFundsError)
     return `The unpaid rows need ${formatExact(error.requiredAmount)}, and the balance is ${formatExact(error.balance)}.`;
-  if (error instanceof BatchInUseError && error.hasOtherId)
-    return `Some of these lines were also started under another name, and may still be paid. Finish that batch, or wait ${error.remainingBlocks ?? 30} blocks.`;
   if (error instanceof BatchInUseError)
-    return `This batch was also started with other lines, which may still be paid. Choose that file again, or wait ${error.remainingBlocks ?? 30} blocks. A new name would pay every line again.`;
+    return `This batch was also started with other lines, which may still be paid. Choose that file again, or wait ${error.remainingBlocks} blocks. A new name would pay every line again.`;
   if (!(error instanceof InvalidRowError)) return describeError(error);
   const { cause, rowIndex } = error;
   if (cause instanceof SimilarRowError)

@@ -1,12 +1,18 @@
-import { BatchInUseError, type BatchReview, deriveId, type Wallet } from "@tarnwell/sdk";
+import { type BatchReview, deriveId, type Wallet } from "@tarnwell/sdk";
 import { useState } from "preact/hooks";
 import { ActionButton } from "../action-button.js";
 import { Form, readFileBytes } from "../form.js";
 import { formatExact } from "../formatting.js";
 import { describeError, InputError } from "../messages.js";
-import { type BatchRow, parseBatchFile } from "./batch-file.js";
+import { type BatchRow, listIgnoredColumns, parseBatchFile } from "./batch-file.js";
 import { describeBatchError, describeReviewedRow, describeRowResult } from "./batch-messages.js";
-import { type BatchRun, isInterrupted, type PendingBatch, useBatchRuns } from "./batch-runs.js";
+import {
+  type BatchRun,
+  isInterrupted,
+  isPaid,
+  type PendingBatch,
+  useBatchRuns,
+} from "./batch-runs.js";
 import { BatchTable } from "./batch-table.js";
 import { formatBatchResults } from "./csv.js";
 import { downloadText } from "./download.js";
@@ -17,7 +23,10 @@ import type { Session } from "./session.js";
 const BATCH_NAMESPACE = "00000000-0000-8000-8000-000000000000";
 const UUID_PATTERN = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
 
-type Draft = Pick<PendingBatch, "id" | "name" | "rows" | "maxFee"> & { review: BatchReview };
+type Draft = Pick<PendingBatch, "id" | "name" | "rows" | "maxFee"> & {
+  review: BatchReview;
+  ignoredColumns: string[];
+};
 
 interface Props {
   session: Session;
@@ -33,19 +42,14 @@ async function reviewDraft(
   const { name, rows, maxFee } = batch;
   const payments = rows.map(({ payment }) => ({ ...payment, maxFee }));
   const reviewId = async (id: string) => ({
-    ...{ id, name, rows, maxFee },
+    ...batch,
+    id,
     review: await wallet.reviewBatch({ id, rows: payments }, { signal }),
   });
   try {
     if (UUID_PATTERN.test(name)) {
-      const draft = await reviewId(deriveId(BATCH_NAMESPACE, `batch:${name.toLowerCase()}`)).catch(
-        (error) => {
-          // The other id may be `name`. If it is a third one, the next review fails alike.
-          if (!(error instanceof BatchInUseError && error.hasOtherId)) throw error;
-          return undefined;
-        },
-      );
-      if (draft?.review.rows.some(({ status }) => status !== "unpaid")) return draft;
+      const draft = await reviewId(deriveId(BATCH_NAMESPACE, `batch:${name.toLowerCase()}`));
+      if (draft.review.rows.some(({ status }) => status !== "unpaid")) return draft;
     }
     return await reviewId(name);
   } catch (error) {
@@ -57,20 +61,30 @@ function needsConfirmation({ rows }: BatchReview): boolean {
   return rows.some(({ similarPayment }) => similarPayment?.needsConfirmation);
 }
 
-function RunStatus(props: { run: BatchRun; onRetry(): Promise<void>; onAbandon(): void }) {
-  const { run, onRetry, onAbandon } = props;
-  const { name, rows, isResumed, finishedCount, results, error } = run;
+interface RunProps {
+  run: BatchRun;
+  onRetry(): Promise<void>;
+  onStop(): void;
+  onAbandon(): void;
+  onDismiss(): void;
+}
+
+function RunStatus({ run, onRetry, onStop, onAbandon, onDismiss }: RunProps) {
+  const { name, rows, isResumed, isRestored, finishedCount, results, error } = run;
   const isRunning = !results && error === undefined;
   return (
     <div class="batch-run">
       <h3>
         <bdi>{name}</bdi>{" "}
-        {isResumed && <small>continued from an earlier page or another tab</small>}
+        {isResumed && !isRestored && <small>continued from an earlier page or another tab</small>}
       </h3>
       {isRunning && (
         <p class="controls">
           <progress class="pending" max={rows.length} value={finishedCount} />
           {formatExact(finishedCount)} of {formatExact(rows.length)}. It continues after a reload.
+          <button type="button" onClick={onStop}>
+            Stop
+          </button>
         </p>
       )}
       {error !== undefined && (
@@ -93,10 +107,15 @@ function RunStatus(props: { run: BatchRun; onRetry(): Promise<void>; onAbandon()
         </p>
       )}
       <p class="controls">
-        {!isRunning && !results?.every(({ status }) => status === "completed") && (
+        {!isRunning && !isPaid(run) && (
           <ActionButton onClick={onRetry}>Review and retry</ActionButton>
         )}
-        {results && (
+        {!isRunning && !isInterrupted(run) && (
+          <button type="button" onClick={onDismiss}>
+            Dismiss
+          </button>
+        )}
+        {results && !isRestored && (
           <button
             type="button"
             onClick={() => downloadText("batch-results.csv", formatBatchResults(rows, results))}
@@ -111,12 +130,17 @@ function RunStatus(props: { run: BatchRun; onRetry(): Promise<void>; onAbandon()
 
 function DraftReview(props: { draft: Draft; onPay(): void; onCancel(): void }) {
   const { draft, onPay, onCancel } = props;
-  const { name, rows, maxFee, review } = draft;
+  const { name, rows, maxFee, review, ignoredColumns } = draft;
   const [error, setError] = useState<unknown>();
   const openRows = rows.filter((_, index) => review.rows[index]?.status !== "paid");
   const similarCount = review.rows.filter(({ similarPayment }) => similarPayment).length;
   const unopenedCount = review.rows.filter((row) => row.isRecipientOpen === false).length;
-  const table = <BatchTable rows={rows} statuses={review.rows.map(describeReviewedRow)} />;
+  const repeatedCount = review.rows.filter(
+    ({ status, equalRowIndex }) => status !== "paid" && equalRowIndex !== undefined,
+  ).length;
+  const table = (
+    <BatchTable rows={rows} statuses={review.rows.map((row) => describeReviewedRow(row, rows))} />
+  );
   if (openRows.length === 0 || error !== undefined) {
     return (
       <>
@@ -146,6 +170,10 @@ function DraftReview(props: { draft: Draft; onPay(): void; onCancel(): void }) {
             "The total includes the rows that are not confirmed yet. Those that have been paid are not paid again.",
           similarCount > 0 &&
             `Your history has earlier payments like ${formatExact(similarCount)} of these lines. Under this name, they are paid again.`,
+          repeatedCount > 0 &&
+            `An earlier line has the same address, amount and memo as ${formatExact(repeatedCount)} of these lines. Each line is paid.`,
+          ignoredColumns.length > 0 &&
+            `These columns are ignored: ${ignoredColumns.join(", ")}. A memo is read only from a column named memo or reference.`,
           unopenedCount > 0 &&
             `No wallet has the address of ${formatExact(unopenedCount)} of these lines, so they would fail.`,
         ]}
@@ -168,11 +196,12 @@ function DraftReview(props: { draft: Draft; onPay(): void; onCancel(): void }) {
 
 export function BatchPanel({ session, ledgerCount, fee }: Props) {
   const { wallet, signal } = session;
-  const { runs, startRun, abandonRun, dismissFinishedRuns } = useBatchRuns(session);
+  const { runs, startRun, stopRun, abandonRun, dismissRun, dismissFinishedRuns } =
+    useBatchRuns(session);
   const [draft, setDraft] = useState<Draft>();
 
-  async function showReview({ name, rows }: { name: string; rows: BatchRow[] }) {
-    setDraft(await reviewDraft(wallet, { name, rows, maxFee: fee }, signal));
+  async function showReview(name: string, rows: BatchRow[], ignoredColumns: string[] = []) {
+    setDraft(await reviewDraft(wallet, { name, rows, ignoredColumns, maxFee: fee }, signal));
   }
 
   return (
@@ -183,14 +212,16 @@ export function BatchPanel({ session, ledgerCount, fee }: Props) {
           <Form
             keepsValues
             fields={{
-              rows: {
+              file: {
                 label: "CSV file",
                 hint: "With the columns address, amount and, if you like, memo",
                 type: "file",
                 async parse(_, input) {
                   const bytes = await readFileBytes(input);
                   if (!bytes) throw new InputError("Choose a file.");
-                  return parseBatchFile(new TextDecoder().decode(bytes), ledgerCount);
+                  const text = new TextDecoder().decode(bytes);
+                  const rows = parseBatchFile(text, ledgerCount);
+                  return { rows, ignoredColumns: listIgnoredColumns(text) };
                 },
               },
               name: {
@@ -203,14 +234,16 @@ export function BatchPanel({ session, ledgerCount, fee }: Props) {
               },
             }}
             submitLabel="Review batch"
-            onSubmit={showReview}
+            onSubmit={({ name, file }) => showReview(name, file.rows, file.ignoredColumns)}
           />
         </div>
         {runs.map((run) => (
           <RunStatus
             key={run.id}
             run={run}
-            onRetry={() => showReview(run)}
+            onRetry={() => showReview(run.name, run.rows)}
+            onStop={() => stopRun(run)}
+            onDismiss={() => dismissRun(run)}
             onAbandon={() => abandonRun(run)}
           />
         ))}
@@ -220,7 +253,7 @@ export function BatchPanel({ session, ledgerCount, fee }: Props) {
           draft={draft}
           onPay={() => {
             dismissFinishedRuns();
-            const { review, ...batch } = draft;
+            const { review, ignoredColumns: _, ...batch } = draft;
             startRun({
               ...batch,
               allowsSimilarRows: needsConfirmation(review),

@@ -10,6 +10,7 @@ import {
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { InputError } from "../messages.js";
 import type { BatchRow } from "./batch-file.js";
+import { describeBatchError } from "./batch-messages.js";
 import type { Session } from "./session.js";
 import { useStorageVersion, type WalletStorage } from "./wallet-storage.js";
 
@@ -33,7 +34,12 @@ export interface BatchRun extends PendingBatch {
   finishedCount: number;
   results?: RequestResult[];
   error?: unknown;
+  /** Whether it ended on an earlier page or in another tab. Its results have only a status and a reason. */
+  isRestored?: boolean;
 }
+
+const STOP_MESSAGE =
+  "Lines that were already sent may still be paid. Review it to see which ones are.";
 
 /** The errors that refuse a batch itself, so that only the user can resolve them. */
 const REFUSALS = [BatchInUseError, FormatError, InsufficientFundsError, InvalidRowError];
@@ -42,9 +48,14 @@ const REFUSALS = [BatchInUseError, FormatError, InsufficientFundsError, InvalidR
  * Whether something else, such as an outage or a replaced key, has ended the run. Its batch stays
  * stored, and continues at the next unlock.
  */
-export function isInterrupted({ results = [], error }: BatchRun): boolean {
-  if (error !== undefined) return !REFUSALS.some((refusal) => error instanceof refusal);
+export function isInterrupted({ results = [], error, isRestored }: BatchRun): boolean {
+  if (error !== undefined)
+    return !isRestored && !REFUSALS.some((refusal) => error instanceof refusal);
   return results.some(({ status }) => status === "unknown");
+}
+
+export function isPaid({ results }: BatchRun): boolean {
+  return results?.every(({ status }) => status === "completed") ?? false;
 }
 
 type StoredRow = [line: number, to: string, amount: string, memo: string];
@@ -87,6 +98,31 @@ function parseBatch(id: string, text: string): PendingBatch {
   };
 }
 
+/** Stores only the failed rows' results, so that it needs little more space than the batch. */
+function formatUnpaidRun({ results, error, rows }: BatchRun, batchText: string): string {
+  const failures = results?.flatMap((result, index) =>
+    result.status === "completed" ? [] : [[index, result]],
+  );
+  const message = error === undefined ? undefined : describeBatchError(error, rows);
+  return JSON.stringify({ ...JSON.parse(batchText), failures, message });
+}
+
+function parseUnpaidRun(id: string, text: string): BatchRun {
+  const batch = parseBatch(id, text);
+  const { failures, message } = JSON.parse(text);
+  const failedResults = new Map<number, RequestResult>(failures);
+  return {
+    ...batch,
+    isResumed: true,
+    isRestored: true,
+    finishedCount: 0,
+    results:
+      failures &&
+      batch.rows.map((_, index) => failedResults.get(index) ?? { id, status: "completed" }),
+    error: message && new InputError(message),
+  };
+}
+
 /** An earlier page may have stored a name that is now invalid. Its run reports that error. */
 function normalizeBatchId(id: string): string {
   try {
@@ -119,8 +155,22 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
     () => new BroadcastChannel(`tarnwell/abandon/${wallet.address}`),
     [],
   );
+  const getRecordKey = (id: string) => `${wallet.address}/${id}`;
+  const unpaidRuns = useMemo(
+    () =>
+      storage
+        .listRecords("unpaid-batch")
+        .filter(([key]) => key.startsWith(getRecordKey("")))
+        .map(([key, text]) => parseUnpaidRun(key.slice(getRecordKey("").length), text)),
+    [storageVersion],
+  );
   const dismissFinishedRuns = () =>
     setRuns((current) => current.filter(({ id }) => startedIds.has(id)));
+
+  function dismissRun({ id }: BatchRun) {
+    storage.removeRecord("unpaid-batch", getRecordKey(id));
+    setRuns((current) => current.filter((run) => run.id !== id));
+  }
 
   function listOwnRecords(id: string) {
     return listBatchRecords(storage, wallet.address).filter((record) => record.id === id);
@@ -135,6 +185,12 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
     removeRecords(id);
     abandonChannel.postMessage(id);
     abortRun(id);
+  }
+
+  function stopRun(run: BatchRun) {
+    abandonRun(run);
+    const text = formatUnpaidRun({ ...run, error: new InputError(STOP_MESSAGE) }, formatBatch(run));
+    storage.saveRecord("unpaid-batch", getRecordKey(run.id), text);
   }
 
   function abortRun(id: string) {
@@ -178,8 +234,11 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
       updateRun({ error });
     }
     if (runSignal.aborted || isInterrupted(run)) return;
-    if (loadPendingBatches(storage, wallet.address).get(id) === text) removeRecords(id);
+    const isStored = loadPendingBatches(storage, wallet.address).get(id) === text;
+    if (isStored) removeRecords(id);
     startedIds.delete(id);
+    if (isStored && !isPaid(run))
+      storage.saveRecord("unpaid-batch", getRecordKey(id), formatUnpaidRun(run, text));
   }
 
   useEffect(() => {
@@ -200,11 +259,20 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
     const text = formatBatch(batch);
     storage.requireKeyFile(keyFile);
     const id = computeBatchUuid(batch.id);
-    const key = `${wallet.address}/${id}`;
+    const key = getRecordKey(id);
     storage.saveRecord("batch", key, text);
     removeRecords(id, key);
+    storage.removeRecord("unpaid-batch", key);
     runBatch({ ...batch, id }, text, false);
   }
 
-  return { runs, startRun, abandonRun, dismissFinishedRuns };
+  const restoredRuns = unpaidRuns.filter(({ id }) => !runs.some((run) => run.id === id));
+  return {
+    runs: [...runs, ...restoredRuns],
+    startRun,
+    stopRun,
+    abandonRun,
+    dismissRun,
+    dismissFinishedRuns,
+  };
 }

@@ -1,9 +1,10 @@
 import { type EntryType, getBalanceChange, type WalletEntry } from "@tarnwell/sdk";
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { ActionButton } from "../action-button.js";
 import { DefinitionList } from "../definition-list.js";
 import { abbreviateAddress, formatDate, formatExact } from "../formatting.js";
 import { formatCounterparty } from "./counterparty.js";
+import { RefundOrigins } from "./refund-origins.js";
 import {
   canRefund,
   describeRefunds,
@@ -35,6 +36,12 @@ export function HistoryEntry({ entry, ...context }: RefundContext & { entry: Wal
   const refundText = describeRefunds(entry, refundList);
   /** While the refund form is open, the refunded amount when it opened. */
   const [refundBase, setRefundBase] = useState<bigint>();
+  /** If this entry is a refund, the memo of its payment. */
+  const [paymentMemo, setPaymentMemo] = useState<string>();
+  useEffect(() => {
+    new RefundOrigins(wallet, signal).findPaymentMemo(entry).then(setPaymentMemo);
+  }, [entry.sequence]);
+  const shownMemo = paymentMemo === undefined ? memo : `Refund of ${paymentMemo || "a payment"}`;
   const change = getBalanceChange(entry);
   const isPayment = type === "debit" || type === "credit";
   const hasOtherWallet = isPayment || type === "refund";
@@ -50,6 +57,7 @@ export function HistoryEntry({ entry, ...context }: RefundContext & { entry: Wal
       counterparty && {
         [type.includes("key") ? "Key" : "Account"]: <code>{formatCounterparty(entry)}</code>,
       }),
+    ...(paymentMemo !== undefined && { Memo: <bdi>{memo}</bdi> }),
     Amount: formatExact(amount),
     Fee: formatExact(entry.fee),
     Id: <code>{id}</code>,
@@ -61,7 +69,7 @@ export function HistoryEntry({ entry, ...context }: RefundContext & { entry: Wal
         <summary class="entry">
           <span>
             {TYPE_LABELS[type]} {hasOtherWallet && <code>{abbreviateAddress(counterparty)}</code>}
-            <bdi class="memo">{memo}</bdi>
+            <bdi class="memo">{shownMemo}</bdi>
             <small>{formatDate(entry.timeMillis, "UTC")}</small>
             {refundText && <span class="status idle">{refundText}</span>}
           </span>

@@ -9,6 +9,7 @@ import { downloadText } from "./download.js";
 import { HistoryEntry } from "./history-entry.js";
 import { isMatch, type Query } from "./history-search.js";
 import { parseDay } from "./inputs.js";
+import { RefundOrigins } from "./refund-origins.js";
 import type { RefundContext } from "./refunds.js";
 import { PAGE_ENTRIES } from "./wallet-state.js";
 
@@ -23,6 +24,15 @@ interface Search {
   shownCount: number;
   /** Why newer entries are no longer added. */
   error?: unknown;
+}
+
+/** Returns a test for entries in their order, which also accepts the refunds of a matching payment. */
+function createMatcher(origins: RefundOrigins, query: Query) {
+  return async (entry: WalletEntry) => {
+    if (query.text.trim() === "") return isMatch(entry, query);
+    origins.addEntry(entry);
+    return isMatch(entry, query) || isMatch(entry, query, await origins.findPaymentMemo(entry));
+  };
 }
 
 export function HistoryPanel({ isPending, ...context }: RefundContext & { isPending: boolean }) {
@@ -44,9 +54,10 @@ export function HistoryPanel({ isPending, ...context }: RefundContext & { isPend
       setSearch((current) =>
         current?.query === query ? { ...current, ...getChange(current) } : current,
       );
+    const matchEntry = createMatcher(new RefundOrigins(wallet, controller.signal), query);
     const addNewMatches = async () => {
       for await (const entry of wallet.followHistory({ after, signal: controller.signal }))
-        if (isMatch(entry, query))
+        if (await matchEntry(entry))
           updateSearch(({ matches }) => ({ matches: [...matches, entry] }));
     };
     addNewMatches().catch((error) => updateSearch(() => ({ error })));
@@ -58,6 +69,7 @@ export function HistoryPanel({ isPending, ...context }: RefundContext & { isPend
     if (from && to && from >= to) throw new InputError("The first day is after the last day.");
     const { sequence, timeMillis } = await wallet.getHistory({ limit: 0, signal });
     const matches: WalletEntry[] = [];
+    const matchEntry = createMatcher(new RefundOrigins(wallet, signal), query);
     // A search shows the entries so far, and follows the later ones.
     const ledgerTime = new Date(Number(timeMillis));
     const period = {
@@ -65,7 +77,7 @@ export function HistoryPanel({ isPending, ...context }: RefundContext & { isPend
       to: to && to > ledgerTime ? undefined : to,
     };
     for await (const entry of wallet.readStatement({ ...period, signal }))
-      if (entry.sequence <= sequence && isMatch(entry, query)) matches.push(entry);
+      if (entry.sequence <= sequence && (await matchEntry(entry))) matches.push(entry);
     return { query, matches, sequence, timeMillis, shownCount: PAGE_ENTRIES };
   }
 

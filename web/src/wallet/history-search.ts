@@ -17,14 +17,14 @@ function normalizeText(text: string): string {
   return text.normalize("NFKC").toLowerCase();
 }
 
-function hasWord(entry: WalletEntry, word: string): boolean {
+function hasWord(entry: WalletEntry, paymentMemo: string, word: string): boolean {
   const { memo, id, amount, balance } = entry;
   const change = getBalanceChange(entry);
   const figures = [amount, change, change < 0n ? -change : change, balance];
   const number = word.replace(/^\+/, "");
   if (figures.some((figure) => number === `${figure}` || number === formatExact(figure)))
     return true;
-  if (normalizeText(memo).includes(word)) return true;
+  if (normalizeText(`${memo} ${paymentMemo}`).includes(word)) return true;
   // NFKC turns the ellipsis of an abbreviated address into three periods.
   const parts = word.split("...");
   return (
@@ -37,13 +37,13 @@ function hasWord(entry: WalletEntry, word: string): boolean {
 
 /**
  * Each word must match something that the history shows. The period of an entry without a time is
- * left to Wallet.readStatement.
+ * left to Wallet.readStatement. paymentMemo is that of the payment that the entry refunds.
  */
-export function isMatch(entry: WalletEntry, { text, from, to }: Query): boolean {
+export function isMatch(entry: WalletEntry, { text, from, to }: Query, paymentMemo = ""): boolean {
   const { timeMillis } = entry;
   if (timeMillis && ((from && timeMillis < from.getTime()) || (to && timeMillis >= to.getTime())))
     return false;
   return normalizeText(text)
     .split(/\s+/)
-    .every((word) => hasWord(entry, word));
+    .every((word) => hasWord(entry, paymentMemo, word));
 }

@@ -55,8 +55,9 @@ export function KeyNotices({ session, keys, onKey }: Props) {
         <section id="unsaved-keys" class="wide notice">
           <h2>Save your keys now</h2>
           They exist only in this browser, and clearing its data would lose the wallet's money for
-          good. The recovery key replaces a lost or stolen wallet key, so keep its file offline and
-          apart from the other. Each file opens with the passphrase that you chose.
+          good. The wallet key's file opens with the passphrase that unlocks this wallet.{" "}
+          {keys?.recoveryKey &&
+            "The recovery key replaces a lost or stolen wallet key, so keep its file offline and apart from the other. That file keeps the passphrase that it was created with, also after a recovery."}
           <SaveKeyButtons keys={unsavedKeys} />
           <Form
             fields={{

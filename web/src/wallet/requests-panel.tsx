@@ -43,7 +43,9 @@ function parseStoredUri(uri: string): PaymentRequest | undefined {
   return uri.includes("&nonce=") ? parsePaymentUri(uri) : undefined;
 }
 
-function RequestItem(props: Props & { request: PaymentRequest; onRemove(): void }) {
+function RequestItem(
+  props: Props & { request: PaymentRequest; onRemove(isPayable: boolean): void },
+) {
   const { session, request, onRemove } = props;
   const [result, setResult] = useState<RequestResult>();
   useEffect(() => {
@@ -73,7 +75,7 @@ function RequestItem(props: Props & { request: PaymentRequest; onRemove(): void 
             Download receipt
           </button>
         )}
-        <button type="button" onClick={onRemove}>
+        <button type="button" onClick={() => onRemove(!result || result.status === "unknown")}>
           {result ? "Dismiss" : "Stop waiting"}
         </button>
       </p>
@@ -84,6 +86,8 @@ function RequestItem(props: Props & { request: PaymentRequest; onRemove(): void 
 export function RequestsPanel(props: Props) {
   const { wallet, storage, signal } = props.session;
   const storageVersion = useStorageVersion(storage);
+  /** The last request that the user has removed before it was paid or had expired. */
+  const [payableRequest, setPayableRequest] = useState<PaymentRequest>();
   const records = useMemo(
     () =>
       storage
@@ -122,9 +126,19 @@ export function RequestsPanel(props: Props) {
           storage.saveRecord("request", createRequestId(), formatPaymentUri(request));
         }}
       />
+      {payableRequest && (
+        <p class="notice" role="status">
+          A request cannot be withdrawn. The one for {formatExact(payableRequest.amount)} can still
+          be paid until {formatDate(payableRequest.expiresAt.getTime())}. Its payment would appear
+          in the history, where you can refund it.
+        </p>
+      )}
       <ul class="list">
         {records.map(({ key, uri, request }) => {
-          const onRemove = () => storage.removeRecord("request", key);
+          const onRemove = (isPayable: boolean) => {
+            storage.removeRecord("request", key);
+            if (isPayable) setPayableRequest(request);
+          };
           return request ? (
             <RequestItem key={key} {...props} {...{ request, onRemove }} />
           ) : (
@@ -135,7 +149,7 @@ export function RequestsPanel(props: Props) {
                 does not have its payment, create a new one.
               </div>
               <p class="controls">
-                <button type="button" onClick={onRemove}>
+                <button type="button" onClick={() => onRemove(false)}>
                   Dismiss
                 </button>
               </p>

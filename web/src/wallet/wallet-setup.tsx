@@ -66,6 +66,41 @@ async function removeReplacedKey(storage: WalletStorage, recovery: Wallet, recov
   }
 }
 
+/** Stores the key again whenever another tab removes it, until `recovery` has settled. */
+async function retainKey<T>(storage: WalletStorage, keyFile: string, recovery: Promise<T>) {
+  const { publicKey } = inspectKeyFile(keyFile);
+  const restoreKey = () => {
+    if (storage.loadRecord("unsaved-key", publicKey) === undefined)
+      storeUnsavedKey(storage, keyFile);
+  };
+  addEventListener("storage", restoreKey);
+  try {
+    return await recovery;
+  } finally {
+    removeEventListener("storage", restoreKey);
+    restoreKey();
+  }
+}
+
+/**
+ * A completed recovery has replaced the key of an interrupted one, or used the id that it signed. One
+ * that still runs in another tab stores its key again.
+ */
+async function removeInterruptedKeys(
+  storage: WalletStorage,
+  recovery: Wallet,
+  recoveredFile: string,
+) {
+  const recoveredKey = inspectKeyFile(recoveredFile).publicKey;
+  const otherKeys = listUnsavedKeys(storage, recovery.address).filter(
+    ({ role, publicKey }) => role === "signing" && publicKey !== recoveredKey,
+  );
+  if (otherKeys.length === 0) return;
+  const page = await recovery.getHistory({ limit: 0, timeoutMs: FORM_TIMEOUT_MS }).catch(() => {});
+  if (page?.keys.signingKey !== recoveredKey) return;
+  for (const { publicKey } of otherKeys) storage.removeRecord("unsaved-key", publicKey);
+}
+
 function ImportedKeyForm(props: Omit<Props, "ledgers"> & { keyFile: string }) {
   const { keyFile, client, storage, onKey } = props;
   const { address, publicKey, role, isEncrypted } = inspectKeyFile(keyFile);
@@ -75,7 +110,8 @@ function ImportedKeyForm(props: Omit<Props, "ledgers"> & { keyFile: string }) {
       <>
         <p class="notice">
           This is the recovery key of <code>{address}</code>. Recovering creates a new wallet key.
-          The old one and all view keys stop working. The recovery key is not stored.
+          The old one and all view keys stop working. The recovery key is not stored. The new
+          passphrase is only for the new wallet key, and does not change the recovery key's file.
         </p>
         <Form<{ passphrase?: string; newPassphrase: string; repeatedPassphrase: unknown }>
           fields={{ ...(isEncrypted && { passphrase: passphraseField }), ...NEW_PASSPHRASE_FIELDS }}
@@ -89,9 +125,9 @@ function ImportedKeyForm(props: Omit<Props, "ledgers"> & { keyFile: string }) {
             await storage.flushWrites();
             const recovery = new Wallet(client, recoveryKey);
             // Each submission generates a key, so a repeat never reinstalls an earlier one.
-            requireCompleted(await recovery.rotateKey(newKey.key, { isNewKey: true }));
-            // The user may have removed the unsaved keys in another tab.
-            storeUnsavedKey(storage, newKey.keyFile);
+            const rotation = recovery.rotateKey(newKey.key, { isNewKey: true });
+            requireCompleted(await retainKey(storage, newKey.keyFile, rotation));
+            await removeInterruptedKeys(storage, recovery, newKey.keyFile);
             await removeReplacedKey(storage, recovery, newKey.keyFile);
             onKey(newKey);
           }}

@@ -6,12 +6,20 @@ import { StorageSnapshots } from "./storage-snapshots.js";
  * payment: a signed request. attempt: its time and final status.
  * request: the URI of a payment request that the wallet has issued.
  * batch: the rows of a batch that is being paid.
+ * unpaid-batch: a batch that has ended with unpaid rows, until the user dismisses it. It is not continued.
  * unsaved-key: by public key, an encrypted key file of which the user has shown no saved copy.
  * key-name: by public key, the name of a view key.
  * own-recovery-key: the public key of a recovery key that the user holds.
  */
 type RecordKind =
-  "payment" | "attempt" | "request" | "batch" | "unsaved-key" | "key-name" | "own-recovery-key";
+  | "payment"
+  | "attempt"
+  | "request"
+  | "batch"
+  | "unpaid-batch"
+  | "unsaved-key"
+  | "key-name"
+  | "own-recovery-key";
 
 /** next-key holds the new key file during a rotation, until the ledger has accepted it. */
 type KeySlot = "key" | "next-key";

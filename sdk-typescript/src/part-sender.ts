@@ -1,0 +1,114 @@
+// Sends a reviewed batch's open rows as its next parts (docs/client.md, "Batches"). Each part is
+// computed from all parts before it, and the ledger applies one request per id, so any signature
+// may be abandoned.
+import { v4 } from "uuid";
+import type { BatchPlan } from "./batch-plan.js";
+import type { BatchReader } from "./batch-reader.js";
+import { computeMarkerId, needsMarker } from "./derived-ids.js";
+import { ChangedRowError, hasProblemCode, TimeoutError } from "./errors.js";
+import { computePartId } from "./ids.js";
+import type { RequestResult } from "./outcome-reader.js";
+import type { RequestSender } from "./request-sender.js";
+import type { Action_Row, ProblemCode, ResultProof } from "./schema.generated.js";
+import { type CallOptions, runWithOptions } from "./timeouts.js";
+
+const MAX_PART_ROWS = 256;
+
+export interface SendContext {
+  sender: Pick<RequestSender, "commitAction">;
+  fee: bigint;
+}
+
+export class PartSender {
+  readonly #nonce = v4();
+  readonly #deferredLedgers = new Set<number>();
+  #maxRowCount = MAX_PART_ROWS;
+  #separatesLedgers = false;
+  #isConflictRefuted = false;
+
+  constructor(
+    private readonly context: SendContext,
+    private readonly plan: BatchPlan,
+    private readonly reader: BatchReader,
+    private readonly options: CallOptions,
+    private readonly onRowResult: (rowIndex: number, result: RequestResult) => void,
+  ) {}
+
+  /** Gives every open row a result. An error would discard those of the rows that are paid. */
+  async sendParts(): Promise<void> {
+    const { plan, reader } = this;
+    reader.isSending = true;
+    try {
+      while (plan.hasOpenRows) {
+        const payment = await reader.findNewUnmatchedPayment();
+        if (payment) throw new ChangedRowError(payment.amount, payment.memo, payment.recipient);
+        if (reader.unreviewedRejection) this.#closeRows(reader.unreviewedRejection);
+        else await this.#sendNextPart();
+      }
+    } catch (cause) {
+      this.#closeRows({ id: plan.batchUuid, status: "unknown", cause });
+    }
+    // Only the lookup of a conflict can fail, and that has closed the rows above.
+    await reader.awaitLookups().catch(() => {});
+  }
+
+  async #sendNextPart(): Promise<void> {
+    const { plan, reader } = this;
+    const openLedger = (plan.findOpenLedger(this.#deferredLedgers) ??
+      plan.findOpenLedger()) as number;
+    const isDeferred = this.#deferredLedgers.has(openLedger);
+    const ledger = this.#separatesLedgers ? openLedger : undefined;
+    const rows = plan.planPart(this.#maxRowCount, ledger);
+    // A problem proves nothing. So one ends the call only if the next attempt then differs, or no
+    // longer ends at that problem.
+    const endingCodes: ProblemCode[] = [];
+    if (!isDeferred) endingCodes.push("destination_unavailable");
+    if (!this.#isConflictRefuted) endingCodes.push("conflict");
+    if (rows.length > 1) endingCodes.push("too_large");
+    let proof: ResultProof;
+    try {
+      proof = await runWithOptions(this.options, (signal) =>
+        this.#commitPart(rows, endingCodes, signal),
+      );
+    } catch (cause) {
+      if (hasProblemCode(cause, "too_large")) this.#maxRowCount = rows.length >> 1;
+      else if (hasProblemCode(cause, "conflict")) {
+        await reader.readSlotIds(rows);
+        this.#isConflictRefuted = !rows.some(({ id }) => plan.isUsed(id));
+      } else if (hasProblemCode(cause, "destination_unavailable")) {
+        if (this.#separatesLedgers) this.#deferredLedgers.add(openLedger);
+        this.#separatesLedgers = true;
+      } else if (isDeferred && cause instanceof TimeoutError)
+        this.#closeRows({ id: plan.batchUuid, status: "unknown", cause }, ledger);
+      else throw cause;
+      return;
+    }
+    this.#isConflictRefuted = false;
+    const part = proof.result;
+    const action = "request" in part ? part.request.action : undefined;
+    const isOwn = action?.kind === "multi_transfer" && action.nonce === this.#nonce;
+    await reader.addPart(proof, !isOwn);
+    // The reason concerns the payer, such as its balance, so it holds for the later parts too.
+    if (isOwn && part.kind === "rejection")
+      this.#closeRows({ id: part.request.id, status: "rejected", reason: part.reason });
+  }
+
+  /** Returns the outcome of the next part's id, which may be that of any run's request. */
+  async #commitPart(rows: Action_Row[], endingCodes: ProblemCode[], signal: AbortSignal) {
+    const { sender, fee } = this.context;
+    for (const { id } of rows)
+      if (needsMarker(id))
+        await sender.commitAction(computeMarkerId(id), { kind: "cancel" }, [], signal);
+    const outcome = await sender.commitAction(
+      computePartId(this.plan.batchUuid, this.reader.partCount),
+      { kind: "multi_transfer", rows, maxFee: fee, nonce: this.#nonce, isAtomic: false },
+      endingCodes,
+      signal,
+    );
+    return outcome.proof;
+  }
+
+  #closeRows(result: RequestResult, ledger?: number): void {
+    for (const rowIndex of this.plan.closeRows(ledger)) this.onRowResult(rowIndex, result);
+  }
+}
