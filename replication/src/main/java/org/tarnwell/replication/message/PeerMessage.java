@@ -162,6 +162,20 @@ public sealed interface PeerMessage {
       implements PeerMessage {}
 
   /**
+   * A former participant asks a member for {@link HistoryHeld}.
+   *
+   * @param height that of the update which the statement must name
+   * @param minHeight the least verified height that the sender accepts
+   */
+  @Tag(110)
+  record ConfirmHistory(int ledger, long nonce, long height, long minHeight)
+      implements PeerMessage {}
+
+  @Tag(111)
+  record HistoryHeld(int ledger, HistoryStatement statement, Signature signature)
+      implements PeerMessage {}
+
+  /**
    * Channel messages for ledger, the destination.
    *
    * @param tags the {@link ChannelTags#tags} of each signature of the certificate, or none

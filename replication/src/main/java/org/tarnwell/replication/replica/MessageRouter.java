@@ -148,6 +148,8 @@ record MessageRouter(ReplicaParts parts) {
           PeerMessage.FetchKey _,
           PeerMessage.ChannelPull _,
           PeerMessage.CompareChannel _,
+          PeerMessage.ConfirmHistory _,
+          PeerMessage.HistoryHeld _,
           PeerMessage.KeyGrant _,
           PeerMessage.Blocks _,
           PeerMessage.StallNotice _,
