@@ -41,6 +41,7 @@ Trimming is a command that verifies a backup first. An automatic trim by age wou
 - **Every start asks the nodes.** The design skipped that when the tip marker matches. But after a restore on a second host, which seeds a second file journal, the first host's marker still matches, and it would fork at once.
   It now waits for half of the participants, as before, and for all once one of them shows a later block. With etcd the wait only confirms the clock and covers a restored etcd snapshot.
 - **A store above the journal's tip is not refused.** An administrator could only answer that refusal by deleting the journal, which leads to the same wait for every participant. Only different blocks at one height are refused.
+- **Seeding waits for 2 block intervals without a new block.** A backup restored on a second host gets a second file journal. If the first host still ran, the second caught up between two blocks and forked.
 - **Seeding writes only the newest block.** A long history would exceed etcd's quota. An older backup gets the gap from the nodes.
 
 ## What remains

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tarnwell.server.testing.Polling.waitUntil;
 
+import com.sun.net.httpserver.HttpServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,6 +30,7 @@ import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.chain.Overview;
 import org.tarnwell.server.config.ChainConfig;
 import org.tarnwell.server.testing.LoopThread;
+import org.tarnwell.server.testing.Polling;
 
 class ChainServerTest {
   @TempDir Path directory;
@@ -158,6 +160,46 @@ class ChainServerTest {
           .contains("200 OK", "text/html", "<title>test</title>");
       assertThat(ServerFixture.sendRaw(port, "GET /../web/test-page.html HTTP/1.0\r\n\r\n"))
           .startsWith("HTTP/1.1 404");
+    }
+  }
+
+  /** As after a restore on a second host while the first still runs. */
+  @Test
+  void secondJournalIsSeededOnlyAfterTheOtherChainHasStopped() throws Exception {
+    try (ServerFixture fixture = new ServerFixture(directory, 1000)) {
+      HttpServer lastNode = ServerFixture.startMockNode(fixture.lastApiPort, 0);
+      try {
+        fixture.startNode();
+        LoopThread first = fixture.startChain();
+        List<SignedBlock> blocks = fixture.node.blocks;
+        waitUntil("a block arrives", () -> !blocks.isEmpty());
+        int port = Polling.findFreePort();
+        fixture.writeJson(
+            "chain.json",
+            new ChainConfig(
+                1,
+                "genesis.json",
+                "chain.key",
+                "other",
+                "" + port,
+                null,
+                null,
+                null,
+                null,
+                "other-journal",
+                null));
+        fixture.launchChain();
+        int height = blocks.size();
+        waitUntil("the first chain grows", () -> blocks.size() > height + 4);
+        assertThat(ServerFixture.readPath(port, "/ready")).contains("stop any other chain process");
+
+        fixture.stopServer(first);
+        waitUntil("it serves", () -> ServerFixture.readPath(port, "/ready").contains(" 200 OK"));
+        assertThat(ServerFixture.readPath(port, "/v1/blocks"))
+            .contains(blocks.getLast().signature().toString());
+      } finally {
+        lastNode.stop(0);
+      }
     }
   }
 

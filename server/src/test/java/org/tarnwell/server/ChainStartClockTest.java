@@ -70,7 +70,7 @@ class ChainStartClockTest {
     if (skipsWait) {
       fixture.stopServer(thread);
       fixture.launchChain();
-      requireWaitForClocks("asking the nodes");
+      requireWaitForClocks();
       assertThat(fixture.skipWait("clocks=true")).isEqualTo(202);
     } else {
       majorityOffsetMs = 0;
@@ -111,17 +111,20 @@ class ChainStartClockTest {
     fixture.launchChain();
     waitUntilReadinessContains("nodes of operators=[3]");
     assertThat(fixture.skipWait("operators=3")).isEqualTo(202);
-    requireWaitForClocks("nodes of operators=[3]");
+    requireWaitForClocks();
     assertThat(fixture.skipWait("clocks=true")).isEqualTo(202);
     waitUntilReadinessContains(" 200 ");
   }
 
-  private void requireWaitForClocks(String previousStatus) {
+  /** Fails as soon as the chain signs instead. */
+  private void requireWaitForClocks() {
     waitUntil(
-        "the status changes",
-        () -> !ServerFixture.readPath(fixture.chainPort, "/ready").contains(previousStatus));
-    assertThat(ServerFixture.readPath(fixture.chainPort, "/ready"))
-        .contains("clocks of operators=[0, 1, 2]");
+        "the chain reports the clocks",
+        () -> {
+          String response = ServerFixture.readPath(fixture.chainPort, "/ready");
+          assertThat(response).doesNotContain(" 200 OK");
+          return response.contains("clocks of operators=[0, 1, 2]");
+        });
   }
 
   private void waitUntilReadinessContains(String text) {

@@ -230,6 +230,10 @@ public final class BlockLog {
     return clock.getStartStepMillis(System.currentTimeMillis());
   }
 
+  long getBlockIntervalMs() {
+    return genesis.blockIntervalMs();
+  }
+
   Hash getNetworkId() {
     return genesis.networkId();
   }

@@ -70,6 +70,9 @@ final class BlockRecovery {
   /** The highest block with the chain's signature that a node has shown. */
   private long provenHeight;
 
+  /** The height at which {@link #waitForOtherChain} last began. */
+  private long observedHeight;
+
   private long roundStartHeight;
   private int pendingCount;
   private String status = "the chain is reading its journal and asking the nodes for newer blocks";
@@ -240,13 +243,29 @@ final class BlockRecovery {
       List<Integer> ahead = unsettled.stream().filter(heights::containsKey).toList();
       finishUnlessAwaited(ahead, "all", "a new network must have no block");
     } else if (position == JournalReplay.Position.UNCONFIRMED || log.lacksPublishedBlock()) {
-      finishUnlessAwaited(
-          unsettled, "all", "the journal is new, damaged, or older than a published block");
+      if (unsettled.isEmpty() && observedHeight != log.getHeight()) {
+        waitForOtherChain();
+      } else {
+        finishUnlessAwaited(
+            unsettled, "all", "the journal is new, damaged, or older than a published block");
+      }
     } else if (2 * settledCount < participantCount + (log.isCurrent() ? 0 : 1)) {
       finishUnlessAwaited(unsettled, "enough", "too few participants have answered");
     } else {
       finishUnlessClocksDiffer();
     }
+  }
+
+  /** A process on another journal loses no append, so only its next block can reveal it. */
+  private void waitForOtherChain() {
+    observedHeight = log.getHeight();
+    awaitedOperators = List.of();
+    heights.clear();
+    differingClocks.clear();
+    waitForNodes(
+        "the chain seeds its journal once the nodes have received no block for 2 block intervals;"
+            + " stop any other chain process",
+        2L * log.getBlockIntervalMs() + RETRY_DELAY_MS);
   }
 
   /** No override applies, because the next block is known to exist. */
@@ -304,7 +323,11 @@ final class BlockRecovery {
   }
 
   private void waitForNodes(String next) {
-    loop.runAfter(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, this::startRound);
+    waitForNodes(next, RETRY_DELAY_MS);
+  }
+
+  private void waitForNodes(String next, long delayMs) {
+    loop.runAfter(delayMs, TimeUnit.MILLISECONDS, this::startRound);
     if (!next.equals(status)) {
       status = next;
       Log.logWarning("chain_waiting_for_nodes", status);

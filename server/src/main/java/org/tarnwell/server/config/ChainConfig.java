@@ -2,6 +2,7 @@ package org.tarnwell.server.config;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,8 @@ public record ChainConfig(
     @Nullable EtcdConfig journalEtcd) {
   public static final int VERSION = 1;
 
+  private static final String DEFAULT_JOURNAL_DIRECTORY = "journal";
+
   public ChainConfig {
     if (version != VERSION) {
       throw new IllegalArgumentException(
@@ -39,11 +42,12 @@ public record ChainConfig(
     if (journalDirectory != null && journalDirectory.isBlank()) {
       throw new IllegalArgumentException("journal_directory must not be empty");
     }
-    Path data = Path.of(dataDirectory).normalize();
-    if (journalDirectory != null && Path.of(journalDirectory).normalize().startsWith(data)) {
+    String journal = Objects.requireNonNullElse(journalDirectory, DEFAULT_JOURNAL_DIRECTORY);
+    if (journalEtcd == null
+        && Path.of(journal).normalize().startsWith(Path.of(dataDirectory).normalize())) {
       throw new IllegalArgumentException(
           "journal_directory=%s must be outside data_directory=%s"
-              .formatted(journalDirectory, dataDirectory));
+              .formatted(journal, dataDirectory));
     }
   }
 
@@ -55,6 +59,6 @@ public record ChainConfig(
 
   /** Applies only without journalEtcd. */
   public String getJournalDirectory() {
-    return journalDirectory == null ? "journal" : journalDirectory;
+    return Objects.requireNonNullElse(journalDirectory, DEFAULT_JOURNAL_DIRECTORY);
   }
 }

@@ -26,7 +26,7 @@ public final class EtcdJournal implements BlockJournal {
   /** etcd refuses a request above 1.5 MiB by default. */
   static final int PART_BYTES = 1 << 20;
 
-  private static final int MAX_PAGE_BLOCKS = 16;
+  private static final int MAX_PAGE_BLOCKS = 32;
 
   /** The value of {@code tip}. */
   public record StoredTip(long height, Hash hash) {}
@@ -37,6 +37,9 @@ public final class EtcdJournal implements BlockJournal {
   private final EtcdGateway gateway;
   private final RecordCodec codec;
   private final String prefix;
+
+  /** Adapts to the size of the blocks, so that a page crosses a slow link within one timeout. */
+  private int pageBlockCount = 1;
 
   public EtcdJournal(Path configFile, EtcdConfig config, Hash networkId, RecordCodec codec)
       throws IOException {
@@ -115,8 +118,12 @@ public final class EtcdJournal implements BlockJournal {
       Map<String, byte[]> values =
           gateway.readRange(
               createKey("blocks", fromHeight),
-              createKey("blocks", fromHeight + MAX_PAGE_BLOCKS),
-              MAX_PAGE_BLOCKS);
+              createKey("blocks", fromHeight + pageBlockCount),
+              pageBlockCount);
+      boolean isSmall =
+          values.values().stream().mapToInt(value -> value.length).sum() < PART_BYTES / 2;
+      pageBlockCount =
+          Math.clamp(isSmall ? 2L * pageBlockCount : pageBlockCount / 2, 1, MAX_PAGE_BLOCKS);
       for (long height = fromHeight; ; height++) {
         byte[] value = values.get(createKey("blocks", height));
         if (value == null) {
