@@ -1,5 +1,7 @@
 # One id per batch
 
+[Parts](batch-parts.md) have since replaced the claims. The ids and the review are still in use.
+
 ## Problem
 
 Release 0.2 identified a row by the result file, a hash of the rows, `--id`, a `payment_id` column or the web wallet's name, and within a batch by

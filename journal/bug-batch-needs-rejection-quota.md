@@ -1,6 +1,6 @@
 # A flood of rejections stops a wallet's batches after four runs
 
-**Status:** open.
+**Status:** fixed by [parts](batch-parts.md), which store no rejection. `PartSenderTest.batchIsPaidWhileTheQuotaOfRejectionsIsExhausted` passes.
 
 **Found by** a developer, from a lead of an independent tester.
 
@@ -21,3 +21,5 @@ Only unpaid rows count. Also by arithmetic, nine runs of 65,000 that are each in
 | A larger quota per wallet | It changes the ledger's rules, and only moves the limit. |
 
 **Test.** `BatchClaimTest.batchIsPaidWhileTheQuotaOfRejectionsIsExhausted` is marked as expected to fail. Its mock nodes answer every record with `RATIONED`.
+
+**What still uses the quota.** The empty part of a refused first run, and the marker of one in 65,536 rows of a batch whose id is a UUID. A funded wallet's own 16 per 63 blocks cover about a million rows.

@@ -1,6 +1,6 @@
 # Repeats of one large batch stopped the batches of every wallet on its ledger
 
-**Status:** fixed.
+**Status:** fixed. [Parts](batch-parts.md) have since replaced the claims and the row log, and their tests.
 
 **Found by** an independent tester of [the row log](bug-j1-concurrent-batch-row.md), which caused it.
 

@@ -1,6 +1,6 @@
 # A batch row was paid twice by a payment or a batch that overlapped its run (J1)
 
-**Status:** fixed between batches, and for a payment by hand before the row's signature. Open for a single payment while the row is in flight.
+**Status:** a limit. The row log that is described first has been removed; see [the argument](#why-it-is-a-limit).
 
 **Found by** an earlier tester of batches ([batch-identity.md](batch-identity.md)).
 
@@ -51,3 +51,18 @@ One batch of each pair completed. After a command of 8,000 rows was killed, unre
 - A batch that shares a row with an unfinished one is refused for up to 30 blocks, even with a confirmation. One of over 65,536 distinct rows stores no fingerprints, and counts as sharing every row.
 - An intended equal payment during a run leaves that recipient's rows `unknown` until a confirmed repeat.
 - One linearizable read per 256 rows, and the verification of the run's own entries.
+
+## Why it is a limit
+
+The claim: no protocol pays every intended payment, and also stops a row that duplicates a concurrent payment under another id.
+
+A marketplace pays one courier the same fee for two orders at once, as two batches or as a batch and a single payment. A clerk pays a salary by hand while the payroll runs.
+Both give the ledger two valid requests with one recipient and amount, and different ids. The memos may be equal or differ in either case. The first needs two debits, and the second one.
+Any rule answers both alike, and the row log did: it refused concurrent orders that shared a fee, even with a confirmation. Only the caller knows that two requests mean one debt, and the id is how it says so.
+
+A condition on the wallet's sequence would only turn the race into a second review. It would make every batch wait for the wallet's other payments, and the same payment one update later, after the row, would still be applied.
+
+**What is guaranteed.** One batch id pays each row once, whatever else the wallet sends. A debit that was committed before a run started is in its review.
+[Parts](batch-parts.md) removed the check before each signature too, which stopped intended payments and could not close the window.
+
+**Tests.** `BatchOverlapTest.paymentByHandBesideARowInFlightIsItsOwnPayment`, `batchesWithOtherIdsDoNotWaitForAPartInFlight` and `refusalOfASimilarRowDoesNotLapse`.

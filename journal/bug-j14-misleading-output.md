@@ -1,6 +1,6 @@
 # Misleading ids and exit codes of the wallet commands
 
-**Status:** open for the counts of concurrent runs, and for release 0.1.0. The rest is fixed.
+**Status:** fixed; see [below](#with-parts). Release 0.1.0 is no longer a supported client.
 
 **Found by** earlier reviews and testers.
 
@@ -20,3 +20,9 @@ But in its test, a run that had alone paid a row returned it with `isRepeat`, wh
 **Test.** `WalletRepeatIT`: `repeatableCommandsThatTimeOutAreUnknown`, `invalidArgumentsExitWithTwo` and `dryRunRefusesAnExpiredRequest`. All failed before the fix. `BatchOverlapTest.concurrentRunsCountARowOnce` is marked as expected to fail.
 
 **Cost.** None.
+
+## With parts
+
+A [part](batch-parts.md) has its run's random nonce, which its outcome shows. So concurrent runs no longer send the same bytes, and exactly one of them has `isRepeat` false for a row. `BatchOverlapTest.concurrentRunsCountARowOnce` passes.
+
+The `MalformedException` is text in the program of 0.1.0, which no change here can reach. The upgrade steps say to replace that release first.

@@ -1,6 +1,6 @@
 # A row that was paid outside its batch over 5 days earlier is paid again (J2)
 
-**Status:** open before the first run. Fixed after a refused run.
+**Status:** a limit before the first run; see [the argument](#why-it-is-a-limit). Fixed after a refused run.
 
 **Found by** an earlier review of batches ([batch-identity.md](batch-identity.md)).
 
@@ -21,3 +21,13 @@ A late payment of the last period's row and an early one of this period's can be
 `rowThatWasPaidByHandSixDaysBeforeTheFirstRunIsNotPaidAgain` is marked as expected to fail.
 
 **Cost.** One commit in the first refused run. Waiting no longer lifts a refusal; a confirmation does.
+
+## Why it is a limit
+
+Take a wallet whose only debit is 5 to R with the memo `salary`, six days ago, and a first run with that row under a new id. In one case the debit was an advance of this row. In the other it was last week's wage.
+The ledger, the file and the id are equal in both, so a client acts alike. It must pay in the second, or no recurring payroll runs unattended; a confirmation that every run needs is given blindly, and protects nothing.
+Any other number of days moves the boundary and keeps both cases.
+
+**What is guaranteed.** The review names the newest equal debit of any age before a row is sent, and refuses one from 5 days before the first run onwards. A refused run now dates the batch with an empty [part](batch-parts.md).
+
+**Tests.** `BatchOverlapTest.equalPaymentOfAnyAgeIsNamedBeforeTheRowIsPaid` replaces the expected failure. `BatchEditTest.paymentBeforeTheFirstRunNeedsConfirmationForFiveDays` has the boundary.

@@ -1,6 +1,6 @@
 # An edited row of a batch of release 0.2 is paid twice (J3)
 
-**Status:** open.
+**Status:** a limit of signatures that earlier releases made; see [the argument](#with-parts).
 
 **Found by** an earlier review of batches ([batch-identity.md](batch-identity.md)).
 
@@ -17,3 +17,14 @@ Nothing shows which rows were in flight, so it also refuses the unedited file, w
 The upgrade steps of 0.3.0 say to wait 30 blocks before such an edit.
 
 **Tests.** `BatchOverlapTest.editedRowWhoseSignatureOfRelease02IsInFlightIsPaidOnce` is marked as expected to fail.
+
+## With parts
+
+The argument above still holds: a plain transfer does not name its batch, so the ledger cannot tie it to a part, and no read shows it before it applies.
+To wait 30 blocks before every new batch would stop batches while the chain is down, and would not stop an old client that signs later.
+The same goes for an earlier release that runs with other rows while a part is in flight, since it does not read parts. Between clients with parts the case does not exist.
+
+**What is guaranteed.** A row has the id that a client of 0.3.0 or later gives it, so the ledger applies one of the two signatures. For 0.2 that holds for a recipient with one row, also after an edit of its amount or memo.
+The claims of 0.3.0 and later still refuse an edit until they expire.
+
+**Tests.** `LegacyBatchTest.signatureInFlightCannotApplyOnceAPartHasPaidItsRecipient` replaces the expected failure. The other tests of that class and `BatchPlanTest` cover the rest.

@@ -11,6 +11,6 @@
 **Fix.** A run takes the height of a linearizable read, and asks a member for absences only after that member has signed a `Commit` at that height. Every majority then has an honest member that holds the update.
 This needs neither the next block, which the review had assumed, nor a new statement. The two statements are ordered only by the connection, so without TLS an attacker on the path could still replay an absence.
 
-**Tests.** `BatchOverlapTest.liarAndLaggingMemberHideNoRejectedSlot` paid twice before the fix. `sdk-typescript/test/statements.test.ts` has "a liar and a member that lacks".
+**Tests.** `LegacyBatchTest.liarAndLaggingMemberHideNoRejectedSlot` paid twice before the fix. `sdk-typescript/test/statements.test.ts` has "a liar and a member that lacks".
 
 **Cost.** One more poll of the members per run: up to 250 ms in Java, and usually 100 ms in TypeScript.

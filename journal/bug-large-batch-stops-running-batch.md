@@ -1,6 +1,6 @@
 # A batch of over 65,536 distinct rows stopped an unrelated running one
 
-**Status:** fixed.
+**Status:** fixed. [Parts](batch-parts.md) have since replaced the claims and the row log, and their tests.
 
 **Found by** an independent tester of [the row log](bug-j1-concurrent-batch-row.md), which caused it.
 

@@ -1,6 +1,6 @@
 # The status of a rare row that an earlier release paid is a conflict
 
-**Status:** open. No fix is possible.
+**Status:** a limit of rows that release 0.3.0 and earlier paid.
 
 **Found by** an independent tester of the clients' fixes, on real processes.
 
@@ -10,4 +10,8 @@ A repeat of the batch reports the row as paid.
 **Why no fix is possible.** The lookup gets only the id, and the ledger holds only a plain debit under it. The same is true of [a plain payment under an unpaid request's id](bug-plain-payment-under-request-id.md),
 for which `completed` is wrong. Answering `completed` for both was tried, and caused that bug. An error is the safer answer.
 
-**Test.** `ReservedIdTest.rowOfAnEarlierReleaseWhoseIdHasTheFormOfARequestsIdHasAStatus`, expected to fail.
+The id is a hash, so it shows neither the batch nor the request that it may derive from, and format 4 adds nothing to old entries.
+
+**What is guaranteed.** The lookup fails with a conflict that carries the debit's proof, and never gives a wrong status. The batch's review reports the row as paid, and a repeat does not pay it again.
+
+**Test.** `ReservedIdTest.rowOfAnEarlierReleaseWhoseIdHasTheFormOfARequestsIdIsReportedByItsBatch`.

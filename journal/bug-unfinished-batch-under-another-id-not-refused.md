@@ -1,6 +1,6 @@
 # A partly paid batch was not refused under another id
 
-**Status:** fixed.
+**Status:** fixed. [Parts](batch-parts.md) have since replaced the claims and the row log, and their tests.
 
 **Found by** an independent tester of the clients' fixes.
 

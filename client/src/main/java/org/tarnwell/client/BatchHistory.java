@@ -1,22 +1,19 @@
 package org.tarnwell.client;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.BatchReview.SimilarPayment;
 import org.tarnwell.protocol.update.Result.WalletEntry;
 import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.protocol.wallet.EntryType;
 
 /**
  * Collects what a wallet's history shows about a batch beyond the ids of its rows: the recipients
@@ -29,6 +26,9 @@ final class BatchHistory {
   /** Each recognized attempt number also hides 1 in 65,536 rows of release 0.2. */
   private static final int MAX_RECOGNIZED_ATTEMPTS = 8;
 
+  /** Of a recipient without rows. Release 0.2 may have used a later slot and not slot 0. */
+  private static final int MAX_FIRST_SLOTS = 16;
+
   private static final Pattern REFUND_MEMO =
       Pattern.compile("refund [0-9a-f-]{36}( \\S+)? #[0-9a-f]{12}");
 
@@ -36,85 +36,57 @@ final class BatchHistory {
   private record Key(@Nullable Address recipient, @Nullable Long amount, @Nullable String memo) {}
 
   private final UUID batchUuid;
-  private final Map<Key, List<WalletEntry>> debitsByKey = new HashMap<>();
-  private final Set<UUID> refundedIds = new HashSet<>();
+  private final Map<Key, @Nullable WalletEntry> newestDebits = new HashMap<>();
   private final Map<Address, Integer> debitCounts = new HashMap<>();
-  private final Set<UUID> candidateIds = new HashSet<>();
-  private long startTimeMillis = Long.MAX_VALUE;
 
-  BatchHistory(UUID batchUuid, List<Payment> rows) {
+  BatchHistory(UUID batchUuid, Stream<Payment> openRows) {
     this.batchUuid = batchUuid;
-    rows.stream()
-        .flatMap(BatchHistory::listKeys)
-        .forEach(key -> debitsByKey.putIfAbsent(key, new ArrayList<>(0)));
+    openRows.flatMap(BatchHistory::listKeys).forEach(key -> newestDebits.put(key, null));
   }
 
-  /** Takes the ledger time of this run, or of a claim or slot of the batch. The earliest counts. */
-  void recordBatchTime(long timeMillis) {
-    startTimeMillis = Math.min(startTimeMillis, timeMillis);
-  }
-
-  /** Takes the wallet's entries, oldest first. */
-  void addEntry(WalletEntry entry) {
-    if (entry.type() == EntryType.REFUND) {
-      refundedIds.add(entry.id());
-    } else if (entry.type() == EntryType.DEBIT) {
-      Payment payment = createPayment(entry);
-      if (BatchIds.canBeRowId(batchUuid, entry.id())) {
-        debitCounts.merge(payment.recipient(), 1, Integer::sum);
-        candidateIds.add(entry.id());
-      }
-      listKeys(payment)
-          .map(debitsByKey::get)
-          .filter(Objects::nonNull)
-          .forEach(debits -> debits.add(entry));
+  /** Takes the unrefunded debits that are in no known slot of the batch, newest first. */
+  void addEarlierDebit(WalletEntry debit) {
+    Payment payment = createPayment(debit);
+    if (BatchIds.canBeRowId(batchUuid, debit.id())) {
+      debitCounts.merge(payment.recipient(), 1, Integer::sum);
     }
+    listKeys(payment).forEach(key -> newestDebits.replace(key, null, debit));
   }
 
-  /** Returns whether the history has a debit with id, which must be one of the batch's slots. */
-  boolean hasDebit(UUID id) {
-    return candidateIds.contains(id);
+  /**
+   * Returns the other recipients that the batch may have paid, each with the number of first slots
+   * to read. Batches may share the start of their ids, so only those slots decide.
+   */
+  Map<Address, Integer> listRemovedRecipients(Set<Address> rowRecipients) {
+    return debitCounts.entrySet().stream()
+        .filter(count -> !rowRecipients.contains(count.getKey()))
+        .collect(
+            Collectors.toMap(
+                Map.Entry::getKey, count -> Math.min(count.getValue() + 1, MAX_FIRST_SLOTS)));
   }
 
-  /** Returns the number of debits per recipient whose ids may be the batch's. */
-  Map<Address, Integer> getDebitCounts() {
-    return debitCounts;
-  }
-
-  boolean isRefunded(UUID id) {
-    return refundedIds.contains(id);
-  }
-
-  /** Keeps for each key only the newest debit that was not refunded and is not the batch's own. */
-  void excludeOwnDebits(Set<UUID> ownIds) {
-    debitsByKey.replaceAll(
-        (_, debits) ->
-            debits.reversed().stream()
-                .filter(debit -> !ownIds.contains(debit.id()) && !refundedIds.contains(debit.id()))
-                .limit(1)
-                .toList());
-  }
-
-  /** Call {@link #excludeOwnDebits} first. */
-  @Nullable SimilarPayment findSimilarPayment(Payment row) {
-    List<WalletEntry> debits =
-        listKeys(row)
-            .flatMap(key -> Objects.requireNonNull(debitsByKey.get(key)).stream())
-            .sorted(Comparator.comparing(debit -> !createPayment(debit).equals(row)))
-            .toList();
-    return debits.stream()
-        .filter(debit -> needsConfirmation(debit, row))
-        .findFirst()
-        .or(() -> debits.stream().filter(debit -> createPayment(debit).equals(row)).findFirst())
-        .map(debit -> new SimilarPayment(debit, needsConfirmation(debit, row)))
+  /** startTimeMillis is the ledger time of the batch's first run. */
+  @Nullable SimilarPayment findSimilarPayment(Payment row, long startTimeMillis) {
+    return listKeys(row)
+        .map(newestDebits::get)
+        .filter(Objects::nonNull)
+        .map(debit -> new SimilarPayment(debit, needsConfirmation(debit, row, startTimeMillis)))
+        .filter(similar -> similar.needsConfirmation() || isEqual(similar, row))
+        .min(
+            Comparator.comparing((SimilarPayment similar) -> !similar.needsConfirmation())
+                .thenComparing(similar -> !isEqual(similar, row)))
         .orElse(null);
+  }
+
+  private static boolean isEqual(SimilarPayment similar, Payment row) {
+    return createPayment(similar.debit()).equals(row);
   }
 
   /**
    * Release 0.2 derived batch ids that its user never saw, also on an upgraded ledger. A recent
    * debit may have paid the row by hand or in another batch, under any memo.
    */
-  private boolean needsConfirmation(WalletEntry debit, Payment row) {
+  private boolean needsConfirmation(WalletEntry debit, Payment row, long startTimeMillis) {
     boolean mayBeOfEarlierRelease =
         debit.predatesFormatThree()
             || (BatchIds.isNamed(batchUuid)

@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Reason;
 
 /**
  * The state of a batch on the ledger.
@@ -16,7 +17,7 @@ public record BatchReview(List<Row> rows, BigInteger requiredAmount, long balanc
     UNPAID,
     /** Unpaid, after an attempt that was rejected or refunded. */
     FAILED,
-    /** A debit to the row's recipient has no confirmed credit or refund yet. */
+    /** The row's debit has no confirmed credit or refund yet. */
     UNKNOWN
   }
 
@@ -35,12 +36,16 @@ public record BatchReview(List<Row> rows, BigInteger requiredAmount, long balanc
    *
    * @param result null exactly if status is UNPAID
    * @param isRecipientOpen null too if the recipient's ledger did not answer
+   * @param reason why the last attempt of a FAILED row failed, if that is known
+   * @param firstEqualRowIndex the index of an earlier row that this one repeats. Both are paid.
    */
   public record Row(
       Status status,
       @Nullable RequestResult result,
       @Nullable SimilarPayment similarPayment,
-      @Nullable Boolean isRecipientOpen) {}
+      @Nullable Boolean isRecipientOpen,
+      @Nullable Reason reason,
+      @Nullable Integer firstEqualRowIndex) {}
 
   public boolean hasSufficientBalance() {
     return requiredAmount.compareTo(BigInteger.valueOf(balance)) <= 0;

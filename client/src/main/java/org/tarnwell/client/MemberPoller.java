@@ -41,7 +41,7 @@ final class MemberPoller {
    * Sends each member its call once, and passes each valid statement to consumer after adding it to
    * the tally, even a late one. The future never fails, and ends when all have answered or after a
    * second. Its exception says why the statements might not suffice; it is retryable unless the
-   * ledger does not exist or a majority refused the credential.
+   * ledger does not exist, a majority refused the credential, or a GetAbsence was too large.
    */
   CompletableFuture<ClientException> pollMembers(
       int ledger,
@@ -122,6 +122,7 @@ final class MemberPoller {
     // Guarded by this.
     private int answerCount;
     private int unauthorizedCount;
+    private boolean isTooLarge;
     private String lastFailure = "no majority of the members has answered";
 
     Poll(LedgerRoute route, StatementConsumer consumer, CompletableFuture<ClientException> end) {
@@ -178,6 +179,7 @@ final class MemberPoller {
           lastFailure = member.url() + ": " + failure;
         }
         unauthorizedCount += code == ProblemCode.UNAUTHORIZED ? 1 : 0;
+        isTooLarge |= code == ProblemCode.TOO_LARGE && call instanceof Call.GetAbsence;
         isComplete = ++answerCount == epoch.members().size();
       }
       if (isComplete) {
@@ -195,7 +197,8 @@ final class MemberPoller {
                     "the members of ledger="
                         + epoch.ledger()
                         + " do not let this key read the wallet")
-                : new ClientException(ProblemCode.UNAVAILABLE, lastFailure);
+                : new ClientException(
+                    isTooLarge ? ProblemCode.TOO_LARGE : ProblemCode.UNAVAILABLE, lastFailure);
       }
       end.complete(failure);
     }

@@ -72,6 +72,9 @@ final class NodeBatcher {
   private final long spacingNs;
   private final AtomicInteger sharedInFlightCount;
 
+  /** Half of the smallest body that the node or its proxy has refused as too large. */
+  private final AtomicInteger maxBodyBytes = new AtomicInteger(Integer.MAX_VALUE);
+
   // Guarded by this.
   private final Deque<Attempt> queue = new ArrayDeque<>();
   private int inFlightCount;
@@ -226,25 +229,43 @@ final class NodeBatcher {
 
   private void sendBatches(List<Attempt> firstBatch) {
     for (List<Attempt> batch = firstBatch; !batch.isEmpty(); batch = takeBatch()) {
-      List<LedgerCall> calls = new ArrayList<>(batch.size());
-      int maxItemBytes = MAX_ITEM_BYTES;
-      for (Attempt attempt : batch) {
-        calls.add(attempt.call);
-        if (attempt.call.call() instanceof Call.GetUpdates) {
-          maxItemBytes = Json.MAX_DOCUMENT_BYTES;
-        }
-      }
-      String refusal = urlRefusal;
-      if (refusal != null) {
-        new BatchResponse(batch, 0)
-            .endBatch(Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, refusal));
-        continue;
-      }
-      byte[] body = options.format().encodeValue(Batch.class, new Batch(calls));
-      transport.sendExchange(
-          new Transport.Exchange(batchUri, options.format().getMediaType(), body, exchangeTimeout),
-          new BatchResponse(batch, maxItemBytes));
+      sendBatch(batch);
     }
+  }
+
+  /** batch must already count as in flight. */
+  private void sendBatch(List<Attempt> batch) {
+    List<LedgerCall> calls = new ArrayList<>(batch.size());
+    int maxItemBytes = MAX_ITEM_BYTES;
+    for (Attempt attempt : batch) {
+      calls.add(attempt.call);
+      if (attempt.call.call() instanceof Call.GetUpdates) {
+        maxItemBytes = Json.MAX_DOCUMENT_BYTES;
+      }
+    }
+    String refusal = urlRefusal;
+    if (refusal != null) {
+      new BatchResponse(batch, 0, 0)
+          .endBatch(Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, refusal));
+      return;
+    }
+    byte[] body = options.format().encodeValue(Batch.class, new Batch(calls));
+    if (body.length > maxBodyBytes.get() && batch.size() > 1) {
+      sendHalves(batch);
+      return;
+    }
+    transport.sendExchange(
+        new Transport.Exchange(batchUri, options.format().getMediaType(), body, exchangeTimeout),
+        new BatchResponse(batch, body.length, maxItemBytes));
+  }
+
+  private void sendHalves(List<Attempt> batch) {
+    synchronized (this) {
+      inFlightCount++;
+      sharedInFlightCount.incrementAndGet();
+    }
+    sendBatch(batch.subList(0, batch.size() / 2));
+    sendBatch(batch.subList(batch.size() / 2, batch.size()));
   }
 
   private void deliverAnswer(Attempt attempt, Answer answer) {
@@ -254,12 +275,14 @@ final class NodeBatcher {
 
   private final class BatchResponse implements Transport.ResponseHandler {
     private final List<Attempt> attempts;
+    private final int requestBytes;
     private final BitSet answered = new BitSet();
     private final ResponseBuffer body;
     private final long sendNs = System.nanoTime();
     private int status;
 
-    BatchResponse(List<Attempt> attempts, int maxItemBytes) {
+    BatchResponse(List<Attempt> attempts, int requestBytes, int maxItemBytes) {
+      this.requestBytes = requestBytes;
       this.attempts = attempts;
       this.body = new ResponseBuffer(options.format(), maxItemBytes);
     }
@@ -279,6 +302,13 @@ final class NodeBatcher {
 
     @Override
     public void onComplete() {
+      if (status == ProblemCode.TOO_LARGE.getHttpStatus()) {
+        maxBodyBytes.accumulateAndGet(requestBytes / 2, Math::min);
+        if (attempts.size() > 1) {
+          sendHalves(attempts);
+          return;
+        }
+      }
       finishBatch(
           status == 200
               ? Answer.Problem.createProblem(

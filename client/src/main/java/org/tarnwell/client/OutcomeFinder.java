@@ -27,6 +27,9 @@ import org.tarnwell.protocol.wallet.Address;
 final class OutcomeFinder {
   private static final long WINDOW_NS = 2_000_000;
 
+  /** Bounds the polls that one member's false TOO_LARGE causes. */
+  private static final int MIN_IDS_PER_POLL = 16;
+
   private final LedgerCaller caller;
   private final Address wallet;
   private final CredentialSource credentials;
@@ -36,6 +39,7 @@ final class OutcomeFinder {
   /** By member, the highest update that it has stated to be committed. */
   private final Map<Integer, Long> committedHeights = new ConcurrentHashMap<>();
 
+  private final AtomicInteger maxIdsPerPoll = new AtomicInteger(Limits.MAX_BATCH_CALLS);
   private volatile String lastFailure = "no answer";
 
   private record Query(
@@ -101,8 +105,9 @@ final class OutcomeFinder {
   }
 
   private void startPolls(List<Query> group) {
-    for (int start = 0; start < group.size(); start += Limits.MAX_BATCH_CALLS) {
-      startPoll(group.subList(start, Math.min(group.size(), start + Limits.MAX_BATCH_CALLS)));
+    int idCount = maxIdsPerPoll.get();
+    for (int start = 0; start < group.size(); start += idCount) {
+      startPoll(group.subList(start, Math.min(group.size(), start + idCount)));
     }
   }
 
@@ -154,9 +159,13 @@ final class OutcomeFinder {
 
   private void onPollEnd(List<Query> open, ClientException failure) {
     lastFailure = "" + failure.getMessage();
+    boolean isTooLarge = failure.getCode() == ProblemCode.TOO_LARGE;
+    if (isTooLarge) {
+      maxIdsPerPoll.accumulateAndGet(Math.max(MIN_IDS_PER_POLL, open.size() / 2), Math::min);
+    }
     boolean isUndecided = false;
     for (Query query : open) {
-      if (!failure.getCode().isRetryable()) {
+      if (!isTooLarge && !failure.getCode().isRetryable()) {
         query.result.completeExceptionally(failure);
       } else if (!query.result.isDone()) {
         isUndecided |= !query.isFetching.get();
@@ -172,7 +181,7 @@ final class OutcomeFinder {
     if (open.stream().anyMatch(query -> !query.result.isDone())) {
       caller
           .getScheduler()
-          .scheduleTask(caller.getTiming().getStatementPollIntervalNs(), () -> startPoll(open));
+          .scheduleTask(caller.getTiming().getStatementPollIntervalNs(), () -> startPolls(open));
     }
   }
 

@@ -31,8 +31,17 @@ public final class RequestIds {
         random.getLeastSignificantBits());
   }
 
-  /** Returns the id of a slot of recipient's {@link SlotTree}. */
+  static UUID derivePartId(UUID batchUuid, int partIndex) {
+    return deriveId(batchUuid, "part:" + partIndex);
+  }
+
+  /** Returns the id of one of recipient's slots in a batch. */
   static UUID deriveRowId(UUID batchUuid, Address recipient, BigInteger slotIndex) {
+    return deriveRowId(batchUuid, recipient.toString(), slotIndex);
+  }
+
+  /** As above, for the text of an address, which costs more than the hash. */
+  static UUID deriveRowId(UUID batchUuid, String recipient, BigInteger slotIndex) {
     return deriveId(batchUuid, "row:" + recipient + ":" + slotIndex);
   }
 

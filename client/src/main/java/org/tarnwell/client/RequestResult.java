@@ -28,7 +28,10 @@ public record RequestResult(
     boolean isRepeat) {
   /** Every status but UNKNOWN is final. */
   public enum Status {
-    /** The request applied; a transfer is credited, and a withdrawal is paid. */
+    /**
+     * The request applied; a transfer is credited, and a withdrawal is paid. Each row of a
+     * MultiTransfer has its own status, under its own id.
+     */
     COMPLETED,
     REJECTED,
     REFUNDED,

@@ -2,6 +2,7 @@ package org.tarnwell.client;
 
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -52,24 +53,33 @@ final class RequestTracker {
   CompletableFuture<RequestResult> sendRequest(
       WalletReader wallet, SignedRequest signed, boolean failsIfRationed, long deadlineNs) {
     Request request = signed.request();
-    Submission submission = new Submission(wallet, signed, failsIfRationed, deadlineNs);
-    CompletableFuture<Answer.Outcome> saved =
-        caller.startCall(
-            request.wallet().ledger(),
-            new Call.Submit(signed),
-            CredentialSource.NONE,
-            deadlineNs,
-            submission);
-    Scheduler.forwardResult(saved.thenApply(Optional::of), submission.outcome);
-    submission.outcome.whenComplete((_, _) -> Scheduler.abandonFuture(saved));
-    return submission
-        .outcome
+    Set<ProblemCode> finalCodes = failsIfRationed ? Set.of(ProblemCode.RATIONED) : Set.of();
+    return submitRequest(wallet, signed, finalCodes, deadlineNs)
         .thenCompose(
             outcome ->
                 outcome.isPresent()
                     ? finishRequest(wallet, request, outcome.get(), deadlineNs)
                     : CompletableFuture.completedFuture(createExpired(request)))
         .exceptionally(failure -> createUnknown(request.id(), null, failure));
+  }
+
+  /**
+   * Returns the outcome of the request's id, which may have other content, or nothing if it has
+   * expired. Fails at one node's problem with one of finalCodes.
+   */
+  CompletableFuture<Optional<Answer.Outcome>> submitRequest(
+      WalletReader wallet, SignedRequest signed, Set<ProblemCode> finalCodes, long deadlineNs) {
+    Submission submission = new Submission(wallet, signed, finalCodes, deadlineNs);
+    CompletableFuture<Answer.Outcome> saved =
+        caller.startCall(
+            signed.request().wallet().ledger(),
+            new Call.Submit(signed),
+            CredentialSource.NONE,
+            deadlineNs,
+            submission);
+    Scheduler.forwardResult(saved.thenApply(Optional::of), submission.outcome);
+    submission.outcome.whenComplete((_, _) -> Scheduler.abandonFuture(saved));
+    return submission.outcome;
   }
 
   /**
@@ -199,6 +209,14 @@ final class RequestTracker {
         requestOutcome(wallet, id, handler, Disposition.FAIL_IF_CONFIRMED, deadlineNs));
   }
 
+  /** Returns the verified outcome of an id that is known to have one. */
+  CompletableFuture<Answer.Outcome> fetchOutcome(WalletReader wallet, UUID id, long deadlineNs) {
+    AnswerHandler<Answer.Outcome> handler =
+        answer -> caller.verifyOutcome(wallet.address(), id, answer);
+    return requestOutcome(wallet, id, handler, Disposition.RETRY, deadlineNs)
+        .thenApply(Optional::orElseThrow);
+  }
+
   /** Returns the verified outcome, or nothing on one node's word. */
   CompletableFuture<Optional<Answer.Outcome>> askLeader(
       WalletReader wallet, UUID id, long deadlineNs) {
@@ -240,6 +258,10 @@ final class RequestTracker {
   CompletableFuture<RequestResult> finishOutcome(
       WalletReader wallet, UUID id, Answer.Outcome outcome, long deadlineNs) {
     ResultProof proof = outcome.proof();
+    if (proof.result() instanceof Result.RowOutcomes) {
+      return CompletableFuture.completedFuture(
+          new RequestResult(id, Status.COMPLETED, proof, null, ""));
+    }
     if (!(proof.result() instanceof Result.Posting entry)) {
       return CompletableFuture.completedFuture(
           proof.result() instanceof Result.Rejection rejection
@@ -428,7 +450,7 @@ final class RequestTracker {
   private final class Submission implements AnswerHandler<Answer.Outcome> {
     private final WalletReader wallet;
     private final SignedRequest signed;
-    private final boolean failsIfRationed;
+    private final Set<ProblemCode> finalCodes;
     private final long deadlineNs;
     private final AtomicBoolean isCheckingExpiry = new AtomicBoolean();
 
@@ -436,10 +458,10 @@ final class RequestTracker {
     private final CompletableFuture<Optional<Answer.Outcome>> outcome = new CompletableFuture<>();
 
     Submission(
-        WalletReader wallet, SignedRequest signed, boolean failsIfRationed, long deadlineNs) {
+        WalletReader wallet, SignedRequest signed, Set<ProblemCode> finalCodes, long deadlineNs) {
       this.wallet = wallet;
       this.signed = signed;
-      this.failsIfRationed = failsIfRationed;
+      this.finalCodes = finalCodes;
       this.deadlineNs = deadlineNs;
     }
 
@@ -452,7 +474,7 @@ final class RequestTracker {
     public Disposition classifyProblem(Answer.Problem problem) {
       ProblemCode code = problem.code();
       if ((code == ProblemCode.BAD_SIGNATURE && !verifier.verifySignature(signed.createCheck()))
-          || (code == ProblemCode.RATIONED && failsIfRationed)) {
+          || finalCodes.contains(code)) {
         return Disposition.FAIL;
       }
       Request request = signed.request();

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Batch;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -72,9 +73,10 @@ final class ResponseBuffer {
 
   private static Answer.Problem createProblem(int status) {
     return Answer.Problem.createProblem(
-        status == ProblemCode.OVERLOADED.getHttpStatus()
-            ? ProblemCode.OVERLOADED
-            : ProblemCode.UNAVAILABLE,
+        Stream.of(ProblemCode.OVERLOADED, ProblemCode.TOO_LARGE)
+            .filter(code -> code.getHttpStatus() == status)
+            .findFirst()
+            .orElse(ProblemCode.UNAVAILABLE),
         "HTTP status=" + status + " without a problem document");
   }
 

@@ -205,11 +205,10 @@ public final class Wallet {
    * Pays the rows that batchId has not paid yet, and returns the results in the order of the rows.
    * A repeat retries failed rows, and may reorder rows, add some and correct unpaid ones. Nothing
    * is sent if a row is invalid, a row is unpaid while a paid one is missing, or a row may have
-   * been paid under another id ({@link InvalidRowException}); if an unfinished run had other rows
-   * or another batchId (CONFLICT); or if the balance does not cover the unpaid rows. A recipient's
-   * rows end as UNKNOWN, unsent, once the wallet pays it the amount of one outside the batch. If a
-   * row is unpaid, it reads the wallet's whole history first. The timeout applies to each row from
-   * its submission.
+   * been paid under another id ({@link InvalidRowException}); or if the balance does not cover the
+   * unpaid rows. The run stops with CONFLICT once a concurrent one has paid a row that it lacks. If
+   * a row is unpaid, it reads the wallet's whole history first. The timeout applies to each call to
+   * a ledger. A result takes about 3 KB, so pay very many rows with {@link #streamBatch}.
    *
    * @param batchId any name or UUID, which no other batch of this wallet has
    * @param onResult gets each row's index and result as it ends, on one thread, and may block
@@ -228,11 +227,20 @@ public final class Wallet {
       List<Payment> rows,
       Consumer<BatchReview> checkReview,
       BiConsumer<Integer, RequestResult> onResult) {
-    List<Payment> payments = List.copyOf(rows);
-    UUID uuid = BatchIds.deriveBatchUuid(batchId);
-    return client
-        .getScheduler()
-        .runBlocking(() -> createBatch(uuid, payments).sendRows(checkReview, onResult));
+    return runBatch(batchId, rows, true, onResult, batch -> batch.sendRows(checkReview));
+  }
+
+  /**
+   * As {@link #sendBatch(String, List, Consumer, BiConsumer)}, but only onResult gets proofs, which
+   * the review and the returned results lack. It gets the rows that earlier runs have debited
+   * before checkReview is called.
+   */
+  public CompletableFuture<List<RequestResult>> streamBatch(
+      String batchId,
+      List<Payment> rows,
+      Consumer<BatchReview> checkReview,
+      BiConsumer<Integer, RequestResult> onResult) {
+    return runBatch(batchId, rows, false, onResult, batch -> batch.sendRows(checkReview));
   }
 
   public CompletableFuture<List<RequestResult>> sendBatch(
@@ -245,21 +253,47 @@ public final class Wallet {
    * Sends nothing.
    */
   public CompletableFuture<BatchReview> reviewBatch(String batchId, List<Payment> rows) {
-    List<Payment> payments = List.copyOf(rows);
-    UUID uuid = BatchIds.deriveBatchUuid(batchId);
-    return client.getScheduler().runBlocking(() -> createBatch(uuid, payments).reviewRows());
+    return runBatch(batchId, rows, true, (_, _) -> {}, batch -> batch.readBatch(true));
   }
 
-  private BatchSender createBatch(UUID uuid, List<Payment> rows) throws InterruptedException {
-    long fee = Scheduler.awaitResult(getFee());
-    return new BatchSender(
-        client,
-        reader,
-        signer,
-        sender,
-        uuid,
-        rows,
-        row -> createTransfer(row.recipient(), row.amount(), fee, row.memo()));
+  /** As {@link #reviewBatch}, for very many rows: the results have no proofs. */
+  public CompletableFuture<BatchReview> summarizeBatch(String batchId, List<Payment> rows) {
+    return runBatch(batchId, rows, false, (_, _) -> {}, batch -> batch.readBatch(true));
+  }
+
+  private interface BatchOperation<T> {
+    T runOperation(BatchSender batch) throws InterruptedException;
+  }
+
+  private <T> CompletableFuture<T> runBatch(
+      String batchId,
+      List<Payment> callerRows,
+      boolean keepsProofs,
+      BiConsumer<Integer, RequestResult> onResult,
+      BatchOperation<T> operation) {
+    List<Payment> rows = List.copyOf(callerRows);
+    UUID uuid = BatchIds.deriveBatchUuid(batchId);
+    return client
+        .getScheduler()
+        .runBlocking(
+            () -> {
+              long fee = Scheduler.awaitResult(getFee());
+              requireValidRows(rows, fee);
+              PartSender.Payer payer = new PartSender.Payer(reader, signer, sender, fee);
+              return operation.runOperation(
+                  new BatchSender(client, payer, uuid, rows, keepsProofs, onResult));
+            });
+  }
+
+  private void requireValidRows(List<Payment> rows, long fee) {
+    for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+      Payment row = rows.get(rowIndex);
+      try {
+        createTransfer(row.recipient(), row.amount(), fee, row.memo());
+      } catch (IllegalArgumentException exception) {
+        throw new InvalidRowException(rowIndex, ProblemCode.MALFORMED, "" + exception.getMessage());
+      }
+    }
   }
 
   /**

@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Answer;
@@ -39,27 +40,24 @@ class BatchEditTest extends NetworkFixture {
     assertThat(source.outcomes).hasSize(outcomeCount);
   }
 
-  /** The refusal of a batch's first run commits exactly the record that dates the batch. */
+  /** The refusal of a batch's first run commits exactly the empty part that dates the batch. */
   private void assertFirstRunRefused(String batchId, int rowIndex, Payment... rows) {
     List<UUID> earlierIds = List.copyOf(source.outcomes.keySet());
     assertSendsNoRow(batchId, rowIndex, "outside this batch", rows);
-    UUID recordId = RequestIds.deriveId(BatchIds.deriveBatchUuid(batchId), "claim:0");
     assertThat(source.outcomes.keySet())
         .filteredOn(id -> !earlierIds.contains(id))
-        .containsExactly(recordId);
-    Result.Rejection record = (Result.Rejection) source.outcomes.get(recordId).proof().result();
-    assertThat(((Action.Transfer) record.request().action()).memo()).startsWith("release ");
+        .containsExactly(RequestIds.derivePartId(BatchIds.deriveBatchUuid(batchId), 0));
   }
 
   private void assertSendsNoRow(String batchId, int rowIndex, String reason, Payment... rows) {
-    long rowSubmissionCount = listRowSubmissions().count();
+    long partCount = listParts().count();
     assertThatThrownBy(() -> sendRows(batchId, rows))
         .cause()
         .hasMessageContaining(reason)
         .isInstanceOfSatisfying(
             InvalidRowException.class,
             exception -> assertThat(exception.getRowIndex()).isEqualTo(rowIndex));
-    assertThat(listRowSubmissions().count()).isEqualTo(rowSubmissionCount);
+    assertThat(listParts().count()).isEqualTo(partCount);
   }
 
   private void advanceLedgerTime(Duration duration) {
@@ -251,38 +249,24 @@ class BatchEditTest extends NetworkFixture {
   }
 
   @Test
-  void reviewShowsTheSimilarPaymentOfARowThatAnUnknownRowBlocks() {
+  void similarPaymentOfARowBesideAnUnknownOneIsRefused() {
     sendRows("March", SALARY);
     sendRawPayment(wallet, ID, BONUS.amount(), BONUS.memo());
-    for (int node = 0; node < 6; node++) {
-      int index = node;
-      network.behaviors.put(
-          node,
-          call -> call.call() instanceof Call.GetCredit ? null : network.answerByRole(index, call));
-    }
+    overrideAnswers(call -> call.call() instanceof Call.GetCredit, null);
     openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(3)));
     BatchReview.Row row =
         wallet.reviewBatch("March", List.of(SALARY, BONUS)).join().rows().getLast();
 
-    assertThat(row.status()).isEqualTo(BatchReview.Status.UNKNOWN);
-    assertThat(row.similarPayment()).isNotNull();
+    assertThat(row.status()).isEqualTo(BatchReview.Status.UNPAID);
     assertThat(row.similarPayment().debit().id()).isEqualTo(ID);
-    assertThat(row.similarPayment().needsConfirmation()).isTrue();
-    assertThat(sendRows("March", SALARY, BONUS))
-        .extracting(RequestResult::status)
-        .containsExactly(Status.UNKNOWN, Status.UNKNOWN);
+    assertRefused("March", 1, "outside this batch", SALARY, BONUS);
   }
 
   @Test
   void reviewShowsTheSimilarPaymentOfAnUnknownRowIfNoRowIsUnpaid() {
     sendRows("March", SALARY);
     sendRawPayment(wallet, ID, SALARY.amount(), "by hand");
-    for (int node = 0; node < 6; node++) {
-      int index = node;
-      network.behaviors.put(
-          node,
-          call -> call.call() instanceof Call.GetCredit ? null : network.answerByRole(index, call));
-    }
+    overrideAnswers(call -> call.call() instanceof Call.GetCredit, null);
     openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(3)));
     BatchReview.Row row = wallet.reviewBatch("March", List.of(SALARY)).join().rows().getFirst();
 
@@ -297,12 +281,7 @@ class BatchEditTest extends NetworkFixture {
     sendRows("March", SALARY);
     network.ledgers.get(1).isRefusing = false;
     sendRows("March", SALARY);
-    for (int node = 0; node < 6; node++) {
-      int index = node;
-      network.behaviors.put(
-          node,
-          call -> call.call() instanceof Call.GetCredit ? null : network.answerByRole(index, call));
-    }
+    overrideAnswers(call -> call.call() instanceof Call.GetCredit, null);
     openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(3)));
     Payment local = new Payment(new Address(0, RECIPIENT.key()), 9, "");
 
@@ -311,17 +290,44 @@ class BatchEditTest extends NetworkFixture {
     assertThat(sendRows("March", SALARY, BONUS, local))
         .extracting(RequestResult::status)
         .containsExactly(Status.UNKNOWN, Status.UNKNOWN, Status.COMPLETED);
+    assertThat(listPayments()).containsExactly(SALARY, BONUS, local);
+  }
+
+  @Test
+  void refundAndRetryAfterTheFirstReadAreNoEdit() {
+    Payment local = new Payment(new Address(0, RECIPIENT.key()), 9, "");
+    Wallet other = wallet;
+    AtomicBoolean isFirstLookup = new AtomicBoolean(true);
+    try (NetworkClient secondClient =
+        network.openClient(
+            LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(5)))) {
+      network.behaviors.put(
+          0,
+          call -> {
+            if (call.call() instanceof Call.GetOutcome && isFirstLookup.getAndSet(false)) {
+              for (boolean isRefusing : List.of(true, false)) {
+                network.ledgers.get(1).isRefusing = isRefusing;
+                other.sendBatch("March", List.of(SALARY), (_, _) -> {}).join();
+              }
+              overrideAnswers(later -> later.call() instanceof Call.GetCredit, null);
+            }
+            return network.answerByRole(0, call);
+          });
+      assertThat(
+              secondClient
+                  .getWallet(0, SENDER)
+                  .sendBatch("March", List.of(SALARY, local), (_, _) -> {})
+                  .join())
+          .extracting(RequestResult::status)
+          .containsExactly(Status.UNKNOWN, Status.COMPLETED);
+    }
+    assertThat(listPayments()).containsExactly(SALARY, local);
   }
 
   @Test
   void removedRowIsNoSimilarPaymentOfAnUnknownRow() {
     sendRows("March", SALARY, new Payment(RECIPIENT, SALARY.amount(), "removed"));
-    for (int node = 0; node < 6; node++) {
-      int index = node;
-      network.behaviors.put(
-          node,
-          call -> call.call() instanceof Call.GetCredit ? null : network.answerByRole(index, call));
-    }
+    overrideAnswers(call -> call.call() instanceof Call.GetCredit, null);
     openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(3)));
     BatchReview.Row row = wallet.reviewBatch("March", List.of(SALARY)).join().rows().getFirst();
 
@@ -339,6 +345,7 @@ class BatchEditTest extends NetworkFixture {
           call -> call.call() instanceof Call.CheckOpen ? null : network.answerByRole(index, call));
     }
     assertThat(wallet.reviewBatch("March", List.of(SALARY)).join().rows())
-        .containsExactly(new BatchReview.Row(BatchReview.Status.UNPAID, null, null, null));
+        .containsExactly(
+            new BatchReview.Row(BatchReview.Status.UNPAID, null, null, null, null, null));
   }
 }

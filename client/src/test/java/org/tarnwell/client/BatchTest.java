@@ -22,6 +22,7 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
+import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 class BatchTest extends NetworkFixture {
@@ -34,21 +35,13 @@ class BatchTest extends NetworkFixture {
         IntStream.range(0, 600)
             .mapToObj(index -> new Payment(new Address(index % 2, RECIPIENT.key()), 5, "salary"))
             .toList();
-    for (int node : List.of(0, 2, 3, 4)) {
-      network.behaviors.put(
-          node,
-          call ->
-              call.call() instanceof Call.Submit submit
-                      && submit.request().request().expiry() < 1000
-                      && source.outcomes.size() >= 250
-                  ? null
-                  : network.answerByRole(node, call));
-    }
+    overrideAnswers(call -> findPart(call) != null && source.outcomes.size() >= 250, null);
     CompletableFuture<?> interrupted = wallet.sendBatch(ID, rows, (_, _) -> {});
-    waitUntil(() -> source.outcomes.size() >= 250);
+    waitUntil(() -> listParts().map(Request::id).distinct().count() == 2);
     source.chainHeight += 8640;
     openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
     assertThat(interrupted).isCompletedExceptionally();
+    network.behaviors.clear();
     List<UUID> paidIds = List.copyOf(source.outcomes.keySet());
 
     List<Integer> reportedIndexes = new ArrayList<>();
@@ -61,15 +54,14 @@ class BatchTest extends NetworkFixture {
     assertThat(reportedIndexes).hasSize(600).doesNotHaveDuplicates();
     assertThat(source.getState(SENDER.getPublicKey()).balance())
         .isEqualTo(FakeLedger.OPENING_BALANCE - 600 * 6);
-    List<SignedRequest> resent =
-        listRowSubmissions().filter(signed -> signed.request().expiry() > 1000).toList();
-    assertThat(resent).noneMatch(signed -> paidIds.contains(signed.request().id()));
-    // One recipient's rows take a round, and so a signature, per level of its SlotTree.
-    assertThat(resent.stream().map(SignedRequest::signature).distinct()).hasSizeBetween(1, 15);
+    List<Request> resent = listParts().filter(part -> part.expiry() > 1000).toList();
+    assertThat(resent).hasSize(2);
+    assertThat(resent.stream().flatMap(part -> getRows(part).stream()))
+        .noneMatch(row -> paidIds.contains(row.id()));
   }
 
   @Test
-  void rowsToDistinctRecipientsShareSignatures() {
+  void rowsToDistinctRecipientsShareParts() {
     List<Payment> rows =
         IntStream.range(0, 600)
             .mapToObj(_ -> new Payment(KeyFile.generateKey(0).getAddress(), 5, "salary"))
@@ -77,7 +69,7 @@ class BatchTest extends NetworkFixture {
     assertThat(wallet.sendBatch(ID, rows, (_, _) -> {}).join())
         .extracting(RequestResult::status)
         .containsOnly(Status.COMPLETED);
-    assertThat(listRowSubmissions().map(SignedRequest::signature).distinct()).hasSize(3);
+    assertThat(listParts().map(Request::id).distinct()).hasSize(3);
   }
 
   @Test
@@ -111,7 +103,7 @@ class BatchTest extends NetworkFixture {
     assertThat(review.requiredAmount()).isEqualTo(ROW.amount() + BONUS.amount() + 2);
     assertThat(listSubmissions()).isEmpty();
     assertThat(sendRows(ROW, local, BONUS)).containsOnly(Status.COMPLETED);
-    assertThat(listRowSubmissions().distinct()).hasSize(2);
+    assertThat(listSubmittedRows()).hasSize(2);
   }
 
   @Test
@@ -130,30 +122,42 @@ class BatchTest extends NetworkFixture {
     }
   }
 
-  /** The chain advances between the first lookup and the signature, and a slot is paid by then. */
   @Test
-  void signatureCoversOnlyIdsThatAreProvenAbsentForItsExpiry() {
+  void reviewNamesTheRowThatAnotherRepeats() {
+    assertThat(wallet.reviewBatch("March", List.of(BONUS, ROW, ROW, BONUS, ROW)).join().rows())
+        .extracting(BatchReview.Row::firstEqualRowIndex)
+        .containsExactly(null, null, 1, 0, 1);
+  }
+
+  @Test
+  void streamedBatchGivesProofsOnlyToItsCallback() {
+    network.ledgers.get(1).isRefusing = true;
     Payment local = new Payment(new Address(0, RECIPIENT.key()), 9, "");
-    Payment other = new Payment(new Address(0, FakeLedger.createSigner(12).getPublicKey()), 9, "");
-    wallet.sendBatch(ID, List.of(other), (_, _) -> {}).join();
-    UUID paidId = RequestIds.deriveRowId(ID, local.recipient(), BigInteger.ZERO);
-    wallet
-        .sendBatch(
-            ID,
-            List.of(other, local, ROW),
-            (index, _) -> {
-              if (index == 0) {
-                wallet.sendPayment(paidId, local.recipient(), 9, "").join();
-                source.chainHeight += 100;
-                client.getChain().getRoute(0).join();
-                assertThat(client.chooseExpiry(0).join()).isGreaterThan(200);
-                network.receivedCalls.clear();
-              }
-            })
-        .join();
-    assertThat(listRowSubmissions())
-        .isNotEmpty()
-        .allMatch(signed -> !signed.request().id().equals(paidId) && signed.batchPath() == null);
+    sendRows(local, ROW);
+    network.ledgers.get(1).isRefusing = false;
+    List<Payment> rows = List.of(local, ROW);
+    List<BatchReview.Row> review = wallet.summarizeBatch("March", rows).join().rows();
+    assertThat(review).allMatch(row -> row.result().outcome() == null);
+    assertThat(review.getLast().reason()).isEqualTo(Reason.UNKNOWN_RECIPIENT);
+
+    List<RequestResult> reported = new ArrayList<>();
+    List<RequestResult> results =
+        wallet.streamBatch("March", rows, _ -> {}, (_, result) -> reported.add(result)).join();
+    assertThat(reported).hasSize(2).allMatch(result -> result.getReceipt() != null);
+    assertThat(results)
+        .allMatch(result -> result.status() == Status.COMPLETED && result.outcome() == null);
+    assertThat(results).extracting(RequestResult::isRepeat).containsExactly(true, false);
+  }
+
+  @Test
+  void repeatOfAPaidBatchSendsNothingAndReadsNoHistory() {
+    source.appendCredits(SENDER.getPublicKey(), 100);
+    sendRows(ROW);
+    network.receivedCalls.clear();
+    assertThat(sendRows(ROW)).containsExactly(Status.COMPLETED);
+    assertThat(listSubmissions()).isEmpty();
+    assertThat(network.receivedCalls)
+        .noneMatch(call -> call.call() instanceof Call.Read read && read.limit() > 0);
   }
 
   @Test
@@ -184,8 +188,8 @@ class BatchTest extends NetworkFixture {
     assertFailsWith(
         wallet.sendBatch(ID, List.of(half, half, ROW), (_, _) -> {}),
         ProblemCode.INVALID_TRANSACTION);
-    assertThat(listRowSubmissions()).isEmpty();
-    // A refused run commits only the record that dates the batch.
+    assertThat(listParts()).isEmpty();
+    // A refused run commits only the empty part that dates the batch.
     assertThat(source.outcomes).hasSize(1);
     for (int run = 0; run < 2; run++) {
       assertThat(wallet.sendBatch(ID, List.of(half, half), (_, _) -> {}).join())
@@ -239,7 +243,7 @@ class BatchTest extends NetworkFixture {
         });
     assertThat(wallet.sendBatch(ID, List.of(ROW), (_, _) -> {}).join().getFirst().status())
         .isEqualTo(Status.COMPLETED);
-    assertThat(listRowSubmissions().distinct()).hasSizeGreaterThan(1);
+    assertThat(listParts()).hasSizeGreaterThan(1);
   }
 
   @Test
@@ -250,8 +254,8 @@ class BatchTest extends NetworkFixture {
         IntStream.range(0, 500).mapToObj(_ -> wallet.sendPayment(RECIPIENT, 1, "")).toList();
     assertThat(results).allMatch(result -> result.join().status() == Status.COMPLETED);
     Verifier verifier = new Verifier(Ed25519.SCHEME, FakeLedger.NETWORK_ID);
-    assertThat(listRowSubmissions())
+    assertThat(listSubmissions())
         .allMatch(signed -> verifier.verifySignature(signed.createCheck()));
-    assertThat(listRowSubmissions().map(SignedRequest::signature).distinct()).hasSizeLessThan(250);
+    assertThat(listSubmissions().map(SignedRequest::signature).distinct()).hasSizeLessThan(250);
   }
 }

@@ -7,21 +7,23 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.protocol.wallet.Request;
 
-/** Runs test-vectors/batches.json. */
+/** Runs batches.json and batch-parts.json of test-vectors. */
 class BatchVectorsTest extends NetworkFixture {
   record Vectors(
       List<BatchId> batchIds,
@@ -32,24 +34,18 @@ class BatchVectorsTest extends NetworkFixture {
       List<Run> runs,
       Claim claim) {}
 
+  record PartVectors(String batchId, Address recipient, List<UUID> partIds, List<Run> runs) {}
+
   record KeyChangeId(KeyFile.Role role, PublicKey key, int slot, UUID id) {}
 
-  record Claim(
-      List<Row> rows,
-      UUID id,
-      String digest,
-      UUID rowLogId,
-      String rowLogDigest,
-      String fingerprints,
-      FingerprintRecord fingerprintRecord) {}
-
-  record FingerprintRecord(String nonce, int index, UUID id) {}
+  record Claim(List<Row> rows, UUID id, String digest) {}
 
   record BatchId(String text, UUID uuid) {}
 
   record Run(
       String name,
       List<UsedSlot> ledger,
+      @Nullable List<List<UsedSlot>> parts,
       List<Row> rows,
       List<BatchReview.Status> review,
       List<SentRow> sent,
@@ -61,13 +57,30 @@ class BatchVectorsTest extends NetworkFixture {
 
   record SentRow(int row, UUID id) {}
 
+  private static <T> T readFile(Class<T> type, String name) throws IOException {
+    Path file = Path.of(System.getProperty("tarnwell.root"), "test-vectors", name);
+    return Json.readValue(type, Files.readAllBytes(file));
+  }
+
   private static Vectors readVectors() throws IOException {
-    Path file = Path.of(System.getProperty("tarnwell.root"), "test-vectors", "batches.json");
-    return Json.readValue(Vectors.class, Files.readAllBytes(file));
+    return readFile(Vectors.class, "batches.json");
+  }
+
+  private static PartVectors readPartVectors() throws IOException {
+    return readFile(PartVectors.class, "batch-parts.json");
   }
 
   static Stream<Named<Run>> listRuns() throws IOException {
-    return readVectors().runs.stream().map(run -> Named.of(run.name, run));
+    return Stream.concat(readVectors().runs.stream(), readPartVectors().runs.stream())
+        .map(run -> Named.of(run.name, run));
+  }
+
+  @Test
+  void derivesThePartIds() throws IOException {
+    PartVectors vectors = readPartVectors();
+    UUID uuid = BatchIds.deriveBatchUuid(vectors.batchId);
+    assertThat(IntStream.range(0, 4).mapToObj(index -> RequestIds.derivePartId(uuid, index)))
+        .isEqualTo(vectors.partIds);
   }
 
   @Test
@@ -105,26 +118,34 @@ class BatchVectorsTest extends NetworkFixture {
   }
 
   @Test
-  void commitsTheClaim() throws IOException {
+  void claimAdmitsOnlyItsRows() throws IOException {
     Vectors vectors = readVectors();
     List<Payment> rows =
         vectors.claim.rows.stream()
             .map(row -> new Payment(vectors.recipient, row.amount, row.memo))
             .toList();
-    wallet.sendBatch(vectors.batchId, rows, (_, _) -> {}).join();
-    List<Request> requests = listSubmissions().map(signed -> signed.request()).distinct().toList();
-    assertThat(requests)
-        .extracting(Request::id)
-        .startsWith(vectors.claim.rowLogId, vectors.claim.id);
-    assertThat(((Action.Transfer) requests.getFirst().action()).memo())
-        .matches(
-            "claim [0-9a-f]{12} 2 %s 0 \\Q%s\\E"
-                .formatted(vectors.claim.rowLogDigest, vectors.claim.fingerprints));
-    FingerprintRecord expected = vectors.claim.fingerprintRecord;
-    assertThat(RowFingerprints.deriveRecordId(expected.nonce, expected.index))
-        .isEqualTo(expected.id);
-    assertThat(((Action.Transfer) requests.get(1).action()).memo())
-        .matches("claim [0-9a-f]{12} 2 " + vectors.claim.digest);
+    String memo = "claim 0123456789ab 2 " + vectors.claim.digest;
+    wallet
+        .submitOnce(
+            vectors.claim.id, new Action.Transfer(wallet.getAddress(), Long.MAX_VALUE, 0, memo))
+        .join();
+    assertFailsWith(wallet.reviewBatch(vectors.batchId, rows.subList(0, 1)), ProblemCode.CONFLICT);
+    assertThat(wallet.reviewBatch(vectors.batchId, rows.reversed()).join().rows()).hasSize(2);
+  }
+
+  /** Commits slots as the next part, or a cancellation if there are none. */
+  private void commitPart(UUID batchUuid, int partIndex, Address recipient, List<UsedSlot> slots) {
+    List<Action.Row> rows = new ArrayList<>();
+    for (UsedSlot slot : slots) {
+      UUID id = RequestIds.deriveRowId(batchUuid, recipient, BigInteger.valueOf(slot.slot));
+      rows.add(new Action.Row(id, recipient, slot.amount, slot.memo));
+      if (slot.status == RequestResult.Status.REFUNDED) {
+        network.ledgers.get(1).refusedIds.add(id);
+      }
+    }
+    Action part =
+        rows.isEmpty() ? new Action.Cancel() : new Action.MultiTransfer(rows, 1, ID, false);
+    wallet.submitOnce(RequestIds.derivePartId(batchUuid, partIndex), part).join();
   }
 
   @ParameterizedTest
@@ -138,6 +159,10 @@ class BatchVectorsTest extends NetworkFixture {
       wallet.sendPayment(id, vectors.recipient, slot.amount, slot.memo).join();
     }
     network.ledgers.get(1).isRefusing = false;
+    for (int index = 0; run.parts != null && index < run.parts.size(); index++) {
+      commitPart(uuid, index, vectors.recipient, run.parts.get(index));
+    }
+    network.receivedCalls.clear();
     List<Payment> rows =
         run.rows.stream().map(row -> new Payment(vectors.recipient, row.amount, row.memo)).toList();
     if (run.refusedRow == null) {
@@ -154,7 +179,7 @@ class BatchVectorsTest extends NetworkFixture {
               InvalidRowException.class,
               exception -> assertThat(exception.getRowIndex()).isEqualTo(run.refusedRow));
     }
-    assertThat(listRowSubmissions().map(signed -> signed.request().id()).distinct())
-        .hasSize(run.ledger.size() + run.sent.size());
+    assertThat(listSubmittedRows().map(Action.Row::id))
+        .containsExactlyInAnyOrderElementsOf(run.sent.stream().map(SentRow::id).toList());
   }
 }

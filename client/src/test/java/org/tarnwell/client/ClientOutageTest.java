@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -14,13 +15,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.wallet.Address;
 
 /** What a client reports while it is cut off from the chain or the nodes, and afterwards. */
 class ClientOutageTest extends NetworkFixture {
   @Test
   void batchKeepsItsResultsIfTheNetworkStopsAnswering() {
     openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(10)));
-    List<Payment> rows = List.of(new Payment(RECIPIENT, 5, ""), new Payment(RECIPIENT, 7, ""));
+    List<Payment> rows =
+        Collections.nCopies(600, new Payment(new Address(0, RECIPIENT.key()), 5, ""));
     List<RequestResult> results =
         wallet
             .sendBatch(
@@ -32,29 +35,9 @@ class ClientOutageTest extends NetworkFixture {
                 })
             .join();
     assertThat(results)
+        .hasSize(600)
         .extracting(RequestResult::status)
-        .containsExactly(Status.COMPLETED, Status.UNKNOWN);
-  }
-
-  @Test
-  void batchKeepsItsResultsIfItCannotRenewItsClaim() {
-    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(10)));
-    List<Payment> rows = List.of(new Payment(RECIPIENT, 5, ""), new Payment(RECIPIENT, 7, ""));
-    List<RequestResult> results =
-        wallet
-            .sendBatch(
-                "March",
-                rows,
-                (_, _) -> {
-                  source.chainHeight += 15;
-                  client.getChain().getRoute(0).join();
-                  network.behaviors.put(0, _ -> null);
-                })
-            .join();
-    assertThat(results)
-        .extracting(RequestResult::status)
-        .containsExactly(Status.COMPLETED, Status.UNKNOWN);
-    assertThat(results.getLast().detail()).startsWith("not sent");
+        .containsOnly(Status.COMPLETED, Status.UNKNOWN);
   }
 
   @Test

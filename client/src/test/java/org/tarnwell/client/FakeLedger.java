@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.api.Statement;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Seat;
@@ -50,6 +51,7 @@ final class FakeLedger {
   final Map<UUID, Answer.Outcome> outcomes = new ConcurrentHashMap<>();
   final Map<Long, Answer.Outcome> decisions = new ConcurrentHashMap<>();
   final Set<PublicKey> unopenedWallets = ConcurrentHashMap.newKeySet();
+  final Set<UUID> refusedIds = ConcurrentHashMap.newKeySet();
   volatile boolean isRefusing;
   volatile int currentEpoch;
   volatile long chainHeight = 100;
@@ -156,7 +158,9 @@ final class FakeLedger {
             : destination == this ? saveResults(debit, credit) : saveResults(debit);
     if (destination != this && amount <= OPENING_BALANCE) {
       Reason reason =
-          transfer.memo().equals("refuse") || destination.isRefusing
+          transfer.memo().equals("refuse")
+                  || destination.isRefusing
+                  || destination.refusedIds.contains(request.id())
               ? Reason.UNKNOWN_RECIPIENT
               : destination.checkTerms(transfer);
       boolean isRefused = reason != null;
@@ -182,6 +186,33 @@ final class FakeLedger {
         new Answer.Outcome(
             saved.getFirst().redact(), saved.size() > 1 ? saved.getLast().redact() : null));
     return outcomes.get(request.id());
+  }
+
+  /** Applies the rows in turn, or none. Answers CONFLICT if the id of one is used. */
+  synchronized Answer applyRows(Request request, List<FakeLedger> ledgers) {
+    if (outcomes.containsKey(request.id())) {
+      return outcomes.get(request.id());
+    }
+    Action.MultiTransfer part = (Action.MultiTransfer) request.action();
+    if (part.rows().stream().anyMatch(row -> outcomes.containsKey(row.id()))) {
+      return FakeNetwork.createProblem(ProblemCode.CONFLICT);
+    }
+    long requiredAmount = part.rows().stream().mapToLong(row -> row.amount() + fee).sum();
+    if (requiredAmount > getState(request.wallet().key()).balance()) {
+      return saveOutcome(request.id(), new Result.Rejection(request, Reason.INSUFFICIENT_FUNDS));
+    }
+    List<Result.RowOutcome> rowOutcomes = new ArrayList<>();
+    for (Action.Row row : part.rows()) {
+      Action transfer = new Action.Transfer(row.recipient(), row.amount(), fee, row.memo());
+      Answer.Outcome outcome =
+          applyTransfer(
+              new Request(request.wallet(), row.id(), request.expiry(), transfer),
+              ledgers.get(row.recipient().ledger()));
+      rowOutcomes.add(
+          new Result.RowOutcome(
+              null, ((Result.Posting) outcome.proof().result()).channelSequence()));
+    }
+    return saveOutcome(request.id(), new Result.RowOutcomes(request, rowOutcomes));
   }
 
   /** Returns why transfer cannot pay its payment request, or null. */
@@ -370,6 +401,10 @@ final class FakeLedger {
     }
     Result.WalletEntry last = (Result.WalletEntry) history.getLast().result();
     return new WalletState(wallet, last.balance(), last.sequence(), last.computeLinkHash());
+  }
+
+  synchronized List<Result.WalletEntry> listEntries(PublicKey wallet) {
+    return getHistory(wallet).stream().map(proof -> (Result.WalletEntry) proof.result()).toList();
   }
 
   private List<ResultProof> getHistory(PublicKey wallet) {

@@ -69,6 +69,7 @@ final class FakeNetwork implements AutoCloseable {
   final AtomicInteger batchCount = new AtomicInteger();
   final AtomicInteger routeQueryCount = new AtomicInteger();
   final AtomicInteger blockQueryCount = new AtomicInteger();
+  volatile int maxBodyBytes = Integer.MAX_VALUE;
   volatile boolean chainSilent;
   volatile Signer factSigner = CHAIN;
   volatile boolean chainDown;
@@ -167,6 +168,7 @@ final class FakeNetwork implements AutoCloseable {
         yield switch (request.action()) {
           case Action.Transfer transfer ->
               ledger.applyTransfer(request, ledgers.get(transfer.recipient().ledger()));
+          case Action.MultiTransfer _ -> ledger.applyRows(request, ledgers);
           case Action.Withdraw(PublicKey account, long amount) ->
               ledger.saveOutcome(
                   id,
@@ -234,6 +236,11 @@ final class FakeNetwork implements AutoCloseable {
   private void serveBatch(int node, HttpExchange exchange) throws IOException {
     WireFormat format = getFormat(exchange);
     byte[] body = exchange.getRequestBody().readAllBytes();
+    if (body.length > maxBodyBytes) {
+      exchange.sendResponseHeaders(413, -1);
+      exchange.close();
+      return;
+    }
     List<LedgerCall> calls = format.decodeValue(Batch.class, body, 0, body.length).calls();
     batchCount.incrementAndGet();
     receivedCalls.addAll(calls);

@@ -4,20 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
+import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** A client and a wallet on ledger 0 of a {@link FakeNetwork}. */
@@ -77,14 +85,50 @@ abstract class NetworkFixture {
         .map(call -> ((Call.Submit) call).request());
   }
 
-  /** Omits the claims of batches. */
-  Stream<SignedRequest> listRowSubmissions() {
-    return listSubmissions().filter(NetworkFixture::isRow);
+  /** Returns the submitted parts of batches that have rows, each once. */
+  Stream<Request> listParts() {
+    return listSubmissions()
+        .map(SignedRequest::request)
+        .filter(request -> request.action() instanceof Action.MultiTransfer)
+        .distinct();
   }
 
-  static boolean isRow(SignedRequest signed) {
-    return signed.request().action() instanceof Action.Transfer transfer
-        && transfer.amount() < Long.MAX_VALUE;
+  Stream<Action.Row> listSubmittedRows() {
+    return listParts().flatMap(part -> getRows(part).stream()).distinct();
+  }
+
+  static List<Action.Row> getRows(Request part) {
+    return ((Action.MultiTransfer) part.action()).rows();
+  }
+
+  /** Returns the request that call submits if it is a part with rows, and otherwise null. */
+  static Request findPart(LedgerCall call) {
+    return call.call() instanceof Call.Submit submit
+            && submit.request().request().action() instanceof Action.MultiTransfer
+        ? submit.request().request()
+        : null;
+  }
+
+  /** Makes every node give each call that isAffected the answer, or none if that is null. */
+  void overrideAnswers(Predicate<LedgerCall> isAffected, Answer answer) {
+    for (int node = 0; node < FakeLedger.NODES.size(); node++) {
+      int nodeId = node;
+      network.behaviors.put(
+          node, call -> isAffected.test(call) ? answer : network.answerByRole(nodeId, call));
+    }
+  }
+
+  /** Returns the debits of SENDER that have no refund. */
+  List<Payment> listPayments() {
+    Map<UUID, Payment> payments = new LinkedHashMap<>();
+    for (Result.WalletEntry entry : source.listEntries(SENDER.getPublicKey())) {
+      if (entry.type() == EntryType.DEBIT) {
+        payments.put(entry.id(), new Payment(entry.counterparty(), entry.amount(), entry.memo()));
+      } else if (entry.type() == EntryType.REFUND) {
+        payments.remove(entry.id());
+      }
+    }
+    return List.copyOf(payments.values());
   }
 
   /** The test's timeout bounds the wait. */

@@ -2,7 +2,6 @@ package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.math.BigInteger;
 import java.time.Duration;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.client.RequestResult.Status;
-import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
@@ -158,22 +156,22 @@ class ReservedIdTest extends NetworkFixture {
 
   /** Release 0.3.0 signs the same transfer, without a marker. */
   @Test
-  void rowOfAnEarlierReleaseWhoseIdHasTheFormOfARequestsIdHasAStatus() {
+  void rowOfAnEarlierReleaseWhoseIdHasTheFormOfARequestsIdIsReportedByItsBatch() {
     UnaryOperator<UUID> deriveId = id -> RequestIds.deriveRowId(id, RECIPIENT, BigInteger.ZERO);
-    UUID id = deriveId.apply(findParentId(deriveId));
+    UUID batchUuid = findParentId(deriveId);
+    UUID id = deriveId.apply(batchUuid);
     sendRawPayment(wallet, id, 5, "row");
-    Status status =
-        wallet
-            .getStatus(id)
-            .thenApply(RequestResult::status)
-            .exceptionally(
-                failure -> {
-                  assertThat(ClientException.hasCode(failure, ProblemCode.CONFLICT)).isTrue();
-                  return Status.UNKNOWN;
-                })
-            .join();
-    expectFailure(
-        "old-row-status-is-conflict", () -> assertThat(status).isEqualTo(Status.COMPLETED));
+    assertThatThrownBy(wallet.getStatus(id)::join)
+        .cause()
+        .isInstanceOfSatisfying(
+            ConflictException.class,
+            conflict -> assertThat(conflict.getProof()).isEqualTo(source.outcomes.get(id).proof()));
+
+    Payment row = new Payment(RECIPIENT, 5, "row");
+    RequestResult result = sendBatch(batchUuid.toString(), row);
+    assertThat(result.id()).isEqualTo(id);
+    assertThat(result.status()).isEqualTo(Status.COMPLETED);
+    assertThat(listPayments()).containsExactly(row);
   }
 
   @Test

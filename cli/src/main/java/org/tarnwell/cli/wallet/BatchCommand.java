@@ -3,15 +3,12 @@ package org.tarnwell.cli.wallet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.CsvTable;
@@ -36,7 +33,6 @@ import picocli.CommandLine.Parameters;
     description =
         "Pay every row of a CSV file once. A repeat with the same --id pays only the unpaid and failed rows.")
 final class BatchCommand extends WalletSubcommand {
-  private static final int RECEIPT_THREAD_COUNT = 4;
   private static final int MAX_REPORTED_FAILURES = 20;
 
   @Parameters(
@@ -81,8 +77,7 @@ final class BatchCommand extends WalletSubcommand {
   /**
    * The counts of a batch.
    *
-   * @param paidEarlier the completed rows that were paid before this run started; a concurrent run
-   *     may have sent the others
+   * @param paidEarlier the completed rows that another run has sent
    * @param failed rows that were rejected, refunded or expired
    */
   record Summary(
@@ -99,11 +94,7 @@ final class BatchCommand extends WalletSubcommand {
   int runCommand(NetworkClient client, Wallet unlimitedWallet) throws IOException {
     Wallet wallet = feeLimit.applyLimit(unlimitedWallet);
     UUID uuid = parseBatchId();
-    CsvTable table = CsvTable.readTable(file, BatchFile.LAYOUT);
-    BatchFile batch = BatchFile.parseBatch(table);
-    if (!table.listIgnoredColumns().isEmpty()) {
-      printDiagnostic("Ignoring the columns " + table.listIgnoredColumns() + ".");
-    }
+    BatchFile batch = readBatchFile();
     BatchResults output =
         new BatchResults(getResultFile(), getReceiptDirectory(), wallet.getAddress(), uuid, batch);
     output.requireOwnFile();
@@ -125,12 +116,22 @@ final class BatchCommand extends WalletSubcommand {
           && cause.getCode() == ProblemCode.TIMEOUT) {
         // This run has sent no row, and does not know what an earlier one paid.
         printDiagnostic("tarnwell: " + Errors.describeError(cause));
-        RequestResult unknown =
-            new RequestResult(uuid, RequestResult.Status.UNKNOWN, null, null, "");
+        RequestReport unknown =
+            RequestReport.createReport(
+                new RequestResult(uuid, RequestResult.Status.UNKNOWN, null, null, ""));
         return printSummary(uuid, batch, Collections.nCopies(batch.rows().size(), unknown));
       }
       throw failure;
     }
+  }
+
+  private BatchFile readBatchFile() throws IOException {
+    CsvTable table = CsvTable.readTable(file, BatchFile.LAYOUT);
+    BatchFile batch = BatchFile.parseBatch(table);
+    if (!table.listIgnoredColumns().isEmpty()) {
+      printDiagnostic("Ignoring the columns " + table.listIgnoredColumns() + ".");
+    }
+    return batch;
   }
 
   private UUID parseBatchId() {
@@ -142,7 +143,7 @@ final class BatchCommand extends WalletSubcommand {
   }
 
   private int printPreview(Wallet wallet, UUID uuid, BatchFile batch) {
-    BatchReview review = wallet.reviewBatch(batchId, batch.listPayments()).join();
+    BatchReview review = wallet.summarizeBatch(batchId, batch.listPayments()).join();
     BatchPreview preview = BatchPreview.createPreview(uuid, batch, wallet.getFee().join(), review);
     printResult(preview, preview.describePreview());
     BatchFindings findings = new BatchFindings(file, batch, review);
@@ -157,17 +158,21 @@ final class BatchCommand extends WalletSubcommand {
       findings.refuseSimilarRows();
     }
     findings.describeEqualRows().ifPresent(this::printDiagnostic);
+    findings.describeRepeatedRows().ifPresent(this::printDiagnostic);
   }
 
   private int payRows(Wallet wallet, UUID uuid, BatchFile batch, BatchResults output)
       throws IOException {
     Files.createDirectories(getReceiptDirectory());
-    List<CompletableFuture<Void>> writes = new ArrayList<>();
-    List<RequestResult> results = sendRows(wallet, batch, output, writes);
+    BackgroundWriter writer = new BackgroundWriter();
+    List<RequestReport> results;
+    try (writer) {
+      results = sendRows(wallet, batch, output, writer);
+    }
     try {
       output.writeResults(results);
-      writes.forEach(CompletableFuture::join);
-    } catch (IOException | CompletionException failure) {
+      writer.throwFailure();
+    } catch (IOException failure) {
       printSummary(uuid, batch, results);
       throw new CommandException(
           "the rows were sent, but their result file or receipts are incomplete (%s). Repeat the command with the same --id, which pays no row twice."
@@ -177,34 +182,36 @@ final class BatchCommand extends WalletSubcommand {
     return printSummary(uuid, batch, results);
   }
 
-  /** Adds the finished writes of receipts to writes. */
-  private List<RequestResult> sendRows(
-      Wallet wallet, BatchFile batch, BatchResults output, List<CompletableFuture<Void>> writes) {
-    try (ExecutorService writers = Executors.newFixedThreadPool(RECEIPT_THREAD_COUNT);
-        ProgressBar progress = new ProgressBar(getErrors(), batch.rows().size())) {
-      return wallet
-          .sendBatch(
+  private List<RequestReport> sendRows(
+      Wallet wallet, BatchFile batch, BatchResults output, BackgroundWriter writer) {
+    RequestReport[] results = new RequestReport[batch.rows().size()];
+    AtomicBoolean isReviewed = new AtomicBoolean();
+    AtomicBoolean hasNewResult = new AtomicBoolean();
+    try (ProgressBar progress = new ProgressBar(getErrors(), results.length)) {
+      wallet
+          .streamBatch(
               batchId,
               batch.listPayments(),
               review -> {
                 checkSimilarRows(new BatchFindings(file, batch, review));
-                // Otherwise sendBatch refuses the batch, which must leave no file.
+                // Otherwise streamBatch refuses the batch, which must leave no file.
                 if (review.hasSufficientBalance()) {
                   reserveResultFile(output);
                 }
+                isReviewed.set(true);
               },
-              (_, result) -> {
-                if (writes.isEmpty()) {
-                  writes.add(CompletableFuture.runAsync(output::writeUnknownResults, writers));
+              (rowIndex, result) -> {
+                if (isReviewed.get() && !hasNewResult.getAndSet(true)) {
+                  writer.submitWrite(() -> output.writeResults(null));
                 }
-                writes.add(CompletableFuture.runAsync(() -> output.writeReceipt(result), writers));
+                results[rowIndex] = RequestReport.createReport(result);
+                writer.submitWrite(() -> output.writeReceipt(result));
                 progress.countRow();
               })
           .join();
+      return List.of(results);
     } catch (CompletionException failure) {
-      if (writes.isEmpty()
-          || (failure.getCause() instanceof ClientException cause
-              && cause.getCode() == ProblemCode.TIMEOUT)) {
+      if (!hasNewResult.get()) {
         throw failure;
       }
       throw new CommandException(
@@ -225,29 +232,25 @@ final class BatchCommand extends WalletSubcommand {
     }
   }
 
-  private int printSummary(UUID uuid, BatchFile batch, List<RequestResult> results) {
+  private int printSummary(UUID uuid, BatchFile batch, List<RequestReport> results) {
     int completedCount = 0;
     int earlierCount = 0;
     int unknownCount = 0;
     int failedCount = 0;
     for (int index = 0; index < results.size(); index++) {
-      RequestResult result = results.get(index);
+      RequestReport result = results.get(index);
       if (result.status() == RequestResult.Status.COMPLETED) {
         completedCount++;
-        earlierCount += result.isRepeat() ? 1 : 0;
+        earlierCount += result.repeat() == null ? 0 : 1;
       } else if (result.status() == RequestResult.Status.UNKNOWN) {
-        if (++unknownCount == 1 && !result.detail().isEmpty()) {
+        if (++unknownCount == 1 && result.detail() != null) {
           printDiagnostic(
               "%s:%d: unknown: %s"
                   .formatted(file, batch.rows().get(index).line(), result.detail()));
         }
       } else if (++failedCount <= MAX_REPORTED_FAILURES) {
         printDiagnostic(
-            "%s:%d: %s"
-                .formatted(
-                    file,
-                    batch.rows().get(index).line(),
-                    RequestReport.createReport(result).explainFailure()));
+            "%s:%d: %s".formatted(file, batch.rows().get(index).line(), result.explainFailure()));
       }
     }
     printOutcome(
@@ -260,7 +263,7 @@ final class BatchCommand extends WalletSubcommand {
             unknownCount,
             getResultFile().toString(),
             getReceiptDirectory().toString()),
-        "%d rows paid during this run, %d before it, %d failed, %d unknown. Results: %s"
+        "%d rows paid by this run, %d by other runs, %d failed, %d unknown. Results: %s"
             .formatted(
                 completedCount - earlierCount,
                 earlierCount,

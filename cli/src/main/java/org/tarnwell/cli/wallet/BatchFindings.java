@@ -27,6 +27,15 @@ record BatchFindings(Path file, BatchFile batch, BatchReview review) {
         .map("These rows equal payments under other ids, and count as new ones:\n"::concat);
   }
 
+  Optional<String> describeRepeatedRows() {
+    return describeRows(
+            row -> BatchPreview.isSendable(row.status()) && row.firstEqualRowIndex() != null,
+            row ->
+                "repeats line "
+                    + batch.rows().get(Objects.requireNonNull(row.firstEqualRowIndex())).line())
+        .map("These rows repeat earlier ones, and count as further payments:\n"::concat);
+  }
+
   Optional<String> describeUncheckedRows() {
     return describeRows(
         row -> BatchPreview.isSendable(row.status()) && row.isRecipientOpen() == null,

@@ -27,13 +27,15 @@ record BatchPreview(
    * One row of the file.
    *
    * @param similarPayment the id of a debit of another batch that resembles the row
+   * @param repeatsLine the first line with the same payment, if that is an earlier one
    */
   record Line(
       int line,
       Status status,
       @Nullable Reason reason,
       @Nullable Boolean recipientOpen,
-      @Nullable UUID similarPayment) {
+      @Nullable UUID similarPayment,
+      @Nullable Integer repeatsLine) {
     String describeNote() {
       return Boolean.FALSE.equals(recipientOpen)
           ? "the recipient is not open"
@@ -51,13 +53,15 @@ record BatchPreview(
     for (BatchReview.Row row : review.rows()) {
       BatchFile.Row fileRow = batch.rows().get(lines.size());
       amount = amount.add(BigInteger.valueOf(fileRow.payment().amount()));
+      Integer firstEqualIndex = row.firstEqualRowIndex();
       lines.add(
           new Line(
               (int) fileRow.line(),
               row.status(),
-              row.result() == null ? null : row.result().getReason(),
+              row.reason(),
               row.isRecipientOpen(),
-              row.similarPayment() == null ? null : row.similarPayment().debit().id()));
+              row.similarPayment() == null ? null : row.similarPayment().debit().id(),
+              firstEqualIndex != null ? (int) batch.rows().get(firstEqualIndex).line() : null));
     }
     return new BatchPreview(
         id,

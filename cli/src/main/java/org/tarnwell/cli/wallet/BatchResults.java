@@ -1,7 +1,7 @@
 package org.tarnwell.cli.wallet;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.io.InputStream;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.CommandException;
+import org.tarnwell.cli.common.RequestReport;
 import org.tarnwell.client.Payment;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.protocol.encoding.Json;
@@ -31,6 +32,9 @@ import org.tarnwell.server.storage.DurableFiles;
 final class BatchResults {
   private static final String HEADER =
       "batch_id,line,address,amount,memo,status,reason,id,fee,receipt,paid_earlier,payer";
+
+  /** A spreadsheet may save 16,384 empty columns. */
+  private static final int MAX_HEADER_BYTES = 1 << 20;
 
   private static final List<Object> UNKNOWN_CELLS = List.of("unknown", "", "", "", "", "");
 
@@ -58,9 +62,12 @@ final class BatchResults {
       return;
     }
     // Tolerates a spreadsheet's delimiters, quotes and encoding.
-    String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+    String head;
+    try (InputStream input = Files.newInputStream(file)) {
+      head = new String(input.readNBytes(MAX_HEADER_BYTES), StandardCharsets.ISO_8859_1);
+    }
     Matcher matcher =
-        Pattern.compile("(?s)\\W*batch_id\\W[^\\n]*\\n\"?([0-9a-f-]{36})").matcher(text);
+        Pattern.compile("(?s)\\W*batch_id\\W[^\\n]*\\n\"?([0-9a-f-]{36})").matcher(head);
     if (!matcher.lookingAt()) {
       throw new CommandException(
           file
@@ -71,7 +78,7 @@ final class BatchResults {
           "%s holds the results of another batch. To continue that batch, give --id %s. For a new batch, choose another file with --results."
               .formatted(file, matcher.group(1)));
     }
-    ResultFilePayer.requirePayer(file, text, batchUuid, batch, payer);
+    ResultFilePayer.requirePayer(file, head, batchUuid, batch, payer);
   }
 
   /**
@@ -100,17 +107,8 @@ final class BatchResults {
     }
   }
 
-  /** Replaces an earlier run's results, which an interruption would leave outdated. */
-  void writeUnknownResults() {
-    try {
-      writeResults(null);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-  }
-
   /** Atomically replaces the file. Without results, every row's status is unknown. */
-  void writeResults(@Nullable List<RequestResult> results) throws IOException {
+  void writeResults(@Nullable List<RequestReport> results) throws IOException {
     Path partial = createPartialFile();
     try {
       writeRows(partial, results);
@@ -125,7 +123,7 @@ final class BatchResults {
     return Files.createTempFile(file.toAbsolutePath().resolveSibling("."), "results", ".partial");
   }
 
-  private void writeRows(Path partial, @Nullable List<RequestResult> results) throws IOException {
+  private void writeRows(Path partial, @Nullable List<RequestReport> results) throws IOException {
     try (Writer writer = Files.newBufferedWriter(partial)) {
       writer.write(HEADER + "\n");
       for (int index = 0; index < batch.rows().size(); index++) {
@@ -149,30 +147,27 @@ final class BatchResults {
   }
 
   /** A repeat of the batch writes every receipt again, so they are not synced. */
-  void writeReceipt(RequestResult result) {
+  void writeReceipt(RequestResult result) throws IOException {
     Receipt receipt = result.getReceipt();
     if (receipt != null) {
-      try {
-        Files.write(getReceiptFile(result), Json.writeValue(receipt));
-      } catch (IOException failure) {
-        throw new UncheckedIOException(failure);
-      }
+      Files.write(getReceiptFile(result.id()), Json.writeValue(receipt));
     }
   }
 
-  private List<Object> listResultCells(RequestResult result) {
+  private List<Object> listResultCells(RequestReport result) {
     boolean completed = result.status() == RequestResult.Status.COMPLETED;
+    UUID id = Objects.requireNonNull(result.id());
     return List.of(
         result.status().name().toLowerCase(Locale.ROOT),
-        Objects.toString(result.getReason(), "").toLowerCase(Locale.ROOT),
-        result.id(),
-        completed ? Objects.requireNonNull(result.getEntry()).fee() : "",
-        completed ? getReceiptFile(result) : "",
-        completed ? result.isRepeat() : "");
+        Objects.toString(result.reason(), "").toLowerCase(Locale.ROOT),
+        id,
+        completed ? Objects.requireNonNull(result.fee()) : "",
+        completed ? CsvText.protectText(getReceiptFile(id).toString()) : "",
+        completed ? result.repeat() != null : "");
   }
 
   /** A row's id does not depend on its payer, and wallets may share the directory. */
-  private Path getReceiptFile(RequestResult result) {
-    return receiptDirectory.resolve(result.id() + "-" + payer + ".json");
+  private Path getReceiptFile(UUID rowId) {
+    return receiptDirectory.resolve(rowId + "-" + payer + ".json");
   }
 }

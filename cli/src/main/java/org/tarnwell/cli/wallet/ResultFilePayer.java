@@ -1,8 +1,10 @@
 package org.tarnwell.cli.wallet;
 
 import java.io.IOException;
-import java.io.StringReader;
+import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -11,6 +13,8 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,18 +35,41 @@ final class ResultFilePayer {
   private static final Pattern BATCH_ID = Pattern.compile("[0-9a-f-]{36}");
   private static final Pattern DELIMITER = Pattern.compile("\\W*batch_id\"? *([^\\w\"\r\n])");
 
-  private ResultFilePayer() {}
+  private static final Pattern PREFIX = Pattern.compile("\\W*?(?=\"?batch_id)");
 
-  /** Throws unless text shows wallet as the payer, or is of release 0.2 and shows no payer. */
-  static void requirePayer(Path file, String text, UUID batchUuid, BatchFile batch, Address wallet)
+  private final Path file;
+  private final String head;
+  private final UUID batchUuid;
+  private final boolean ignoresQuotes;
+  private List<String> header = List.of();
+
+  private ResultFilePayer(Path file, String head, UUID batchUuid, boolean ignoresQuotes) {
+    this.file = file;
+    this.head = head;
+    this.batchUuid = batchUuid;
+    this.ignoresQuotes = ignoresQuotes;
+  }
+
+  /**
+   * Throws unless file shows wallet as the payer, or is of release 0.2 and shows no payer. If its
+   * quotes are malformed, all are ignored.
+   *
+   * @param head the start of file in ISO 8859-1, with its header
+   */
+  static void requirePayer(Path file, String head, UUID batchUuid, BatchFile batch, Address wallet)
       throws IOException {
-    List<List<String>> records = parseRecords(text);
-    List<String> header = records.getFirst();
-    List<List<String>> rows = groupRows(records, batchUuid);
+    try {
+      new ResultFilePayer(file, head, batchUuid, false).requirePayer(batch, wallet);
+    } catch (UncheckedIOException _) {
+      new ResultFilePayer(file, head, batchUuid, true).requirePayer(batch, wallet);
+    }
+  }
+
+  private void requirePayer(BatchFile batch, Address wallet) throws IOException {
     Set<String> payers = new TreeSet<>();
-    rows.forEach(row -> payers.addAll(listColumnAddresses(row, header.indexOf("payer"))));
+    readRows(row -> payers.addAll(listColumnAddresses(row, header.indexOf("payer"))));
     if (payers.isEmpty()) {
-      payers.addAll(inferPayers(header, rows, batch));
+      payers.addAll(inferPayers(batch));
       if (payers.isEmpty() && RELEASE_0_2_HEADER.matcher(String.join(",", header)).matches()) {
         return;
       }
@@ -68,70 +95,76 @@ final class ResultFilePayer {
    * For a renamed or shifted payer column: returns the addresses that every row has besides those
    * of its recipient and its memo.
    */
-  private static Set<String> inferPayers(
-      List<String> header, List<List<String>> rows, BatchFile batch) {
+  private Set<String> inferPayers(BatchFile batch) throws IOException {
     Set<String> inputAddresses = new HashSet<>();
     for (BatchFile.Row row : batch.rows()) {
       inputAddresses.add(row.payment().recipient().toString());
       inputAddresses.addAll(listAddresses(row.payment().memo().toLowerCase(Locale.ROOT)));
     }
     Set<String> payers = new HashSet<>();
-    for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
-      List<String> cells = rows.get(rowIndex);
-      Set<String> candidates = new HashSet<>();
-      for (int index = 0; index < cells.size(); index++) {
-        if (index >= header.size() || !NON_PAYER_COLUMNS.contains(header.get(index))) {
-          candidates.addAll(listAddresses(cells.get(index)));
-        }
-      }
-      if (listColumnAddresses(cells, header.indexOf("address")).isEmpty()
-          || !header.contains("memo")) {
-        candidates.removeIf(inputAddresses::contains);
-      }
-      if (rowIndex == 0) {
-        payers.addAll(candidates);
-      }
-      payers.retainAll(candidates);
-    }
+    AtomicBoolean isFirstRow = new AtomicBoolean(true);
+    readRows(
+        cells -> {
+          Set<String> candidates = new HashSet<>();
+          for (int index = 0; index < cells.size(); index++) {
+            if (index >= header.size() || !NON_PAYER_COLUMNS.contains(header.get(index))) {
+              candidates.addAll(listAddresses(cells.get(index)));
+            }
+          }
+          if (listColumnAddresses(cells, header.indexOf("address")).isEmpty()
+              || !header.contains("memo")) {
+            candidates.removeIf(inputAddresses::contains);
+          }
+          if (isFirstRow.getAndSet(false)) {
+            payers.addAll(candidates);
+          }
+          payers.retainAll(candidates);
+        });
     return payers;
   }
 
-  /** Returns the rows of batchUuid. A record without a batch id continues the preceding row. */
-  private static List<List<String>> groupRows(List<List<String>> records, UUID batchUuid) {
-    List<List<String>> rows = new ArrayList<>();
-    for (List<String> cells : records) {
-      if (BATCH_ID.matcher(cells.getFirst()).lookingAt()) {
-        rows.add(new ArrayList<>(cells));
-      } else if (!rows.isEmpty()) {
-        rows.getLast().addAll(cells);
+  /**
+   * Sets the header, and passes consumer the cells of each row of the batch in lower case. A record
+   * without a batch id continues the preceding row.
+   */
+  private void readRows(Consumer<List<String>> consumer) throws IOException {
+    String batchId = batchUuid.toString();
+    List<String> row = new ArrayList<>();
+    try (Reader reader = Files.newBufferedReader(file, StandardCharsets.ISO_8859_1)) {
+      for (CSVRecord record : parseCsv(reader)) {
+        List<String> cells = record.stream().map(this::normalizeCell).toList();
+        if (record.getRecordNumber() == 1) {
+          header = cells;
+        } else if (BATCH_ID.matcher(cells.getFirst()).lookingAt()) {
+          if (!row.isEmpty()) {
+            consumer.accept(row);
+          }
+          row = new ArrayList<>(cells.getFirst().startsWith(batchId) ? cells : List.of());
+        } else if (!row.isEmpty()) {
+          row.addAll(cells);
+        }
       }
     }
-    rows.removeIf(row -> !row.getFirst().startsWith(batchUuid.toString()));
-    return rows;
-  }
-
-  /** Returns the cells in lower case. If the quotes of text are malformed, all are ignored. */
-  private static List<List<String>> parseRecords(String text) throws IOException {
-    String normalized = text.replaceFirst("^\\W*?(?=\"?batch_id)", "").toLowerCase(Locale.ROOT);
-    try {
-      return parseCsv(normalized);
-    } catch (UncheckedIOException _) {
-      return parseCsv(normalized.replace("\"", ""));
+    if (!row.isEmpty()) {
+      consumer.accept(row);
     }
   }
 
-  private static List<List<String>> parseCsv(String text) throws IOException {
-    Matcher delimiter = DELIMITER.matcher(text);
-    try (CSVParser parser =
-        CSVFormat.RFC4180
-            .builder()
-            .setDelimiter(delimiter.lookingAt() ? delimiter.group(1) : ",")
-            .setIgnoreSurroundingSpaces(true)
-            .setTrim(true)
-            .get()
-            .parse(new StringReader(text))) {
-      return parser.stream().map(CSVRecord::toList).toList();
-    }
+  private CSVParser parseCsv(Reader reader) throws IOException {
+    Matcher prefix = PREFIX.matcher(head);
+    var _ = reader.skip(prefix.lookingAt() ? prefix.end() : 0);
+    Matcher delimiter = DELIMITER.matcher(head);
+    return CSVFormat.RFC4180
+        .builder()
+        .setDelimiter(delimiter.lookingAt() ? delimiter.group(1) : ",")
+        .setQuote(ignoresQuotes ? null : Character.valueOf('"'))
+        .setIgnoreSurroundingSpaces(true)
+        .get()
+        .parse(reader);
+  }
+
+  private String normalizeCell(String cell) {
+    return (ignoresQuotes ? cell.replace("\"", "") : cell).trim().toLowerCase(Locale.ROOT);
   }
 
   private static List<String> listColumnAddresses(List<String> cells, int index) {

@@ -1,5 +1,6 @@
 package org.tarnwell.cli.wallet;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,12 +41,28 @@ class BatchFindingsTest {
     var similar = new BatchReview.SimilarPayment(debit, true);
     List<BatchReview.Row> rows =
         Stream.of(Status.UNKNOWN, secondStatus)
-            .map(status -> new BatchReview.Row(status, null, similar, null))
+            .map(status -> new BatchReview.Row(status, null, similar, null, null, null))
             .toList();
     return new BatchFindings(
         Path.of("payroll.csv"),
         new BatchFile(List.of(new BatchFile.Row(2, payment), new BatchFile.Row(3, payment))),
         new BatchReview(rows, BigInteger.ZERO, 0));
+  }
+
+  @Test
+  void repeatedLineIsNamedWithTheFirst() {
+    Payment payment = new Payment(KeyFile.generateKey(0).getAddress(), 3, "");
+    List<BatchReview.Row> rows =
+        List.of(
+            new BatchReview.Row(Status.UNPAID, null, null, null, null, null),
+            new BatchReview.Row(Status.UNPAID, null, null, null, null, 0));
+    BatchFindings findings =
+        new BatchFindings(
+            Path.of("payroll.csv"),
+            new BatchFile(List.of(new BatchFile.Row(2, payment), new BatchFile.Row(7, payment))),
+            new BatchReview(rows, BigInteger.ZERO, 0));
+    assertThat(findings.describeRepeatedRows().orElseThrow().lines().skip(1))
+        .containsExactly("payroll.csv:7: repeats line 2");
   }
 
   @Test

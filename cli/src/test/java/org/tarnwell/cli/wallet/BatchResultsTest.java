@@ -60,7 +60,7 @@ class BatchResultsTest {
   @MethodSource("listEdits")
   void editedFileStillBelongsToItsPayer(UnaryOperator<String> editText) throws Exception {
     Path file = directory.resolve("results.csv");
-    createResults(file, payer).writeUnknownResults();
+    createResults(file, payer).writeResults(null);
     Files.writeString(file, editText.apply(Files.readString(file)));
 
     assertThatCode(createResults(file, payer)::requireOwnFile).doesNotThrowAnyException();
@@ -83,7 +83,7 @@ class BatchResultsTest {
   @MethodSource("listEditsWithoutUniquePayer")
   void fileWithoutUniquePayerIsRefused(UnaryOperator<String> editText) throws Exception {
     Path file = directory.resolve("results.csv");
-    createResults(file, payer).writeUnknownResults();
+    createResults(file, payer).writeResults(null);
     Files.writeString(file, editText.apply(Files.readString(file)));
 
     for (Address wallet : List.of(payer, recipient, createAddress())) {
@@ -96,9 +96,9 @@ class BatchResultsTest {
   void mergedFileOfTwoPayersIsRefusedForEach() throws Exception {
     Path file = directory.resolve("results.csv");
     Address otherPayer = createAddress();
-    createResults(file, otherPayer).writeUnknownResults();
+    createResults(file, otherPayer).writeResults(null);
     String otherRows = Files.readString(file).replaceFirst(".*\n", "");
-    createResults(file, payer).writeUnknownResults();
+    createResults(file, payer).writeResults(null);
     Files.writeString(file, Files.readString(file) + otherRows);
 
     for (Address wallet : List.of(payer, otherPayer)) {
@@ -110,7 +110,7 @@ class BatchResultsTest {
   @Test
   void headerOfRelease02NeedsNoPayer() throws Exception {
     Path file = directory.resolve("results.csv");
-    createResults(file, payer).writeUnknownResults();
+    createResults(file, payer).writeResults(null);
     String text =
         selectColumns(Files.readString(file), 0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
             .replace("salary", createAddress().toString());

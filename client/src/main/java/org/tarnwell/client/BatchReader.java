@@ -1,0 +1,383 @@
+package org.tarnwell.client;
+
+import java.math.BigInteger;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+
+/**
+ * Reads a batch's payments from the ledgers into a {@link BatchPlan}, and reports the result of
+ * each row that one of them ends. It keeps no proof of a final result. One virtual thread calls it,
+ * and gets the reports.
+ */
+final class BatchReader {
+  /** For a ledger whose last lookup timed out, so that its rows do not hold up the others. */
+  private static final long SILENT_LEDGER_TIMEOUT_NS = 2_000_000_000L;
+
+  interface Listener {
+    void onRowResult(int rowIndex, RequestResult result);
+
+    /** Gets each attempt that failed before {@link #startSending}, and so ends no row. */
+    void onEarlierFailure(Payment payment, RequestResult result);
+  }
+
+  private record Slot(Address recipient, BigInteger index, int firstSlotCount) {}
+
+  private record UnknownDebit(Payment payment, RequestResult result) {}
+
+  private final NetworkClient client;
+  private final RequestTracker tracker;
+  private final WalletReader wallet;
+  private final WalletView firstView;
+  private final UUID batchUuid;
+  private final BatchPlan plan;
+  private final Listener listener;
+  private final LookupWindow window = new LookupWindow();
+  private final Map<UUID, UnknownDebit> unknownDebits = new LinkedHashMap<>();
+  private final Set<UUID> refundedIds = new HashSet<>();
+  private final Set<Integer> silentLedgers = ConcurrentHashMap.newKeySet();
+  private long historyCursor;
+  private long maxBalance;
+  private long startTimeMillis;
+  private int partCount;
+  private boolean isSending;
+  private boolean hasUnassignedSlot;
+
+  /** Reads the wallet first, so that no debit counts both as spent and as unpaid. */
+  BatchReader(
+      NetworkClient client, WalletReader wallet, UUID batchUuid, BatchPlan plan, Listener listener)
+      throws InterruptedException {
+    this.client = client;
+    this.tracker = client.getRequestTracker();
+    this.wallet = wallet;
+    this.batchUuid = batchUuid;
+    this.plan = plan;
+    this.listener = listener;
+    firstView = Scheduler.awaitResult(client.readBalance(wallet));
+    wallet.outcomes().requireUpdate(firstView.header().height());
+    historyCursor = firstView.state().sequence();
+    maxBalance = firstView.getBalance();
+    startTimeMillis = firstView.header().timeMillis();
+  }
+
+  WalletView getFirstView() {
+    return firstView;
+  }
+
+  LookupWindow getWindow() {
+    return window;
+  }
+
+  /** Returns the index of the first part that the plan lacks. */
+  int getPartCount() {
+    return partCount;
+  }
+
+  /** Returns the earliest ledger time of this run and of the batch's outcomes. */
+  long getStartTimeMillis() {
+    return startTimeMillis;
+  }
+
+  void readParts() throws InterruptedException {
+    for (Result part;
+        (part = findRecord(RequestIds.derivePartId(batchUuid, partCount))) != null; ) {
+      addPart(part, true);
+    }
+    window.awaitLookups();
+  }
+
+  /** Returns the outcome of one of the batch's ids, or null if it had none at the first view. */
+  @Nullable Result findRecord(UUID id) throws InterruptedException {
+    Optional<Answer.Outcome> outcome =
+        tracker.findCurrentOutcome(
+            wallet, id, firstView.header().chainHeight(), client.computeDeadlineNs());
+    outcome.ifPresent(found -> recordTime(found.proof()));
+    return outcome.map(found -> found.proof().result()).orElse(null);
+  }
+
+  private void recordTime(ResultProof outcome) {
+    startTimeMillis = Math.min(startTimeMillis, outcome.header().getHeader().timeMillis());
+  }
+
+  /** Takes the outcome of the next part, and starts the lookups of its rows. */
+  void addPart(Result part, boolean isOfAnotherRun) throws InterruptedException {
+    partCount++;
+    if (!(part instanceof Result.RowOutcomes applied
+        && applied.request().action() instanceof Action.MultiTransfer transfer)) {
+      return;
+    }
+    for (Action.Row row : transfer.rows()) {
+      if (!plan.isUsed(row.id())) {
+        Payment payment = new Payment(row.recipient(), row.amount(), row.memo());
+        window.startLookup(() -> followRow(row), addSlot(row.id(), payment, isOfAnotherRun));
+      }
+    }
+  }
+
+  private CompletableFuture<RequestResult> followRow(Action.Row row) {
+    CompletableFuture<RequestResult> result =
+        window
+            .measureLatency(tracker.fetchOutcome(wallet, row.id(), client.computeDeadlineNs()))
+            .thenCompose(outcome -> followOutcome(row.id(), row.recipient(), outcome));
+    // Once a part is sent, the caller needs the other rows' results.
+    return !isSending
+        ? result
+        : result.exceptionallyCompose(
+            failure ->
+                Scheduler.unwrapFailure(failure) instanceof ClientException cause
+                    ? CompletableFuture.completedFuture(
+                        new RequestResult(
+                            row.id(), Status.UNKNOWN, null, null, "" + cause.getMessage()))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<RequestResult> followOutcome(
+      UUID id, Address recipient, Answer.Outcome outcome) {
+    long deadlineNs =
+        silentLedgers.contains(recipient.ledger())
+            ? Math.min(client.computeDeadlineNs(), System.nanoTime() + SILENT_LEDGER_TIMEOUT_NS)
+            : client.computeDeadlineNs();
+    return tracker
+        .finishOutcome(wallet, id, outcome, deadlineNs)
+        .thenApply(
+            result -> {
+              if (result.status() == Status.UNKNOWN) {
+                silentLedgers.add(recipient.ledger());
+              } else if (result.decision() != null) {
+                silentLedgers.remove(recipient.ledger());
+              }
+              return result;
+            });
+  }
+
+  /** Adds a used slot to the plan, and returns the consumer of its result. */
+  private Consumer<RequestResult> addSlot(UUID id, Payment payment, boolean isOfAnotherRun) {
+    plan.addSlot(id, payment);
+    Integer earlyRowIndex = isSending ? plan.assignRow(id) : null;
+    hasUnassignedSlot |= isSending && earlyRowIndex == null;
+    return found -> {
+      RequestResult result = isOfAnotherRun ? found.markAsRepeat() : found;
+      Integer rowIndex = earlyRowIndex;
+      switch (result.status()) {
+        case COMPLETED -> rowIndex = isSending ? rowIndex : plan.assignRow(id);
+        case UNKNOWN -> unknownDebits.put(id, new UnknownDebit(payment, result));
+        default -> recordFailure(payment, result);
+      }
+      reportRow(rowIndex, result);
+    };
+  }
+
+  private void reportRow(@Nullable Integer rowIndex, RequestResult result) {
+    if (rowIndex != null) {
+      listener.onRowResult(rowIndex, result);
+    }
+  }
+
+  private void recordFailure(Payment payment, RequestResult result) {
+    plan.markFailed(result.id());
+    if (!isSending) {
+      listener.onEarlierFailure(payment, result);
+    }
+  }
+
+  /**
+   * Finds the rows that were sent without a part. It reads each recipient's first slots, of which
+   * release 0.2 may have used any subset, and the children of every used slot.
+   */
+  void readSlots(Map<Address, Integer> firstSlotCounts) throws InterruptedException {
+    Queue<Slot> unreadSlots = new ArrayDeque<>();
+    firstSlotCounts.forEach(
+        (recipient, count) -> {
+          for (int index = 0; index < count; index++) {
+            unreadSlots.add(new Slot(recipient, BigInteger.valueOf(index), count));
+          }
+        });
+    long chainHeight = firstView.header().chainHeight();
+    while (!unreadSlots.isEmpty()) {
+      Slot slot = unreadSlots.remove();
+      UUID id = RequestIds.deriveRowId(batchUuid, slot.recipient, slot.index);
+      if (plan.isUsed(id)) {
+        addChildren(slot, unreadSlots);
+      } else {
+        window.startLookup(
+            () ->
+                followSlot(
+                    id,
+                    slot.recipient,
+                    wallet.outcomes().findOutcome(id, chainHeight, client.computeDeadlineNs())),
+            result -> {
+              if (result.isPresent()) {
+                addLegacySlot(slot.recipient, result.get());
+                addChildren(slot, unreadSlots);
+              }
+            });
+      }
+      if (unreadSlots.isEmpty()) {
+        window.awaitLookups();
+      }
+    }
+  }
+
+  private static void addChildren(Slot parent, Queue<Slot> slots) {
+    for (int bit = 0; bit < 2; bit++) {
+      BigInteger index = BatchPlan.getChildIndex(parent.index, bit);
+      if (index.compareTo(BigInteger.valueOf(parent.firstSlotCount)) >= 0) {
+        slots.add(new Slot(parent.recipient, index, parent.firstSlotCount));
+      }
+    }
+  }
+
+  /** Looks up the ids of a part that the leader has refused. Returns whether one is used. */
+  boolean readRowIds(List<Action.Row> rows) throws InterruptedException {
+    for (Action.Row row : rows) {
+      window.startLookup(
+          () ->
+              followSlot(
+                  row.id(),
+                  row.recipient(),
+                  tracker.askLeader(wallet, row.id(), client.computeDeadlineNs())),
+          result -> result.ifPresent(found -> addLegacySlot(row.recipient(), found)));
+    }
+    window.awaitLookups();
+    return rows.stream().anyMatch(row -> plan.isUsed(row.id()));
+  }
+
+  private CompletableFuture<Optional<RequestResult>> followSlot(
+      UUID id, Address recipient, CompletableFuture<Optional<Answer.Outcome>> lookup) {
+    return window
+        .measureLatency(lookup)
+        .thenCompose(
+            outcome ->
+                outcome.isEmpty()
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : followOutcome(id, recipient, outcome.get()).thenApply(Optional::of));
+  }
+
+  private void addLegacySlot(Address recipient, RequestResult result) {
+    ResultProof outcome = Objects.requireNonNull(result.outcome());
+    recordTime(outcome);
+    Payment payment =
+        switch (outcome.result()) {
+          case Result.Posting entry
+              when entry.type() == EntryType.DEBIT && recipient.equals(entry.counterparty()) ->
+              new Payment(recipient, entry.amount(), entry.memo());
+          case Result.Rejection rejection
+              when rejection.request().action() instanceof Action.Transfer transfer
+                  && recipient.equals(transfer.recipient()) ->
+              new Payment(recipient, transfer.amount(), transfer.memo());
+          default -> null;
+        };
+    if (payment == null) {
+      plan.addSlot(result.id(), null);
+    } else {
+      addSlot(result.id(), payment, true).accept(result);
+    }
+  }
+
+  /** Passes history each unrefunded debit up to the first view that is in no known slot. */
+  void readHistory(BatchHistory history) throws InterruptedException {
+    client
+        .getHistoryReader()
+        .findNewestEntry(
+            wallet,
+            firstView,
+            client::computeDeadlineNs,
+            entry -> {
+              if (entry.type() == EntryType.REFUND) {
+                refundedIds.add(entry.id());
+              } else if (entry.type() == EntryType.DEBIT
+                  && !plan.isUsed(entry.id())
+                  && !refundedIds.contains(entry.id())) {
+                history.addEarlierDebit(entry);
+              }
+              return false;
+            });
+  }
+
+  /**
+   * Reads the entries after the first view, and returns the highest balance since that. The view
+   * lacks the refunds that the lookups have awaited, and the current balance may lack another run's
+   * debits of open rows.
+   */
+  long readNewEntries() throws InterruptedException {
+    for (long endSequence = Long.MAX_VALUE; historyCursor < endSequence; ) {
+      WalletView page =
+          Scheduler.awaitResult(
+              client
+                  .getHistoryReader()
+                  .readPage(
+                      wallet,
+                      true,
+                      historyCursor,
+                      Limits.MAX_HISTORY_PAGE_ENTRIES,
+                      client.computeDeadlineNs()));
+      for (Result.WalletEntry entry : page.entries()) {
+        maxBalance = Math.max(maxBalance, entry.balance());
+        if (entry.type() == EntryType.REFUND) {
+          refundedIds.add(entry.id());
+        }
+      }
+      historyCursor = page.cursor();
+      endSequence = Math.min(endSequence, page.state().sequence());
+    }
+    return maxBalance;
+  }
+
+  /**
+   * Counts each unknown debit as failed if the wallet has its refund, and otherwise lets it end a
+   * row. A refund precedes the retry of its row, so this read shows it if the lookups saw the
+   * retry.
+   */
+  void resolveUnknownDebits() throws InterruptedException {
+    window.awaitLookups();
+    if (!unknownDebits.isEmpty()) {
+      readNewEntries();
+    }
+    for (UnknownDebit debit : List.copyOf(unknownDebits.values())) {
+      UUID id = debit.result.id();
+      if (refundedIds.contains(id)) {
+        unknownDebits.remove(id);
+        recordFailure(
+            debit.payment,
+            new RequestResult(id, Status.REFUNDED, debit.result.outcome(), null, "")
+                .markAsRepeat());
+      } else if (!isSending) {
+        reportRow(plan.assignRow(id), debit.result);
+      }
+    }
+  }
+
+  /** From now on each new slot ends an equal row at once, whatever its result turns out to be. */
+  void startSending() {
+    isSending = true;
+  }
+
+  /** Returns a payment that another run has made since {@link #startSending} and no row has. */
+  @Nullable Payment findNewUnmatchedPayment() throws InterruptedException {
+    if (!hasUnassignedSlot) {
+      return null;
+    }
+    hasUnassignedSlot = false;
+    resolveUnknownDebits();
+    return plan.findUnmatchedPayment();
+  }
+}

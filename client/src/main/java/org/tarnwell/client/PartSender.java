@@ -1,0 +1,195 @@
+package org.tarnwell.client;
+
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/**
+ * Sends a reviewed batch's open rows as its next parts. Each part is computed from all parts before
+ * it, and the ledger applies one request per id, so any signature may be abandoned. Its methods
+ * block a virtual thread.
+ */
+final class PartSender {
+  /** What one run needs to sign. */
+  record Payer(WalletReader wallet, Signer signer, RequestSender sender, long fee) {}
+
+  private final NetworkClient client;
+  private final Payer payer;
+  private final UUID batchUuid;
+  private final BatchPlan plan;
+  private final BatchReader reader;
+  private final BiConsumer<Integer, RequestResult> onRowResult;
+  private final UUID nonce = UUID.randomUUID();
+  private final Set<Integer> deferredLedgers = new HashSet<>();
+  private int maxRowCount = Limits.MAX_TRANSFER_ROWS;
+  private boolean separatesLedgers;
+  private boolean isConflictRefuted;
+  private boolean hasSubmittedPart;
+
+  PartSender(
+      NetworkClient client,
+      Payer payer,
+      UUID batchUuid,
+      BatchPlan plan,
+      BatchReader reader,
+      BiConsumer<Integer, RequestResult> onRowResult) {
+    this.client = client;
+    this.payer = payer;
+    this.batchUuid = batchUuid;
+    this.plan = plan;
+    this.reader = reader;
+    this.onRowResult = onRowResult;
+  }
+
+  /** Gives every open row a result, or throws. */
+  void sendParts() throws InterruptedException {
+    reader.startSending();
+    Payment unmatched = null;
+    try {
+      while (plan.hasOpenRows() && (unmatched = reader.findNewUnmatchedPayment()) == null) {
+        sendNextPart();
+      }
+    } catch (ClientException exception) {
+      // Once a part is submitted, the caller needs the results, which an exception would discard.
+      if (!hasSubmittedPart) {
+        throw exception;
+      }
+      closeAsUnknown(_ -> true, exception);
+    }
+    reader.getWindow().awaitLookups();
+    if (unmatched != null) {
+      // A repeat of these rows would be refused, so they are not merely unknown.
+      throw new ClientException(
+          ProblemCode.CONFLICT,
+          "another run of this batch has sent amount=%d with memo='%s' to %s, and no row has that payment, so this run sends no more"
+              .formatted(unmatched.amount(), unmatched.memo(), unmatched.recipient()));
+    }
+  }
+
+  private void sendNextPart() throws InterruptedException {
+    int ledger =
+        plan.listOpenLedgers()
+            .filter(candidate -> !deferredLedgers.contains(candidate))
+            .findFirst()
+            .orElse(plan.listOpenLedgers().findFirst().orElseThrow());
+    boolean isDeferred = deferredLedgers.contains(ledger);
+    IntPredicate isSelected = candidate -> !separatesLedgers || candidate == ledger;
+    List<Action.Row> rows = plan.planPart(maxRowCount, isSelected);
+
+    // A problem proves nothing. So one ends the call only if the next attempt then differs, or no
+    // longer ends at that problem.
+    Set<ProblemCode> finalCodes = EnumSet.noneOf(ProblemCode.class);
+    if (!isDeferred) {
+      finalCodes.add(ProblemCode.DESTINATION_UNAVAILABLE);
+    }
+    if (!isConflictRefuted) {
+      finalCodes.add(ProblemCode.CONFLICT);
+    }
+    if (rows.size() > 1) {
+      finalCodes.add(ProblemCode.TOO_LARGE);
+    }
+    ResultProof outcome;
+    try {
+      outcome = submitPart(rows, finalCodes);
+    } catch (ClientException exception) {
+      switch (exception.getCode()) {
+        case TOO_LARGE -> maxRowCount = rows.size() / 2;
+        case CONFLICT -> isConflictRefuted = !reader.readRowIds(rows);
+        case DESTINATION_UNAVAILABLE -> {
+          if (separatesLedgers) {
+            deferredLedgers.add(ledger);
+          }
+          separatesLedgers = true;
+        }
+        default -> {
+          if (!isDeferred || exception.getCode() != ProblemCode.TIMEOUT) {
+            throw exception;
+          }
+          closeAsUnknown(isSelected, exception);
+        }
+      }
+      return;
+    }
+    isConflictRefuted = false;
+    addOutcome(outcome);
+  }
+
+  /** Returns the outcome of the next part's id, which may be that of any run's request. */
+  private ResultProof submitPart(List<Action.Row> rows, Set<ProblemCode> finalCodes)
+      throws InterruptedException {
+    WalletReader wallet = payer.wallet;
+    long deadlineNs = client.computeDeadlineNs();
+    for (Action.Row row : rows) {
+      if (DerivedIds.needsMarker(row.id())) {
+        commitMarker(row.id(), deadlineNs);
+      }
+    }
+    UUID id = RequestIds.derivePartId(batchUuid, reader.getPartCount());
+    Action part = new Action.MultiTransfer(rows, payer.fee, nonce, false);
+    while (true) {
+      long expiry =
+          Scheduler.awaitResult(client.chooseExpiry(wallet.address().ledger(), deadlineNs));
+      SignedRequest signed =
+          SignedRequest.signRequest(payer.signer, new Request(wallet.address(), id, expiry, part));
+      hasSubmittedPart = true;
+      CompletableFuture<Optional<Answer.Outcome>> outcome =
+          client.getRequestTracker().submitRequest(wallet, signed, finalCodes, deadlineNs);
+      reader.getWindow().awaitCompletion(outcome);
+      Optional<Answer.Outcome> saved = Scheduler.awaitResult(outcome);
+      if (saved.isPresent()) {
+        return saved.get().proof();
+      }
+    }
+  }
+
+  private void commitMarker(UUID rowId, long deadlineNs) throws InterruptedException {
+    RequestResult marker =
+        Scheduler.awaitResult(
+            payer.sender.sendIfAbsent(
+                DerivedIds.deriveMarkerId(rowId), new Action.Cancel(), deadlineNs));
+    if (marker.outcome() == null) {
+      throw new ClientException(ProblemCode.TIMEOUT, marker.detail());
+    }
+  }
+
+  private void addOutcome(ResultProof outcome) throws InterruptedException {
+    Result part = outcome.result();
+    reader.addPart(part, !(part instanceof Result.RowOutcomes applied && isOwn(applied.request())));
+    if (part instanceof Result.Rejection rejection && isOwn(rejection.request())) {
+      // The reason concerns the payer, such as its balance, so it holds for the later parts too.
+      closeRows(
+          _ -> true,
+          new RequestResult(rejection.request().id(), Status.REJECTED, outcome, null, ""));
+    }
+  }
+
+  private boolean isOwn(Request request) {
+    return request.action() instanceof Action.MultiTransfer part && part.nonce().equals(nonce);
+  }
+
+  private void closeAsUnknown(IntPredicate isSelected, ClientException cause) {
+    closeRows(
+        isSelected,
+        new RequestResult(batchUuid, Status.UNKNOWN, null, null, "" + cause.getMessage()));
+  }
+
+  private void closeRows(IntPredicate isSelected, RequestResult result) {
+    plan.closeRows(isSelected).forEach(rowIndex -> onRowResult.accept(rowIndex, result));
+  }
+}

@@ -1,0 +1,38 @@
+# Batches as parts
+
+## Problem
+
+No lookup shows a signature in flight. Without a change to the ledger, [clients announced their rows](batch-identity.md#signatures-in-flight) in logs of rejected transfers: one per batch, and one per wallet with fingerprints of the rows.
+Each fix to those locks made another bug. Batches [needed the quota of rejections](bug-batch-needs-rejection-quota.md), [starved](bug-slow-client-starves-in-row-log.md), [kept claims](bug-finished-batch-keeps-row-claim.md),
+and refused each other when two orders shared a courier's fee. An edit after an interrupted run waited 30 blocks.
+
+## Decision
+
+Format 4 has `MultiTransfer`. A batch is a sequence of them, and the id of part `N` derives from the batch's id and `N`. A run reads the parts, subtracts them from its rows and signs the next one.
+The ledger applies one request per id, so the part's id is a compare-and-set on the batch's whole state, and an abandoned signature needs no lock: it either becomes that part, which the next run reads, or never applies.
+[docs/client.md](../docs/client.md#batches) has the rule.
+
+| question | option | verdict |
+| --- | --- | --- |
+| What orders the runs | A token per wallet | Not built. Unrelated batches would conflict, and a token does not show which rows the earlier holder paid. |
+| | The part's index | Chosen. Parts are sequential, so a run pays 256 rows per commit. |
+| A row's id | The recipient's lowest unused slot | The first design, and not built. A client of 0.3.0 signs a recipient's second row at slot 1 or 2, by its content. If a part pays that row at slot 1 while the signature for slot 2 is in flight, both apply. |
+| | The first free slot on the row's path, as before | Chosen. Both signatures then have one id. It costs about 15 hashes per row for a recipient with 2,500 rows. `BatchPlanTest` interleaves both kinds of client. |
+| The claims of earlier releases | Ignore them | An edit just after an interrupted old run would pay both forms, which those releases prevent. |
+| | Read them, and write none | Chosen. One lookup per run with an unpaid row. |
+| A destination that is unavailable | One destination per part, always | Not built. A small batch would take a commit per destination, and could be paid in part when its balance runs out. |
+| | Mixed parts until the first refusal | Chosen. The refusal is unproven, so a refused destination is tried last, with escalation. |
+| A payment by hand during the run | Read the new entries before each part | Removed. It [cannot close the window](bug-j1-concurrent-batch-row.md#why-it-is-a-limit), and it stopped intended payments. |
+
+## Memory and slow links
+
+A result holds two proofs, and the command line kept every result, an index of the whole history and the parsed result file. In a container of 512 MiB it failed at 19,000 rows, partly because its launcher gave the whole heap to the young generation.
+
+- `streamBatch` passes each proof on and keeps none. For that it reports the rows of earlier runs before the review.
+- The history is read backwards, so that the first debit with a row's fields is the newest, and no other is kept.
+- The result file is parsed as a stream.
+
+A repeat started 4,096 lookups under one deadline, so [on a slow link](bug-batch-repeat-livelock.md) none of its attempts finished. Now each lookup has its own timeout. Their number starts at 64, and follows the latency of the payer's ledger between that and 2,048.
+The credit's latency is left out of that signal, or one stalled destination would shrink the window for all.
+
+A JVM without memory exits with 3, which the command line uses for a final outcome. That code cannot be configured, so commands now abort without a dump, which exits with 1.
