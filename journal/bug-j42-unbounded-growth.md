@@ -1,4 +1,4 @@
-# The chain's memory and a former member's disk only grow
+# A former member's disk only grows
 
 **Status:** open
 
@@ -6,7 +6,7 @@
 
 The documents named both as limits.
 
-- The chain keeps every epoch, applied order and paid withdrawal in memory and in its snapshot.
+- The chain kept every epoch, applied order and paid withdrawal in memory and in its snapshot. They are now [on its disk](chain-archive.md).
 - A node keeps the log and the snapshot of each ledger that it has left.
 
 No soak test has shown flat memory, of the chain or of a node.
@@ -22,8 +22,6 @@ Each record backs another promise, and nothing was built to replace it.
 | Epochs | Receipts of any age can be verified. |
 | A former member's log | It may be the last copy, if the quorum later loses disks. Deleting it on the members' word would trade disk space for history. |
 
-The chain's records could move to an index on disk. That changes its snapshot and its recovery, and would leave the disk growing.
-
 Smaller deletions were considered, and none is safe:
 
 | Deletion | What it would break |
@@ -35,4 +33,4 @@ Smaller deletions were considered, and none is safe:
 
 ## Test
 
-`ResourceUseTest.stateStopsGrowingUnderAConstantLoad` and `FormerMemberDiskTest.formerMemberDeletesALogThatTheQuorumHolds` are marked as expected to fail.
+`ResourceUseTest.stateStopsGrowingUnderAConstantLoad` passes. `FormerMemberDiskTest.formerMemberDeletesALogThatTheQuorumHolds` is marked as expected to fail.

@@ -362,6 +362,7 @@ export interface LiquidityTopUp {
 }
 export interface LossDeclaration {
   operators: number[];
+  recoveredOperators: number[];
   withheld: boolean;
   forced: boolean;
   chainHeight: bigint;
@@ -1275,7 +1276,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "FraudVerdict": {"domain":13,"fields":[["invalidUpdate","invalid_update","UpdateId"],["isProposerOnly","is_proposer_only","boolean"]],"plainFieldCount":1,"formats":[1,2]},
   "LedgerRecord": {"fields":[["id","id","int"],["fee","fee","long"],["minimumHeadroom","minimum_headroom","long"],["quorumSize","quorum_size","int"],["createdAt","created_at","long"],["currentEpoch","current_epoch","int"],["pendingEpoch","pending_epoch","int"],["nextEpoch","next_epoch","int"],["stake","stake","long"],["vault","vault","Vault"],["takeover","takeover","Takeover?"],["vacancy","vacancy","Vacancy?"],["removals","removals","Removal[]"],["heldStakes","held_stakes","StakeRecord[]"]],"plainFieldCount":11,"formats":[1,1,1,1,1,1,1,1,1,1,1,2,2,2]},
   "LiquidityTopUp": {"domain":85,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["amount","amount","long"],["chainHeight","chain_height","long"]]},
-  "LossDeclaration": {"domain":90,"fields":[["operators","operators","int[]"],["withheld","withheld","boolean"],["forced","forced","boolean"],["chainHeight","chain_height","long"]]},
+  "LossDeclaration": {"domain":90,"fields":[["operators","operators","int[]"],["recoveredOperators","recovered_operators","int[]"],["withheld","withheld","boolean"],["forced","forced","boolean"],["chainHeight","chain_height","long"]]},
   "LostMembers": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["members","members","int[]"]]},
   "MemberPresence": {"domain":83,"fields":[["operator","operator","int"],["chainHeight","chain_height","long"]]},
   "NetworkDescriptor": {"fields":[["version","version","int"],["networkId","network_id","hash"],["chainKey","chain_key","public_key"],["chainUrl","chain_url","string"],["blockIntervalMs","block_interval_ms","int"],["certificateAuthority","certificate_authority","string?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2]},

@@ -56,7 +56,7 @@ final class FreezeCommands {
   @Command(
       name = "declare-lost",
       description =
-          "Let ledgers resume without operators that are gone for good or lost their data. They lose their ledgers and seats, and their stakes unless their nodes redeem them.")
+          "Let ledgers resume without operators that are gone for good or lost their data. The former lose their ledgers and seats, and their stakes unless their nodes redeem them.")
   static final class DeclareLostCommand extends RunningChainCommand {
     @Parameters(arity = "1..*", split = ",", paramLabel = "ID", description = "The operators' ids.")
     private List<Integer> operators;

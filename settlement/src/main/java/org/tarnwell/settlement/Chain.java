@@ -12,6 +12,7 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LossDeclaration;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
@@ -289,9 +290,17 @@ public final class Chain {
     return found.witnessSets.get(found.currentEpoch);
   }
 
-  /** Describes each epoch that could lose commits if operators were declared lost. */
-  public List<String> listLossRisks(List<Integer> operators) {
-    return Declarations.listRisks(state, operators);
+  /** Returns the declaration that operators are lost, signed for the current height. */
+  public Transaction.DeclareLost createDeclaration(
+      List<Integer> operators, boolean isWithheld, boolean isForced) {
+    LossDeclaration declaration =
+        Declarations.createDeclaration(state, operators, isWithheld, isForced);
+    return new Transaction.DeclareLost(declaration, chainSigner.signRecord(declaration));
+  }
+
+  /** Describes each epoch that can lose commits through declaration. */
+  public List<String> listLossRisks(LossDeclaration declaration) {
+    return Declarations.listRisks(state, declaration);
   }
 
   public ChainFact.@Nullable Epoch findEpochFact(int ledger, int epoch) {

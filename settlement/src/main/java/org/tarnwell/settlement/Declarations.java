@@ -43,31 +43,33 @@ final class Declarations {
     }
     LossDeclaration declaration = transaction.declaration();
     signatures.requireValid(state.parameters.chainKey(), declaration, transaction.signature());
-    List<Integer> operators = declaration.operators();
-    if (operators.isEmpty() || !operators.equals(operators.stream().sorted().distinct().toList())) {
-      throw new RefusedException("expected ascending operator ids: operators=" + operators);
+    if (declaration.operators().isEmpty() && declaration.recoveredOperators().isEmpty()) {
+      throw new RefusedException("expected at least one operator id");
     }
-    operators.forEach(state::requireOperator);
+    for (List<Integer> ids : List.of(declaration.operators(), declaration.recoveredOperators())) {
+      if (!ids.equals(ids.stream().sorted().distinct().toList())) {
+        throw new RefusedException("expected ascending operator ids: operators=" + ids);
+      }
+      ids.forEach(state::requireOperator);
+    }
     long height = state.getHeight();
     if (declaration.chainHeight() > height || declaration.chainHeight() < height - EXPIRY_BLOCKS) {
       throw new RefusedException(
           "chainHeight=%d must be from %d to %d"
               .formatted(declaration.chainHeight(), height - EXPIRY_BLOCKS, height));
     }
-    List<Integer> affected =
-        operators.stream()
-            .filter(
-                id ->
-                    !state.lostOperators.contains(id)
-                        || (declaration.withheld() && !state.isConvicted(id)))
+    List<Integer> affected = listAffectedOperators(state, declaration);
+    List<LedgerState> released =
+        state.ledgers.stream()
+            .filter(ledger -> !listRecoveredMembers(ledger, declaration).isEmpty())
             .toList();
-    if (affected.isEmpty()) {
+    if (affected.isEmpty() && released.isEmpty()) {
       return null;
     }
     if (!declaration.withheld()) {
       affected.forEach(id -> requireNoPresenceAfter(id, declaration.chainHeight()));
     }
-    List<String> risks = declaration.forced() ? List.of() : listRisks(state, affected);
+    List<String> risks = declaration.forced() ? List.of() : listRisks(state, declaration);
     if (!risks.isEmpty()) {
       throw new RefusedException(
           ProblemCode.CONFLICT,
@@ -76,7 +78,52 @@ final class Declarations {
     return Effect.createEffect(
         Priority.EVIDENCE,
         0,
-        () -> affected.forEach(id -> declareLost(id, declaration.withheld())));
+        () -> {
+          released.forEach(
+              ledger -> recordLostMembers(ledger, listRecoveredMembers(ledger, declaration)));
+          affected.forEach(id -> declareLost(id, declaration.withheld()));
+        });
+  }
+
+  /** An operator that lost only its data keeps its ledgers and seats, unless it is a withholder. */
+  static LossDeclaration createDeclaration(
+      ChainState state, List<Integer> operators, boolean isWithheld, boolean isForced) {
+    List<Integer> ids = operators.stream().distinct().sorted().toList();
+    List<Integer> recovered =
+        ids.stream()
+            .filter(
+                id ->
+                    !isWithheld
+                        && state.ledgers.stream()
+                            .anyMatch(
+                                ledger -> ledger.hasReport(id) && !ledger.hasIntactReport(id)))
+            .toList();
+    return new LossDeclaration(
+        ids.stream().filter(id -> !recovered.contains(id)).toList(),
+        recovered,
+        isWithheld,
+        isForced,
+        state.getHeight());
+  }
+
+  private static List<Integer> listAffectedOperators(
+      ChainState state, LossDeclaration declaration) {
+    return declaration.operators().stream()
+        .filter(
+            id ->
+                !state.lostOperators.contains(id)
+                    || (declaration.withheld() && !state.isConvicted(id)))
+        .toList();
+  }
+
+  /** Returns the awaited members that declaration names as having lost their data. */
+  private static List<Integer> listRecoveredMembers(
+      LedgerState ledger, LossDeclaration declaration) {
+    return ledger.isFrozen() && ledger.getCurrentEpoch().stoppedAt() <= declaration.chainHeight()
+        ? Bases.listAwaitedMembers(ledger).stream()
+            .filter(declaration.recoveredOperators()::contains)
+            .toList()
+        : List.of();
   }
 
   /** Anyone can resubmit a declaration, which must not hit an operator that has returned. */
@@ -93,24 +140,27 @@ final class Declarations {
    * Describes the epochs that would keep so few members that a commit can lack them all. A pending
    * epoch counts, because it commits before its handover reaches the chain.
    */
-  static List<String> listRisks(ChainState state, List<Integer> operators) {
+  static List<String> listRisks(ChainState state, LossDeclaration declaration) {
+    List<Integer> affected = listAffectedOperators(state, declaration);
     List<String> risks = new ArrayList<>();
     for (LedgerState ledger : state.ledgers) {
       for (EpochRecord epoch : ledger.listOpenEpochs()) {
+        boolean isCurrent = epoch.epoch() == ledger.currentEpoch;
+        List<Integer> added = new ArrayList<>(affected);
+        List<Integer> survivors = new ArrayList<>(epoch.listMembers());
+        if (isCurrent) {
+          added.addAll(listRecoveredMembers(ledger, declaration));
+        }
+        survivors.removeIf(
+            member ->
+                !(isCurrent && ledger.hasIntactReport(member))
+                    && (added.contains(member)
+                        || state.lostOperators.contains(member)
+                        || (isCurrent && ledger.lostMembers.contains(member))));
         Thresholds thresholds = epoch.getThresholds();
         int requiredCount = thresholds.memberCount() - thresholds.voteThreshold() + 1;
-        boolean isCurrent = epoch.epoch() == ledger.currentEpoch;
-        List<Integer> survivors =
-            epoch.listMembers().stream()
-                .filter(
-                    member ->
-                        (isCurrent && ledger.hasIntactReport(member))
-                            || !(operators.contains(member)
-                                || state.lostOperators.contains(member)
-                                || (isCurrent && ledger.lostMembers.contains(member))))
-                .toList();
         if (!ledger.isForming()
-            && !Collections.disjoint(epoch.listMembers(), operators)
+            && !Collections.disjoint(epoch.listMembers(), added)
             && survivors.size() < requiredCount) {
           risks.add(
               "ledger=%d epoch=%d keeps only members=%s, and needs %d to hold every commit"
@@ -140,15 +190,21 @@ final class Declarations {
 
   /**
    * Freezes the current epoch if too few members remain to do so, and records a frozen epoch's lost
-   * members. They stay lost in it: a node that lost only its disk proves its presence at once.
+   * members. They stay lost in it after a presence, which does not show that they kept their data.
    */
   void recordLostMembers(LedgerState ledger) {
+    recordLostMembers(ledger, List.of());
+  }
+
+  private void recordLostMembers(LedgerState ledger, List<Integer> recoveredMembers) {
     EpochRecord epoch = ledger.getCurrentEpoch();
     List<Integer> lost =
         epoch.listMembers().stream()
             .filter(
                 member ->
-                    state.lostOperators.contains(member) || ledger.lostMembers.contains(member))
+                    state.lostOperators.contains(member)
+                        || ledger.lostMembers.contains(member)
+                        || recoveredMembers.contains(member))
             .toList();
     if (epoch.state() == EpochRecord.State.ACTIVE
         && epoch.members().size() - lost.size() < epoch.getThresholds().majority()) {

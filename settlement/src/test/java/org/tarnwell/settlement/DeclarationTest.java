@@ -12,6 +12,7 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.LossDeclaration;
 import org.tarnwell.protocol.chain.LostMembers;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.StakeEvent;
@@ -101,21 +102,46 @@ class DeclarationTest {
   }
 
   @Test
-  void keepsMembersWithoutADiskLostInTheFrozenEpochOnly() {
+  void takesNothingFromMembersThatLostOnlyTheirData() {
+    List<SignedReport> reports =
+        network.createReports(
+            0,
+            5,
+            report ->
+                report.getMember() <= 3
+                    ? report.withRecovered(true)
+                    : report.withVotes(List.of(first)));
+    network.commitTransactions(new Transaction.Freeze(reports));
+    Transaction declaration = network.createDeclaration(List.of(1, 2, 3), false, false);
+    network.commitTransactions(declaration);
+    runUntilResumed();
+    assertThat(network.getOutcome(0).base()).isEqualTo(first.computeId());
+    assertThat(network.listMembers(0)).containsExactly(1, 2, 3, 4, 5);
+    assertThat(network.follower.blocks).allMatch(block -> block.stakeEvents().isEmpty());
+
     network.commitTransactions(
         new Transaction.Freeze(
-            network.createReports(
-                0,
-                5,
-                report ->
-                    report.getMember() <= 3
-                        ? report.withRecovered(true)
-                        : report.withVotes(List.of(first)))));
+            network.createReports(0, 5, report -> report.withRecovered(report.getMember() <= 3))));
+    assertThat(network.commitTransactions(declaration).transactions()).isEmpty();
+  }
+
+  @Test
+  void needsForceIfTooManyMembersLostTheirData() {
+    network.commitTransactions(
+        new Transaction.Freeze(
+            network.createReports(0, 5, report -> report.withRecovered(report.getMember() <= 4))));
+
+    assertThat(network.submitInvalid(network.createDeclaration(List.of(1, 2, 3, 4), false, false)))
+        .isEqualTo(ProblemCode.CONFLICT);
+  }
+
+  @Test
+  void keepsAMemberThatReturnsLostOnlyInTheFrozenEpoch() {
     declareLost(1, 2, 3);
     network.commitTransactions(
         network.createPresence(1), network.createPresence(2), network.createPresence(3));
+    commitReports(createReport(4), createReport(5));
     runUntilResumed();
-    assertThat(network.getOutcome(0).base()).isEqualTo(first.computeId());
 
     // Ledger 37 has the members 38, 39, 0, 1 and 2.
     network.commitTransactions(
@@ -200,7 +226,10 @@ class DeclarationTest {
         .isEqualTo(ProblemCode.BAD_SIGNATURE);
     for (List<Integer> operators :
         List.of(List.<Integer>of(), List.of(2, 1), List.of(1, 1), List.of(-1), List.of(40))) {
-      network.submitInvalid(network.createDeclaration(operators, false, true));
+      LossDeclaration declaration =
+          new LossDeclaration(operators, List.of(), false, true, network.getHeight());
+      network.submitInvalid(
+          new Transaction.DeclareLost(declaration, network.chainSigner.signRecord(declaration)));
     }
     network.createBlocks(Declarations.EXPIRY_BLOCKS + 1);
     network.submitInvalid(valid);

@@ -21,7 +21,6 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.LedgerRecord;
-import org.tarnwell.protocol.chain.LossDeclaration;
 import org.tarnwell.protocol.chain.MemberPresence;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.OrderRequest;
@@ -360,8 +359,7 @@ final class TestNetwork {
 
   Transaction.DeclareLost createDeclaration(
       List<Integer> operators, boolean isWithheld, boolean isForced) {
-    LossDeclaration declaration = new LossDeclaration(operators, isWithheld, isForced, getHeight());
-    return new Transaction.DeclareLost(declaration, chainSigner.signRecord(declaration));
+    return chain.createDeclaration(operators, isWithheld, isForced);
   }
 
   SignedAccusation createAccusation(

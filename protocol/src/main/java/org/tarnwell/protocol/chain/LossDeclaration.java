@@ -6,11 +6,17 @@ import org.tarnwell.protocol.crypto.Domain;
 /**
  * The statement of the chain's administrator that no freeze may wait for these operators.
  *
- * @param operators in ascending order
+ * @param operators those that lose their ledgers and seats, in ascending order
+ * @param recoveredOperators those that have reported the loss of their data, in ascending order.
+ *     Only the epochs that were frozen at chainHeight stop waiting for them.
  * @param withheld whether they withhold their reports, which convicts them
  * @param forced whether it applies even if too few members remain to hold every commit
  * @param chainHeight the height at which it was signed
  */
 @Domain(90)
 public record LossDeclaration(
-    List<Integer> operators, boolean withheld, boolean forced, long chainHeight) {}
+    List<Integer> operators,
+    List<Integer> recoveredOperators,
+    boolean withheld,
+    boolean forced,
+    long chainHeight) {}

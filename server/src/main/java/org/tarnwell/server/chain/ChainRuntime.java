@@ -123,7 +123,7 @@ public final class ChainRuntime {
     router.setFallback(StaticFiles::serveFile);
     this.adminRouter = new AdminListeners(loop, store, dataDirectory).getRouter();
     adminRouter.addRoute("POST", "/admin/v1/skip-wait", this::handleSkipWait);
-    this.freezes = new FreezeAdministration(log.getChain(), signer, monitor::isAnswering);
+    this.freezes = new FreezeAdministration(log.getChain(), monitor::isAnswering);
     adminRouter.addRoute(
         "GET", "/admin/v1/blocked-ledgers", requireRecovered(freezes::handleStatus));
     adminRouter.addRoute(

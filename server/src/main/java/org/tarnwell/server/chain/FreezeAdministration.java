@@ -9,10 +9,8 @@ import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.LossDeclaration;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.WitnessSet;
-import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.Exchange;
 import org.tarnwell.server.runtime.Log;
@@ -31,13 +29,11 @@ final class FreezeAdministration {
       List<Integer> runningOperators) {}
 
   private final Chain chain;
-  private final Signer signer;
   private final IntPredicate isAnswering;
   private final List<PendingDeclaration> pendingDeclarations = new ArrayList<>();
 
-  FreezeAdministration(Chain chain, Signer signer, IntPredicate isAnswering) {
+  FreezeAdministration(Chain chain, IntPredicate isAnswering) {
     this.chain = chain;
-    this.signer = signer;
     this.isAnswering = isAnswering;
   }
 
@@ -66,7 +62,9 @@ final class FreezeAdministration {
     }
     boolean isForced = exchange.parseQueryFlag("force");
     BlockedLedgers blocked = listBlockedLedgers();
-    List<String> lossRisks = chain.listLossRisks(operators);
+    Transaction.DeclareLost transaction =
+        chain.createDeclaration(operators, exchange.parseQueryFlag("withheld"), isForced);
+    List<String> lossRisks = chain.listLossRisks(transaction.declaration());
     List<Integer> runningOperators =
         operators.stream().filter(id -> isAnswering.test(id) && !isAwaited(id, blocked)).toList();
     if (!isForced && !(lossRisks.isEmpty() && runningOperators.isEmpty())) {
@@ -76,15 +74,7 @@ final class FreezeAdministration {
           new DeclarationResult(false, lossRisks, runningOperators, blocked));
       return;
     }
-    LossDeclaration declaration =
-        new LossDeclaration(
-            operators, exchange.parseQueryFlag("withheld"), isForced, blocked.chainHeight());
-    submitDeclaration(
-        new PendingDeclaration(
-            exchange,
-            new Transaction.DeclareLost(declaration, signer.signRecord(declaration)),
-            lossRisks,
-            runningOperators));
+    submitDeclaration(new PendingDeclaration(exchange, transaction, lossRisks, runningOperators));
   }
 
   private void submitDeclaration(PendingDeclaration pending) {

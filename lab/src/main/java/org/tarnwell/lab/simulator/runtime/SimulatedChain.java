@@ -4,14 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
-import org.tarnwell.protocol.chain.LossDeclaration;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
@@ -161,12 +159,8 @@ public final class SimulatedChain implements ChainReader {
 
   /** Queues the administrator's declaration for the next block; throws if the chain refuses it. */
   public void declareLost(boolean isWithheld, boolean isForced, Integer... operators) {
-    LossDeclaration declaration =
-        new LossDeclaration(
-            Stream.of(operators).sorted().toList(), isWithheld, isForced, getHeight());
     Answer.Problem problem =
-        chain.submitTransaction(
-            new Transaction.DeclareLost(declaration, signer.signRecord(declaration)));
+        chain.submitTransaction(chain.createDeclaration(List.of(operators), isWithheld, isForced));
     if (problem != null) {
       throw new IllegalArgumentException(problem.detail());
     }

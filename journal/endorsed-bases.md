@@ -1,0 +1,61 @@
+# The chain's side of a freeze without timeouts
+
+## Problem
+
+The chain closed a report window after 0, 3 or `dispute_blocks` blocks, by how well the reports agreed. Both timeouts were wrong.
+Two dead members of 5 look the same as two slow ones behind two liars, so a timeout could [void a completed payment](bug-liars-with-late-members.md).
+And one withheld report beside a fork kept a ledger frozen for 30 blocks. If a majority was gone, nothing could freeze the epoch, so its customers never got their money.
+
+## Decision
+
+The members select the base, and the chain takes a majority's endorsements of it. It selects a base itself only when every member has an intact report or is declared lost.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What is endorsed | A header; an update's id and its `handoverEpoch` | The id. The origin of an opened ledger has no header, and one endorser is honest, so the chain needs none to trust the handover. |
+| Who collects endorsements | The mempool merges single ones; the members | The members. A member endorses again whenever its selection changes, so the mempool would need an entry per base, which a minority can multiply. |
+| A certificate above the endorsed base | Refuse it; drop the endorsement | Drop the endorsement. Only a dishonest majority causes this, and the chain may have paid a withdrawal on that certificate. A higher lock changes nothing, because a liar can reveal one late. |
+| A stale endorsement beside new reports | Refuse the transaction; apply the reports | Apply the reports. The mempool merges both, so a refusal would drop honest reports. |
+| A report of a lost disk | The first report stands; an intact one replaces it | It is replaced. It carries nothing that the chain could lose. |
+
+## Removals after one block
+
+A non-reporter's seat is redrawn after 1 block while fewer than the vote threshold are present, and otherwise after 3.
+The rule as designed has a gap. A member that restarts can already have a removal from an accusation. A coalition then omits a running member's report, so that too few
+are present in the block of the freeze, and the older removal expires at once and for free. So no removal expires early in the block that starts the window:
+`SeatTest.shortensNoEarlierRemovalInTheBlockThatLeavesOutARunningMember`. Newcomers keep 3 blocks.
+
+`CoalitionTest`, 5 seeds of 1,000 blocks with 200 operators of which a tenth collude: 1,298 draws and 7 captured quorums, where fresh draws give 11.1. No honest member lost a seat. The control without presences captured 22 in 251 draws.
+
+## Witness sets
+
+- Every epoch gets a set, an empty one if it has 3 members. A node then learns from `assignedAt` alone whether an epoch predates format 4.
+- The fault bound also uses the epoch's own quorum, whose honest majority the epoch assumes anyway. That can only lower it, which helps pending epochs in small networks.
+- An early renewal happens only if a fresh selection has fewer unavailable witnesses. Otherwise a network of 8 with two convictions would hand every ledger over every 100 blocks, to the same witnesses.
+- Renewals share the third of a block that requested ones have. The sets of an upgrade all expire in one block, and each causes an urgent handover.
+
+## Confiscation
+
+The chain deposes the non-reporters of a window that is `silence_blocks` old. A withholder's node runs, and redeems at once. Refusing the redemption would cost an honest member
+its stake if it reports in the last block. So the redemption is accepted, and no stake is returned while the report is missing, not even that of a resignation.
+
+A member that claims a lost disk escapes confiscation, because the chain cannot tell it from an honest one. `--withheld` is the only remedy.
+
+## Declarations
+
+A declaration is a transaction under the chain's key, so it replays, and every node sees it. The former `lost_operators` was configuration of each process, which a restore could reinstate.
+
+- It ends with the operator's next presence, so it cannot weaken a freeze years later. It stays in force for the epochs that were frozen meanwhile.
+- An operator that has reported a lost disk keeps its ledgers and seats, and only the frozen epochs stop waiting for it. The design deposed it too. After a restore of every node, that would vacate every ledger and leave no candidate for any seat, without making anything safer.
+- It names the height at which it was signed, and is refused after a later presence. Anyone can copy it from a block.
+- `--withheld` convicts. A second kind of forfeiture would need its own rules for redemption, seats and presence.
+- The check for `--force` covers pending epochs, which commit before their handover reaches the chain.
+
+## Salvage
+
+`operator salvage` imports only updates that lead to a valid certificate or to an update on the chain. It never truncates the log, whose uncommitted updates the node may have signed.
+It prefers executing updates to importing a snapshot, which is faster but leaves a gap in the history.
+
+## Old blocks
+
+Blocks of formats 2 and 3 replay under the timeouts. Taking the outcome from the signed block would have deleted that code, but a due window also requests removals and redraws a quorum in blocks without an outcome.
