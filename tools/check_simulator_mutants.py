@@ -53,6 +53,21 @@ MUTANTS = {
     "sign again at a dropped height": [
         Edit("SigningRules", "Math.max(state.maxSignedHeight(), explainedHeight))", "0)"),
     ],
+    "prevote without echoes": [Edit("SigningRules", "Math.min(lastHeight, echoes.computeEchoedHeight())", "lastHeight")],
+    "wait for one echo fewer": [Edit("EchoTracker", "members.size() / 2)", "members.size() / 2 - 1)")],
+    "co-sign without the witnesses": [
+        Edit("LockAcknowledgements", "values(), thresholds.memberCount()", "values(), thresholds.voteThreshold()"),
+    ],
+    "co-sign with one witness fewer": [
+        Edit("LockAcknowledgements", "witnessSet.writeThreshold()", "Math.max(1, witnessSet.writeThreshold() - 1)"),
+    ],
+    "a frozen member acknowledges a lock": [
+        Edit("SigningRules", "long lockedHeight = 0;", "long lockedHeight = isMember && isFrozen() ? takeLockHeight() : 0;"),
+        Edit("SigningRules", "boolean needsSync = false;", "boolean needsSync = lockedHeight > 0;"),
+    ],
+    "a witness forgets its lock": [
+        Edit("Witness", "new State(epoch.ledger(), epoch.epoch(), lock, false)", "state"),
+    ],
     # Signing rules that no test once covered.
     "vote with signatures unchecked": [
         Edit("SigningRules", "Math.min(voteHeight, log.getCheckedHeight())", "voteHeight"),

@@ -35,6 +35,13 @@ public enum Behavior {
   WITHHOLD_REVEAL,
   /** As member, sends no vote or co-signature, but reports and reveals. */
   WITHHOLD_VOTES,
+  /** As member, sends some or all members false echoes and no acknowledgement of a lock. */
+  SELECTIVE_ACKNOWLEDGEMENT,
+
+  /** As witness, acknowledges every lock, stores none, and answers each read as empty. */
+  LYING_WITNESS,
+  /** As witness, ignores writes and reads. */
+  SILENT_WITNESS,
 
   /** Exits when it wins a lottery, before it submits the claim. */
   CRASH_BEFORE_CLAIM,

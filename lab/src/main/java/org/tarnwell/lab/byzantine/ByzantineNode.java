@@ -43,6 +43,7 @@ public final class ByzantineNode implements NodeEvents {
             new ServiceAttack(context),
             new FramingAttack(context),
             new VoteAttack(context),
+            new AcknowledgementAttack(context),
             new ReportAttack(context),
             new TagAttack(context),
             new ClaimCrash(context, exit));

@@ -12,6 +12,11 @@ public interface Collusion {
     return true;
   }
 
+  /** Returns whether the node misbehaves as a witness of that epoch of ledger. */
+  default boolean isCorruptWitness(int ledger, int epoch) {
+    return true;
+  }
+
   /** Returns whether an equivocating operator shows both forks to member. */
   default boolean isAccomplice(EpochRecord epoch, int member) {
     return epoch.members().stream()

@@ -12,6 +12,8 @@ public enum CoveragePoint {
   VACANCY_FOR_CENSORSHIP,
   VACANCY_FOR_FRAUD,
   VIEW_CHANGE,
+  /** An honest witness acknowledged a lock. */
+  LOCK_WRITTEN,
   /** A node dropped updates that a later view or a base had replaced. */
   LOG_TRUNCATED,
   /** A coalition node led a view of an epoch that it did not operate. */

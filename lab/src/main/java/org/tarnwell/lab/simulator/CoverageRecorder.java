@@ -63,6 +63,8 @@ final class CoverageRecorder implements SimulationObserver {
       recordIf(
           epoch.operator() != sender && model.isCorruptSeat(sender, epoch),
           CoveragePoint.BYZANTINE_MEMBER_LED);
+    } else if (message instanceof PeerMessage.LockWritten) {
+      recordIf(!model.isByzantine(sender), CoveragePoint.LOCK_WRITTEN);
     } else if (message instanceof PeerMessage.FetchHistory fetch) {
       recordIf(fetch.throughHeight() > 1, CoveragePoint.SNAPSHOT_AND_BACKFILL);
     } else if (message instanceof PeerMessage.Deliver deliver) {

@@ -40,7 +40,10 @@ final class RandomAttacks {
           Behavior.FALSE_ACCUSATION,
           Behavior.FALSE_REPORT,
           Behavior.WITHHOLD_REVEAL,
-          Behavior.WITHHOLD_VOTES);
+          Behavior.WITHHOLD_VOTES,
+          Behavior.SELECTIVE_ACKNOWLEDGEMENT,
+          Behavior.LYING_WITNESS,
+          Behavior.SILENT_WITNESS);
 
   private static final List<Behavior> REPORT_BEHAVIORS =
       List.of(Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT, Behavior.WITHHOLD_REVEAL);
@@ -313,7 +316,16 @@ final class RandomAttacks {
   private void hideHead(EpochRecord epoch) {
     List<Integer> honestMembers =
         corruptMinority(
-            epoch, List.of(Behavior.DOUBLE_VOTE, Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT));
+            epoch,
+            List.of(
+                Behavior.DOUBLE_VOTE,
+                Behavior.FALSE_ACCUSATION,
+                Behavior.FALSE_REPORT,
+                Behavior.LYING_WITNESS));
+    corruptNode(
+        random.nextInt(world.getLedgerCount()),
+        List.of(random.nextBoolean() ? Behavior.LYING_WITNESS : Behavior.SILENT_WITNESS),
+        epoch);
     List<Integer> lagging = honestMembers.subList(0, 1);
     List<Integer> informed = new ArrayList<>(honestMembers.subList(1, honestMembers.size()));
     informed.add(epoch.operator());

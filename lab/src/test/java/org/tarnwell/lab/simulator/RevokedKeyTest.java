@@ -13,7 +13,6 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.replication.host.NodeQueries.ReadAccess;
-import org.tarnwell.replication.message.PeerMessage;
 
 /** What a member that lacks a revocation says about the revoked view key. */
 class RevokedKeyTest {
@@ -69,10 +68,7 @@ class RevokedKeyTest {
 
   @Test
   void membersThatHearOnlyTheLeaderGrantAValidKey() {
-    // No update commits without the echoes, which show nothing about a ledger's state.
-    scenario.dropMessages(
-        (sender, recipient, message) ->
-            sender != 0 && recipient != 0 && !(message instanceof PeerMessage.Echo));
+    scenario.dropMessages((sender, recipient, _) -> sender != 0 && recipient != 0);
     scenario.simulation.runBlocks(1);
     completeAction(new Action.AddViewKey(scenario.wallets.getAddress(0, 2).key()));
 

@@ -30,9 +30,9 @@ class WithheldPrevoteTest {
           Attestation.Kind.PREVOTE, VotingPolicy.Recipients.OTHER_MEMBERS, Audience.EVERYONE, 0);
 
   /** These make the leader try the unanimous path, and form no lock. */
-  private static final VotingPolicy.Schedule VOTES_TO_LEADER =
+  private static final VotingPolicy.Schedule COSIGNATURES_TO_LEADER =
       new VotingPolicy.Schedule(
-          Attestation.Kind.VOTE, VotingPolicy.Recipients.PROPOSER, Audience.EVERYONE, 0);
+          Attestation.Kind.COSIGN, VotingPolicy.Recipients.PROPOSER, Audience.EVERYONE, 0);
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5, 7})
@@ -48,7 +48,7 @@ class WithheldPrevoteTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 5, 7})
   void transferEndsInTimeBeforeAnEpochsFirstCertificate(int quorumSize) {
-    Scenario scenario = createScenario(quorumSize, PREVOTES_TO_MEMBERS, VOTES_TO_LEADER);
+    Scenario scenario = createScenario(quorumSize, PREVOTES_TO_MEMBERS, COSIGNATURES_TO_LEADER);
     List<Integer> initialMembers = scenario.listMembers();
     scenario.awaitOutcome();
     // The leader tries the unanimous path after the first heartbeats.

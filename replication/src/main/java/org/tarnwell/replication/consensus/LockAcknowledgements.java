@@ -14,8 +14,6 @@ import org.tarnwell.protocol.update.Thresholds;
  * so a height identifies one and covers the lower ones.
  */
 final class LockAcknowledgements {
-  /** Co-signatures do not yet wait for acknowledgements. */
-  private static final boolean IS_REQUIRED = false;
 
   private final Thresholds thresholds;
   private final Map<Integer, Long> memberHeights = new HashMap<>();
@@ -48,9 +46,7 @@ final class LockAcknowledgements {
 
   /** Returns the height through which every freeze finds a lock. */
   long computeAcknowledgedHeight() {
-    if (!IS_REQUIRED) {
-      return Long.MAX_VALUE;
-    }
+
     long unanimousHeight = computeQuorumHeight(memberHeights.values(), thresholds.memberCount());
     if (witnessSet == null) {
       return unanimousHeight;

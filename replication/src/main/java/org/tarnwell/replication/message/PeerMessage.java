@@ -85,6 +85,18 @@ public sealed interface PeerMessage {
   @Tag(81)
   record Locked(int ledger, int epoch, long height) implements PeerMessage {}
 
+  /**
+   * Asks a member to acknowledge lock, and to sign its acknowledgements until that is committed.
+   */
+  @Tag(86)
+  record RequestLocked(int ledger, QuorumProof.Lock lock) implements PeerMessage {}
+
+  /** A member's {@link Locked} for the leader, which relays it to the other members. */
+  @Tag(87)
+  record SignedLocked(
+      int ledger, int signer, LockAcknowledgement acknowledgement, Signature signature)
+      implements PeerMessage {}
+
   /** Asks a witness of the lock's epoch to store it. */
   @Tag(82)
   record WriteLock(int ledger, LockId lock) implements PeerMessage {}

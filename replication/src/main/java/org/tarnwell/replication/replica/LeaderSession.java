@@ -356,6 +356,7 @@ final class LeaderSession implements Role {
   private void onUnanimityTimeout(long height) {
     if (height > Math.max(rules.getCertifiedHeight(), lockRequestedHeight) && isCurrent()) {
       lockHold.onTimeout();
+      witnessPolicy.onUnanimityTimeout(height);
       List<Integer> slowMembers =
           members.stream().filter(member -> peers.getVotedHeight(member) < height).toList();
       context.host().logEvent("unanimity_timeout", log.getLedgerId(), "members=" + slowMembers);

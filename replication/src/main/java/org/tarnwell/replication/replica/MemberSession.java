@@ -24,6 +24,7 @@ import org.tarnwell.replication.witness.WitnessWriter;
  */
 final class MemberSession {
 
+  final AcknowledgementRelay relay;
   private final NodeContext context;
   private final LedgerHead log;
   private final OutboundTags tags;
@@ -52,6 +53,7 @@ final class MemberSession {
     this.log = parts.log;
     this.tags = parts.outbound.tags;
     this.rules = rules;
+    relay = new AcknowledgementRelay(context, rules);
     activeTickCount =
         context.getTimeouts().convertToTicks(context.getTimeouts().getActivityMicros());
     stuckTickCount = context.getTimeouts().convertToTicks(context.getTimeouts().getRetryMicros());
@@ -92,6 +94,7 @@ final class MemberSession {
   void acknowledgeLock(long height) {
     rules.applyMemberAcknowledgement(context.self(), height);
     sendAcknowledgement(listVoteRecipients());
+    relay.sendIfRequested();
   }
 
   private void sendAcknowledgement(List<Integer> recipients) {
@@ -149,6 +152,7 @@ final class MemberSession {
    * Takes the locked path for a stuck update, so that the members can commit it without the leader.
    */
   void onTick() {
+    relay.onTick();
     UpdateId head = log.getId();
     headHeightsAtTicks.addFirst(head.epoch() == rules.getRecord().epoch() ? head.height() : 0);
     if (headHeightsAtTicks.size() > activeTickCount) {

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.replication.message.LockId;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -55,6 +56,19 @@ record MessageRouter(ReplicaParts parts) {
               peer,
               locked.epoch(),
               session -> session.rules.applyMemberAcknowledgement(peer, locked.height()));
+      case PeerMessage.RequestLocked(int _, QuorumProof.Lock lock) ->
+          routeToEpoch(
+              peer,
+              lock.header().epoch(),
+              session -> {
+                parts.writer.offerProof(lock);
+                session.member.relay.onRequest(peer, lock.header().height());
+              });
+      case PeerMessage.SignedLocked signed ->
+          routeToEpoch(
+              peer,
+              signed.acknowledgement().epoch(),
+              session -> session.member.relay.onSignedAcknowledgement(peer, signed));
       case PeerMessage.LockWritten written ->
           routeFromWitness(
               written.epoch(),

@@ -52,9 +52,12 @@ final class Pacer {
       return periodMicros - Math.floorMod(context.getTimeMicros(), periodMicros);
     }
     long unloadedMicros = getUnloadedLatencyMicros();
+    // The locked path takes up to 5 one-way trips instead of 3, which is no sign of load.
+    long queueingMicros =
+        Math.max(0, latencyMicros - (isLocking ? unloadedMicros * 5 / 3 : unloadedMicros));
     long intervalMicros =
         Math.max(tuning.minIntervalMicros(), unloadedMicros * tuning.roundTripPercent() / 100)
-            + (latencyMicros - unloadedMicros) * tuning.queueingPercent() / 100;
+            + queueingMicros * tuning.queueingPercent() / 100;
     // Falling back must not triple the packets of a member that is only overloaded.
     intervalMicros *= isLocking ? 2 : 1;
     intervalMicros = Math.min(intervalMicros, MAX_INTERVAL_MICROS);

@@ -9,7 +9,10 @@ import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.witness.WitnessWriter;
 
-/** Decides when the leader of one view writes its locks to the witnesses. */
+/**
+ * Decides when the leader of one view writes its locks to the witnesses, and when it relays the
+ * members' acknowledgements.
+ */
 final class WitnessPolicy {
   private final NodeContext context;
   private final SigningRules rules;
@@ -41,12 +44,24 @@ final class WitnessPolicy {
 
   /** Handles the highest proof, which is new to this view. */
   void onProof() {
-    if (rules.getState().proof() instanceof QuorumProof.Lock) {
-      if (hold.isActive() || members.stream().anyMatch(this::isUnavailable)) {
+    if (rules.getState().proof() instanceof QuorumProof.Lock lock) {
+      if (members.stream().anyMatch(this::isUnavailable)) {
+        // A member that returns must first catch up.
+        overdueHeight = lock.header().height();
+      }
+      if (members.stream().anyMatch(member -> rules.getLockedHeight(member) < overdueHeight)) {
         writer.requestWrite();
+      } else if (hold.isActive()) {
+        writer.requestWrite();
+        requestAcknowledgements(lock);
       }
       scheduleTimeout(rules.getProofHeight());
     }
+  }
+
+  /** The member that sent no prevote would otherwise cost a second timeout. */
+  void onUnanimityTimeout(long height) {
+    overdueHeight = height;
   }
 
   void onMemberReset() {
@@ -55,8 +70,7 @@ final class WitnessPolicy {
 
   private boolean isUnavailable(int member) {
     PeerMessage.Status status = peers.findLiveStatus(member);
-    return member != context.self()
-        && (status == null || !status.ready() || rules.getLockedHeight(member) < overdueHeight);
+    return member != context.self() && (status == null || !status.ready());
   }
 
   /**
@@ -77,12 +91,14 @@ final class WitnessPolicy {
     hold.onTimeout();
     overdueHeight = height;
     writer.requestWrite();
-    // A member that is behind, or was sent too few votes, acknowledges a lock that it is shown.
+    requestAcknowledgements(lock);
     if (height == rules.getProofHeight()) {
-      context.broadcastMessage(
-          members.stream().filter(member -> rules.getLockedHeight(member) < height).toList(),
-          new PeerMessage.Certified(lock.header().ledger(), lock));
       scheduleTimeout(height);
     }
+  }
+
+  /** Serves a member that is behind, or that lacks another one's vote or acknowledgement. */
+  private void requestAcknowledgements(QuorumProof.Lock lock) {
+    context.broadcastMessage(members, new PeerMessage.RequestLocked(lock.header().ledger(), lock));
   }
 }

@@ -11,17 +11,23 @@ import org.tarnwell.replication.message.PeerMessage;
 /** Sends a participant's newest lock to the witnesses of its epoch, at a bounded rate. */
 public final class WitnessWriter {
   /** Half the rate that a witness serves, so that delays in the network drop no write. */
-  public static final long MIN_INTERVAL_MICROS = 100_000;
+  private static final long INTERVAL_MICROS = 100_000;
+
+  /** After a pause this many writes need no interval, so that sparse updates never wait for one. */
+  private static final int BURST_WRITES = 4;
 
   private final NodeContext context;
   private final SigningRules rules;
-  private long writtenAtMicros;
+
+  /** The earliest time of the next write. */
+  private long dueMicros;
+
   private boolean isScheduled;
 
   public WitnessWriter(NodeContext context, SigningRules rules) {
     this.context = context;
     this.rules = rules;
-    writtenAtMicros = context.getTimeMicros() - MIN_INTERVAL_MICROS;
+    dueMicros = context.getTimeMicros() - BURST_WRITES * INTERVAL_MICROS;
   }
 
   /** Writes, now or after the interval, the newest lock unless a certificate covers it by then. */
@@ -29,7 +35,7 @@ public final class WitnessWriter {
     if (isScheduled) {
       return;
     }
-    long delayMicros = writtenAtMicros + MIN_INTERVAL_MICROS - context.getTimeMicros();
+    long delayMicros = dueMicros - context.getTimeMicros();
     if (delayMicros <= 0) {
       writeLock();
       return;
@@ -51,7 +57,9 @@ public final class WitnessWriter {
     if (set != null
         && rules.isOpen()
         && rules.getState().proof() instanceof QuorumProof.Lock lock) {
-      writtenAtMicros = context.getTimeMicros();
+      dueMicros =
+          Math.max(dueMicros, context.getTimeMicros() - (BURST_WRITES - 1) * INTERVAL_MICROS)
+              + INTERVAL_MICROS;
       PeerMessage write = new PeerMessage.WriteLock(epoch.ledger(), LockId.createId(lock));
       set.witnesses().forEach(witness -> context.sendMessage(witness, write));
     }

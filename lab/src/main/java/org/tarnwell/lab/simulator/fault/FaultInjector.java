@@ -22,6 +22,7 @@ import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -289,6 +290,11 @@ public final class FaultInjector implements SimulationObserver {
               }
 
               @Override
+              public boolean isCorruptWitness(int ledger, int epoch) {
+                return isTarget.test(ledger) && toleratesByzantineWitnesses(ledger, epoch);
+              }
+
+              @Override
               public boolean isAccomplice(EpochRecord epoch, int member) {
                 return model.isCorruptSeat(member, epoch);
               }
@@ -304,6 +310,22 @@ public final class FaultInjector implements SimulationObserver {
               }
             });
     behaviors.forEach(behavior -> world.getNode(node).setBehavior(behavior, true));
+  }
+
+  /**
+   * Returns whether the current epoch of ledger stays safe and readable if all its Byzantine
+   * witnesses misbehave. Their seats on other ledgers count as honest, so nothing else bounds their
+   * number.
+   */
+  private boolean toleratesByzantineWitnesses(int ledger, int epoch) {
+    WitnessSet set =
+        world.getChain().findLedger(ledger) == null
+            ? null
+            : world.getChain().getState().findWitnessSet(ledger);
+    return set != null
+        && set.epoch() == epoch
+        && set.witnesses().stream().filter(model::isByzantine).count()
+            <= Math.min(set.maxFaultyCount(), set.witnesses().size() - set.readThreshold());
   }
 
   /** Sets whether Byzantine nodes keep certificates and double votes from honest members. */

@@ -40,7 +40,8 @@ public final class Invariants {
                 atomicity,
                 progress,
                 seatRetention,
-                new PrevoteChain(world, model)));
+                new PrevoteChain(world, model),
+                new LockVisibility(world, model)));
   }
 
   public Durability getDurability() {
