@@ -25,6 +25,9 @@ The rule as designed has a gap. A member that restarts can already have a remova
 are present in the block of the freeze, and the older removal expires at once and for free. So no removal expires early in the block that starts the window:
 `SeatTest.shortensNoEarlierRemovalInTheBlockThatLeavesOutARunningMember`. Newcomers keep 3 blocks.
 
+The design also lets every contested stall wait for its non-reporter's removal, because with unwritable witnesses the next epoch would stall again. That made a restart of all participants
+beside one dead member pause for about 5 blocks instead of 1.8. The window now waits only if the reports hold a lock above every certificate, which is what unwritable witnesses leave.
+
 `CoalitionTest`, 5 seeds of 1,000 blocks with 200 operators of which a tenth collude: 1,298 draws and 7 captured quorums, where fresh draws give 11.1. No honest member lost a seat. The control without presences captured 22 in 251 draws.
 
 ## Witness sets

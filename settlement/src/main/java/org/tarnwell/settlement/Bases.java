@@ -64,13 +64,24 @@ final class Bases {
    * dishonest majority endorses. A higher lock is no obstacle: it may have been hidden.
    */
   static boolean voidsCertificate(UpdateId base, LedgerState ledger, List<Report> reports) {
-    Stream<UpdateId> reported =
+    return streamCertifiedUpdates(ledger, reports)
+        .anyMatch(certified -> certified.height() > base.height() || certified.conflictsWith(base));
+  }
+
+  /** Returns whether a report's lock is above every certificate that the chain holds. */
+  static boolean hasUncertifiedLock(LedgerState ledger) {
+    long provenHeight = ledger.getHighestProvenHeight();
+    return streamCertifiedUpdates(ledger, ledger.reports)
+        .allMatch(certified -> certified.height() < provenHeight);
+  }
+
+  private static Stream<UpdateId> streamCertifiedUpdates(LedgerState ledger, List<Report> reports) {
+    return Stream.concat(
+        Stream.of(ledger.certified),
         reports.stream()
             .map(Report::proof)
             .filter(QuorumProof.Certificate.class::isInstance)
-            .map(certificate -> Objects.requireNonNull(certificate).header().computeId());
-    return Stream.concat(Stream.of(ledger.certified), reported)
-        .anyMatch(certified -> certified.height() > base.height() || certified.conflictsWith(base));
+            .map(certificate -> Objects.requireNonNull(certificate).header().computeId()));
   }
 
   /** Returns the endorsement that the chain took, unless a later certificate has overruled it. */

@@ -191,11 +191,13 @@ final class Freezes {
     EpochRecord epoch = ledger.getCurrentEpoch();
     Bases.Decision decision = bases.findDecision(ledger);
     Verdict verdict = decideVerdict(epoch, ledger.reports);
-    // A stall that nothing else explains would repeat with the same non-reporter.
+    // A lock without a certificate suggests unwritable witnesses. That stall would repeat with the
+    // same non-reporter.
     boolean isAwaitingContestedRemoval =
         state.requiresEndorsements()
             && verdict == Verdict.BLAMELESS
             && isContested(ledger)
+            && Bases.hasUncertifiedLock(ledger)
             && !listNonReporterRemovals(ledger).isEmpty();
     if (decision == null || isAwaitingContestedRemoval || awaitPresentMajority(ledger)) {
       return;

@@ -79,7 +79,7 @@ class EndorsedBaseTest {
   @Test
   void keepsTheFirstBaseWhileTheWindowAwaitsRemovals() {
     network.commitTransactions(
-        network.createFreeze(network.createReports(0, 4, Verdict.BLAMELESS), first));
+        network.createFreeze(network.createReports(0, 3, Verdict.BLAMELESS), first));
     network.chain = network.restoreChain();
 
     assertThat(network.commitTransactions(createEndorsement(second)).transactions()).isEmpty();
@@ -134,7 +134,7 @@ class EndorsedBaseTest {
   void dropsAnEndorsedBaseThatALaterCertificateExceeds() {
     network.commitTransactions(
         network.createFreeze(
-            network.createReports(0, 4, report -> report.withVotes(List.of(first, second))),
+            network.createReports(0, 3, report -> report.withVotes(List.of(first, second))),
             first));
     network.commitTransactions(new Transaction.AddCertificate(network.certifyHeader(second)));
     network.createBlocks(10);

@@ -76,13 +76,18 @@ class SeatTest {
   }
 
   /**
-   * While enough members to commit are present, the stall is contested and the full wait applies.
+   * While enough members to commit are present, the full wait applies. Nobody certified the lock.
    */
   @ParameterizedTest
   @CsvSource({"5,3,1", "7,5,1", "7,4,1", "3,2,1", "5,4,3", "7,6,3"})
   void resumesWithTheDeadMembersReplaced(int quorumSize, int liveCount, int expectedBlocks) {
     TestNetwork stalled = new TestNetwork(40, quorumSize, 50, 1);
-    stalled.commitTransactions(stalled.createFreeze(0, liveCount, Verdict.BLAMELESS));
+    Header locked = stalled.createHeader(0, 1);
+    stalled.commitTransactions(
+        stalled.createFreeze(
+            stalled.createReports(
+                0, liveCount, report -> report.withProof(stalled.lockHeader(locked))),
+            locked));
     assertThat(stalled.countBlocksUntilClose(0)).isEqualTo(expectedBlocks);
     assertThat(stalled.listMembers(0))
         .hasSize(quorumSize)
@@ -93,16 +98,23 @@ class SeatTest {
   @Test
   void keepsTheSeatOfAMemberThatAFreezeLeftOut() {
     network.commitTransactions(network.createFreeze(0, 4, Verdict.BLAMELESS));
+    assertThat(network.getLedger(0).currentEpoch()).isEqualTo(2);
     network.createBlocks(2);
     network.commitTransactions(network.createPresence(5));
-    assertThat(network.getLedger(0).currentEpoch()).isEqualTo(2);
     network.createBlocks(5);
     assertThat(network.listSeats(0)).containsExactly(1, 2, 3, 4, 5);
   }
 
   @Test
   void resumesAtOnceIfFraudExplainsAFreezeThatOneMemberMisses() {
-    network.commitTransactions(network.createFreeze(0, 4, Verdict.FRAUD));
+    Header locked = network.createHeader(0, 1);
+    network.commitTransactions(
+        network.createFreeze(
+            network.createReports(
+                0,
+                4,
+                report -> report.withVerdict(Verdict.FRAUD).withProof(network.lockHeader(locked))),
+            locked));
     assertThat(network.getLedger(0).currentEpoch()).isEqualTo(2);
     network.createBlocks(2);
     assertThat(network.listSeats(0)).containsExactly(1, 2, 3, 4, 5);
