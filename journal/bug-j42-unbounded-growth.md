@@ -1,19 +1,19 @@
-# A former member's disk only grows
+# A former member's disk only grew
 
-**Status:** open
+**Status:** fixed
 
 ## How it shows
 
 The documents named both as limits.
 
 - The chain kept every epoch, applied order and paid withdrawal in memory and in its snapshot. They are now [on its disk](chain-archive.md).
-- A node keeps the log and the snapshot of each ledger that it has left.
+- A node kept the log and the snapshot of each ledger that it had left. It now [deletes them](former-participants.md) once the members have verified their copies.
 
 No soak test has shown flat memory, of the chain or of a node.
 
-## Why it is not fixed
+## Why it stayed open for long
 
-Each record backs another promise, and nothing was built to replace it.
+Each record backs another promise.
 
 | Record | Needed for |
 | --- | --- |
@@ -33,4 +33,4 @@ Smaller deletions were considered, and none is safe:
 
 ## Test
 
-`ResourceUseTest.stateStopsGrowingUnderAConstantLoad` passes. `FormerMemberDiskTest.formerMemberDeletesALogThatTheQuorumHolds` is marked as expected to fail.
+`ResourceUseTest.stateStopsGrowingUnderAConstantLoad` and `FormerMemberDiskTest` pass.

@@ -8,7 +8,7 @@ set_class_paths() {
   command_class_path=
   for jar in "$build_directory"/lib/*.jar; do
     case ${jar##*/} in
-      netty-* | rocksdbjni-* | lz4-* | prometheus-* | bc*) server_jars+=:$jar ;;
+      netty-* | rocksdbjni-* | lz4-* | zstd-* | prometheus-* | bc*) server_jars+=:$jar ;;
       *) command_class_path+=${command_class_path:+:}$jar ;;
     esac
   done

@@ -48,6 +48,7 @@ class FullDiskIT {
       disk.fillUntil(usage.reserveBytes() - (1 << 20));
       TestCluster.waitUntil(
           status, run -> run.errors().contains("only the ledgers that it operates"));
+      TestCluster.waitUntil(status, run -> !run.output().contains(" member "));
       requirePayment(payer, payee);
       assertThat(getStatus(node).replicas())
           .map(NodeStatus.ReplicaStatus::role)

@@ -44,6 +44,7 @@ import org.tarnwell.replication.log.Archive;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.replica.FormerReplicas;
+import org.tarnwell.replication.replica.LedgerPurger;
 import org.tarnwell.replication.replica.PeerRequests;
 import org.tarnwell.replication.replica.Replica;
 import org.tarnwell.replication.replica.ReplicaPauses;
@@ -88,6 +89,7 @@ public final class Node implements NodeEvents {
   private @Nullable PeerRequests requests;
   private @Nullable FormerReplicas formerReplicas;
   private @Nullable ReplicaPauses pauses;
+  private @Nullable LedgerPurger purger;
   private @Nullable RedemptionRelay redemptionRelay;
   private @Nullable SilenceCountSender silenceCounts;
   private long lostStateHeight;
@@ -237,6 +239,9 @@ public final class Node implements NodeEvents {
         epoch.members().forEach(seat -> participants.set(seat.operator()));
         isParticipant |= LedgerEpochs.isParticipant(epoch, current.self());
       }
+      if (Objects.requireNonNull(purger).isPurging(ledger.id())) {
+        continue;
+      }
       if (isParticipant) {
         former.removeLedger(ledger.id());
         if (!Objects.requireNonNull(pauses).updatePause(ledger.id())) {
@@ -285,6 +290,7 @@ public final class Node implements NodeEvents {
           formerReplicas = new FormerReplicas(context);
           for (LedgerRecord ledger : chain.listLedgers()) {
             pauses = new ReplicaPauses(context);
+            purger = new LedgerPurger(context);
             formerReplicas.addLedger(ledger.id());
           }
         }
@@ -361,6 +367,7 @@ public final class Node implements NodeEvents {
     if (requests != null && context != null && formerReplicas != null) {
       requests.onTick();
       formerReplicas.onTick();
+      Objects.requireNonNull(purger).onTick();
       Objects.requireNonNull(redemptionRelay).onTick();
       Objects.requireNonNull(silenceCounts).onTick();
       leaders.onTick(context);
@@ -382,6 +389,7 @@ public final class Node implements NodeEvents {
       case PeerMessage.ChannelPause pause -> leaders.onPause(peer, pause, host.getTimeMicros());
       case PeerMessage.RelayRedemption relay ->
           Objects.requireNonNull(redemptionRelay).onRedemption(peer, relay.redemption());
+      case PeerMessage.HistoryHeld held -> Objects.requireNonNull(purger).onStatement(peer, held);
       case PeerMessage.StallNotice notice ->
           leaders.getStallWatcher().onNotice(peer, notice.ledger());
       case PeerMessage.Certified(_, Certificate certificate) ->

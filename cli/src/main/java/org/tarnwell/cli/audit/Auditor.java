@@ -229,11 +229,13 @@ public final class Auditor {
     progress.accept("verified " + auditedHeight + " blocks; reading " + ledgers.size() + " heads");
     Map<Integer, Long> minimumHeights = new ConcurrentSkipListMap<>();
     Map<Integer, List<NodeHead>> heads = fetchHeads(ledgers, new Call.GetHead(), minimumHeights);
+    long cutMillis = findOldestHeadMillis(heads);
     forEachLedger(
         ledgers,
         id ->
             replayLedger(
                 id,
+                cutMillis,
                 Objects.requireNonNull(heads.get(id)),
                 Objects.requireNonNull(minimumHeights.get(id))));
     forEachLedger(ledgers, this::checkDeliveredProofs);
@@ -252,6 +254,21 @@ public final class Auditor {
         }
       }
     }
+  }
+
+  /** Returns a time that every ledger's highest certified head has reached. */
+  private long findOldestHeadMillis(Map<Integer, List<NodeHead>> heads) {
+    return heads.entrySet().parallelStream()
+        .flatMapToLong(
+            ledger ->
+                ledger.getValue().stream()
+                    .filter(head -> verifyHead(ledger.getKey(), head).height() > 0)
+                    .mapToLong(
+                        head -> Objects.requireNonNull(head.certificate()).header().timeMillis())
+                    .max()
+                    .stream())
+        .min()
+        .orElse(0);
   }
 
   private void forEachLedger(List<LedgerRecord> ledgers, IntConsumer action) {
@@ -299,7 +316,7 @@ public final class Auditor {
   /**
    * One node may serve a false history, so a ledger fails only if the history of every node does.
    */
-  private void replayLedger(int ledger, List<NodeHead> heads, long minimumHeight) {
+  private void replayLedger(int ledger, long cutMillis, List<NodeHead> heads, long minimumHeight) {
     Map<OperatorRecord, UpdateId> headIds = new LinkedHashMap<>();
     heads.forEach(head -> headIds.put(head.node(), verifyHead(ledger, head)));
     Set<UpdateId> checkpoints = new HashSet<>(chain.getCheckpoints(ledger));
@@ -319,7 +336,7 @@ public final class Auditor {
         HeaderChain headers = new HeaderChain(source, ledger, head.getKey());
         outcomes.put(
             ledger,
-            new LedgerReplay(ledger, chain, verifier)
+            new LedgerReplay(ledger, cutMillis, chain, verifier)
                 .replayHistory(headers, targetHeight, checkpoints, this::reportProgress));
         return;
       } catch (FindingException exception) {

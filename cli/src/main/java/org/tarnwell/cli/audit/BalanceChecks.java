@@ -104,18 +104,40 @@ final class BalanceChecks {
     int destinationId = destination.summary().id();
     ChannelTally sent = source.channels().getOrDefault(destinationId, new ChannelTally());
     ChannelTally received = destination.channels().getOrDefault(sourceId, new ChannelTally());
+    long cursor = received.inboundSequence;
     // A ledger can be ahead of its peer's head only through a proof that is newer than that head.
-    if (isProofNewer(received, source) || isProofNewer(sent, destination)) {
+    // A pruned proof may be, unless its update is older than that head.
+    if (isProofNewer(received, source)
+        || isProofNewer(sent, destination)
+        || (cursor > sent.getOutboundSequence() && received.lastPrunedMillis >= source.timeMillis())
+        || (cursor < sent.acknowledgedSequence
+            && sent.lastPrunedMillis >= destination.timeMillis())) {
       movingChannelCount++;
-      return;
+      compareEnds(
+          sourceId,
+          source.cutChannels().getOrDefault(destinationId, new ChannelTally()),
+          destination,
+          destination.cutChannels().getOrDefault(sourceId, new ChannelTally()));
+    } else {
+      channelCount++;
+      compareEnds(sourceId, sent, destination, received);
     }
-    channelCount++;
+  }
+
+  private void compareEnds(
+      int sourceId, ChannelTally sent, LedgerReplay.Outcome destination, ChannelTally received) {
+    int destinationId = destination.summary().id();
     long cursor = received.inboundSequence;
     long height = destination.summary().height();
     if (cursor < sent.acknowledgedSequence || cursor > sent.getOutboundSequence()) {
       String detail =
           "processed %d messages of ledger %d, expected %d to %d"
               .formatted(cursor, sourceId, sent.acknowledgedSequence, sent.getOutboundSequence());
+      findings.add(new Finding(Check.CHANNEL, destinationId, height, detail));
+    } else if (!sent.continuesHead(received)) {
+      String detail =
+          "the first %d messages that it processed differ from those that ledger %d sent"
+              .formatted(cursor, sourceId);
       findings.add(new Finding(Check.CHANNEL, destinationId, height, detail));
     }
     long unacknowledged =

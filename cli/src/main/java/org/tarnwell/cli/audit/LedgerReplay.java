@@ -28,21 +28,33 @@ import org.tarnwell.protocol.update.UpdateId;
 
 /** Verifies and executes one ledger's updates, as one node serves them. */
 final class LedgerReplay {
-  /** What the checks between ledgers need; the wallets are not retained. */
+  /**
+   * What the checks between ledgers need; the wallets are not retained.
+   *
+   * @param timeMillis that of the audited head
+   * @param cutChannels the channels after the last update before the audit's cut. No update
+   *     precedes a message that it delivers, so those of all ledgers are consistent.
+   */
   record Outcome(
       AuditReport.LedgerSummary summary,
       long chainHeight,
       HeaderChain headers,
-      Map<Integer, ChannelTally> channels) {}
+      Map<Integer, ChannelTally> channels,
+      long timeMillis,
+      Map<Integer, ChannelTally> cutChannels) {}
 
   private final int ledgerId;
   private final ChainHistory chain;
   private final Verifier verifier;
   private final Ledger ledger;
   private final Map<Integer, ChannelTally> channels = new TreeMap<>();
+  private final long cutMillis;
+  private final Map<Integer, ChannelTally> cutChannels = new TreeMap<>();
+  private boolean isPastCut;
   private long signatureCount;
 
-  LedgerReplay(int ledgerId, ChainHistory chain, Verifier verifier) {
+  LedgerReplay(int ledgerId, long cutMillis, ChainHistory chain, Verifier verifier) {
+    this.cutMillis = cutMillis;
     this.ledgerId = ledgerId;
     this.chain = chain;
     this.verifier = verifier;
@@ -67,12 +79,7 @@ final class LedgerReplay {
             checkpoint.height(), "the history lacks the saved update hash=" + checkpoint.hash());
       }
     }
-    channels.forEach(
-        (peer, tally) -> {
-          tally.inboundSequence = ledger.getInboundSequence(peer);
-          tally.acknowledgedSequence = ledger.getAcknowledgedSequence(peer);
-          tally.outbox = ledger.listOutbound(peer, 0, Long.MAX_VALUE);
-        });
+    readChannelEnds();
     AuditReport.LedgerSummary summary =
         new AuditReport.LedgerSummary(
             ledgerId,
@@ -81,7 +88,24 @@ final class LedgerReplay {
             ledger.getWalletCount(),
             signatureCount,
             ledger.getTotals());
-    return new Outcome(summary, ledger.getChainHeight(), headers, channels);
+    Header head = ledger.getHead();
+    return new Outcome(
+        summary,
+        ledger.getChainHeight(),
+        headers,
+        channels,
+        head == null ? 0 : head.timeMillis(),
+        cutChannels);
+  }
+
+  private void readChannelEnds() {
+    channels.forEach(
+        (peer, tally) -> {
+          tally.inboundSequence = ledger.getInboundSequence(peer);
+          tally.inboundHead = ledger.getInboundHead(peer);
+          tally.acknowledgedSequence = ledger.getAcknowledgedSequence(peer);
+          tally.outbox = ledger.listOutbound(peer, 0, Long.MAX_VALUE);
+        });
   }
 
   private void replayPage(List<Update> page) {
@@ -100,6 +124,11 @@ final class LedgerReplay {
             "the update names another block at chainHeight=" + update.header().chainHeight());
       }
       signatureCount += signatureCounts.get(index);
+      if (!isPastCut && update.header().timeMillis() >= cutMillis) {
+        isPastCut = true;
+        readChannelEnds();
+        channels.forEach((peer, tally) -> cutChannels.put(peer, tally.createCopy()));
+      }
       try {
         ledger.executeUpdate(update, chain).results().forEach(this::tallyResult);
       } catch (InvalidUpdateException exception) {
@@ -109,21 +138,31 @@ final class LedgerReplay {
         if (entry instanceof Entry.Delivery delivery) {
           getTally(delivery.getSource()).lastProof =
               delivery.proof().header().certificate().header().computeId();
+        } else if (entry instanceof Entry.PrunedDelivery pruned) {
+          getTally(pruned.source()).lastPrunedMillis = update.header().timeMillis();
         }
       }
     }
   }
 
-  /** Returns the number of signatures, or -1 if one of them or the body hash is invalid. */
+  /**
+   * Returns the number of signatures, or -1 if one of them or the body hash is invalid. The hash
+   * chain to a certified head vouches for a trimmed update, and the channel check for its
+   * deliveries.
+   */
   private int verifySignatures(Update update) {
     Header header = update.header();
     Set<SignatureCheck> checks = new HashSet<>();
     EpochRecord epoch = chain.findEpoch(ledgerId, header.epoch());
-    if (epoch != null && !isProposedByParticipant(update, epoch)) {
+    boolean isSigned = epoch != null && !update.isTrimmed();
+    if (epoch != null && isSigned && !isProposedByParticipant(update, epoch)) {
       return -1;
     }
     int deliverySignatureCount = 0;
     for (Entry entry : update.body().entries()) {
+      if (entry instanceof Entry.PrunedDelivery && update.body().isPruned()) {
+        continue;
+      }
       List<SignatureCheck> entryChecks = EntryChecks.listChecks(entry, chain);
       if (entryChecks == null) {
         return -1;
@@ -136,8 +175,8 @@ final class LedgerReplay {
         return -1;
       }
     }
-    return update.hasMatchingBody() && checks.stream().allMatch(verifier::verifySignature)
-        ? checks.size() + deliverySignatureCount + (epoch == null ? 0 : 1)
+    return update.hasMatchingCore() && checks.stream().allMatch(verifier::verifySignature)
+        ? checks.size() + deliverySignatureCount + (isSigned ? 1 : 0)
         : -1;
   }
 
@@ -196,6 +235,8 @@ final class LedgerReplay {
   private void tallyResult(Result result) {
     if (result instanceof Result.Refusal refusal) {
       getTally(refusal.source()).refusedSequences.add(refusal.channelSequence());
+    } else if (result instanceof Result.ChannelHead head) {
+      getTally(head.destination()).outboundHead = head.head();
     } else if (result instanceof Result.WalletEntry entry && entry.channelSequence() != 0) {
       ChannelTally tally = getTally(Objects.requireNonNull(entry.counterparty()).ledger());
       switch (entry.type()) {

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.cli.audit.AuditReport.Check;
 import org.tarnwell.cli.audit.AuditReport.Finding;
 import org.tarnwell.protocol.api.Answer;
@@ -21,6 +23,7 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
@@ -145,8 +148,10 @@ final class AuditorTest {
         .containsOnly(tuple(2 * vault, 2 * MemoryNetwork.STAKE));
   }
 
-  @Test
-  void passesANetworkThatAdvancesBetweenAllReads() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void passesANetworkThatAdvancesBetweenAllReads(boolean isTrimmed) throws IOException {
+    network.isTrimmed = isTrimmed;
     runTraffic(10);
     Map<Integer, Answer> heads = new HashMap<>();
 
@@ -264,6 +269,45 @@ final class AuditorTest {
         .extracting(Finding::check, Finding::ledger)
         .containsExactly(
             tuple(Check.CHANNEL, 0), tuple(Check.CHANNEL, 1), tuple(Check.CONSERVATION, 1));
+  }
+
+  @Test
+  void findsACreditWithoutADebitInTrimmedUpdates() throws IOException {
+    network.isTrimmed = true;
+    network.transferAmount(0, 1, 500);
+    assertThat(runAudit().findings()).isEmpty();
+    network.truncateHistory(0, 2);
+    network.saveUpdate(0);
+
+    assertThat(runAudit().findings())
+        .extracting(Finding::check, Finding::ledger)
+        .containsExactly(tuple(Check.CHANNEL, 1), tuple(Check.CONSERVATION, 1));
+  }
+
+  /** The source's other transfer has the same amount, so only the hash chains differ. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsAReplacedMessageInTrimmedUpdates(boolean isMoving) throws IOException {
+    network.isTrimmed = true;
+    network.transferAmount(0, 1, 500);
+    network.truncateHistory(0, 2);
+    network.saveUpdate(
+        0, network.createRequest(0, new Action.Transfer(network.getAddress(1), 500, 1, "")));
+    for (int ledger = 0; ledger < MemoryNetwork.LEDGER_COUNT; ledger++) {
+      network.saveUpdate(ledger);
+    }
+    if (isMoving) {
+      // The destination runs ahead of the source's audited head.
+      ChannelMessage next = new ChannelMessage(2, 0, new ChannelMessage.Acknowledgement());
+      network.forgeDelivery(0, 1, next);
+    }
+
+    AuditReport report = runAudit();
+
+    assertThat(report.findings())
+        .extracting(Finding::check, Finding::ledger)
+        .containsExactly(tuple(Check.CHANNEL, 1));
+    assertThat(report.movingChannelCount()).isEqualTo(isMoving ? 1 : 0);
   }
 
   @Test

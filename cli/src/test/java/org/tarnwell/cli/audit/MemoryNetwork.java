@@ -28,6 +28,7 @@ import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.SignatureScheme;
 import org.tarnwell.protocol.crypto.Signer;
@@ -74,6 +75,10 @@ final class MemoryNetwork implements AuditSource {
   final Chain chain;
   private final Map<Integer, Signer> signers = new HashMap<>();
   private long requestCount;
+  private long timeMillis = 1000;
+
+  /** Whether the nodes serve updates without their evidence. */
+  boolean isTrimmed;
 
   /** How many signatures of each delivery's certificate are invalid. */
   int invalidSignatureCount;
@@ -160,7 +165,9 @@ final class MemoryNetwork implements AuditSource {
 
   Execution saveUpdate(int ledger, Entry... entries) {
     UpdateBuilder builder =
-        ledgers.get(ledger).beginUpdate(1, blocks.size(), 1000, NETWORK_ID, new StoredChain());
+        ledgers
+            .get(ledger)
+            .beginUpdate(1, blocks.size(), ++timeMillis, NETWORK_ID, new StoredChain());
     for (Entry entry : entries) {
       assertThat(builder.addEntry(entry)).isEqualTo(Admission.APPLIED);
     }
@@ -184,6 +191,38 @@ final class MemoryNetwork implements AuditSource {
         saveUpdate(destination, new Entry.Delivery(messages, proof));
       }
     }
+  }
+
+  /** Delivers a message under a header that the source's history lacks. */
+  void forgeDelivery(int source, int destination, ChannelMessage message) {
+    Result.ChannelHead head =
+        new Result.ChannelHead(
+            destination,
+            message.sequence(),
+            Hashing.combineHashes(
+                ledgers.get(destination).getInboundHead(source), Hashing.hashRecord(message)));
+    MerkleTree tree = new MerkleTree(List.of(head.computeHash()));
+    Header real = histories.get(source).getLast().header();
+    Header forged =
+        new Header(
+            source,
+            real.epoch(),
+            real.height() + 1,
+            real.parent(),
+            real.chainHeight(),
+            real.bodyHash(),
+            tree.getRoot(),
+            real.stateRoot(),
+            real.readsRoot(),
+            real.totals(),
+            0,
+            real.timeMillis());
+    HeaderProof proof =
+        new HeaderProof(
+            List.of(), new QuorumProof.Certificate(forged, certifyHead(source).signatures()));
+    saveUpdate(
+        destination,
+        new Entry.Delivery(List.of(message), new ResultProof(head, tree.getPath(0), proof)));
   }
 
   private QuorumProof.Certificate invalidateSignatures(QuorumProof.Certificate certificate) {
@@ -226,7 +265,11 @@ final class MemoryNetwork implements AuditSource {
     }
     return call instanceof Call.GetUpdates query
         ? new Answer.UpdatePage(
-            histories.get(ledger).stream().skip(query.fromHeight() - 1).limit(PAGE_SIZE).toList())
+            histories.get(ledger).stream()
+                .skip(query.fromHeight() - 1)
+                .limit(PAGE_SIZE)
+                .map(update -> isTrimmed ? update.trimEvidence() : update)
+                .toList())
         : new Answer.Head(certifyHead(ledger));
   }
 

@@ -50,12 +50,12 @@ class DamagedHeaderTest {
     long height = scenario.getReplica(5).headHeight();
     assertThat(scenario.getReplica(5).certifiedHeight()).isLessThan(height);
     scenario.awaitOutcome(scenario.payLocally(), 5);
-    scenario
-        .world
-        .getNode(0)
-        .getDisk()
-        .getDamagedKeys()
-        .add(Bytes.wrapArray(Table.CERTIFICATE.createKey(0, height)));
+    // Only an archived certificate can be damaged by itself.
+    SimulatedDisk disk = scenario.world.getNode(0).getDisk();
+    LedgerLog log = new LedgerLog(disk, 0);
+    log.addCertificate(Objects.requireNonNull(log.findCertificate(height)));
+    disk.deleteKey(Table.RECENT_CERTIFICATE.createKey(0, height));
+    disk.getDamagedKeys().add(Bytes.wrapArray(Table.CERTIFICATE.createKey(0, height)));
     var fetches = scenario.recordMessages(PeerMessage.FetchHistory.class);
 
     scenario.freezeLedger(0);

@@ -65,8 +65,11 @@ class LedgerSalvageTest {
     LedgerLog actual = new LedgerLog(disk, 0);
     assertThat(actual.getState().certifiedHeight()).isEqualTo(certifiedHeight);
     for (long height = fromHeight; height <= certifiedHeight; height++) {
-      assertThat(actual.loadResults(Objects.requireNonNull(actual.findUpdate(height))))
-          .isEqualTo(expected.loadResults(Objects.requireNonNull(expected.findUpdate(height))));
+      assertThat(
+              actual.loadResults(Objects.requireNonNull(actual.findUpdate(height)).trimEvidence()))
+          .isEqualTo(
+              expected.loadResults(
+                  Objects.requireNonNull(expected.findUpdate(height)).trimEvidence()));
     }
   }
 
@@ -108,6 +111,7 @@ class LedgerSalvageTest {
                 signed ->
                     new NodeSignature(signed.signer(), valid.signatures().getFirst().signature()))
             .toList();
+    source.deleteKey(Table.RECENT_CERTIFICATE.createKey(0, certifiedHeight));
     source.putValue(
         Table.CERTIFICATE.createKey(0, certifiedHeight),
         Encoding.encodeValue(Certificate.class, new Certificate(valid.header(), forged)));

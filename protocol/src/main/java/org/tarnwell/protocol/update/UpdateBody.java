@@ -1,6 +1,7 @@
 package org.tarnwell.protocol.update;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Domain;
@@ -63,7 +64,22 @@ public record UpdateBody(
         : createCore(Hashing.hashRecord(evidence));
   }
 
-  private UpdateEvidence getEvidence() {
+  /** Undoes {@link #pruneEvidence}, given the {@link #getEvidence} of the original body. */
+  public UpdateBody restoreEvidence(UpdateEvidence evidence) {
+    Iterator<UpdateEvidence.DeliveryProof> proofs = evidence.proofs().iterator();
+    List<Entry> restored = new ArrayList<>(entries.size());
+    for (Entry entry : entries) {
+      if (entry instanceof Entry.PrunedDelivery pruned) {
+        UpdateEvidence.DeliveryProof next = proofs.next();
+        restored.add(new Entry.Delivery(pruned.messages(), next.proof(), next.laterMessages()));
+      } else {
+        restored.add(entry);
+      }
+    }
+    return new UpdateBody(restored, evidence.nonces(), salt, upgradeFormat, blockHash, null);
+  }
+
+  public UpdateEvidence getEvidence() {
     List<UpdateEvidence.DeliveryProof> proofs = new ArrayList<>();
     for (Entry entry : entries) {
       if (entry instanceof Entry.Delivery delivery) {

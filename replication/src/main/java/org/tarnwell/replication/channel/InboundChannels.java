@@ -301,6 +301,8 @@ public final class InboundChannels {
   }
 
   public void onTick() {
+    // A restart cannot replay them from deliveries whose evidence is trimmed.
+    sourceCertificates.storeCertificates();
     hasDisplacedDelivery = false;
     Ledger ledger = log.findLedger();
     EpochRecord epoch = leadership.findLiveEpoch();

@@ -346,7 +346,10 @@ public final class LedgerHead implements LogView {
   public void resetChecks() {
     for (long height = getFinalHeight() + 1; ledger != null && height <= getHeight(); height++) {
       Update stored = getStoredUpdate(height);
-      unchecked.addChecks(stored, UncheckedSignatures.listRequests(stored));
+      // A trimmed update is committed, although a crash has lost its certificate.
+      if (!stored.isTrimmed()) {
+        unchecked.addChecks(stored, UncheckedSignatures.listRequests(stored));
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tarnwell.replication.log;
 
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Credential;
@@ -34,15 +35,21 @@ public final class RefusedPayments {
       return null;
     }
     for (Entry entry : lastUpdate.body().entries()) {
-      if (entry instanceof Entry.Delivery delivery && delivery.getSource() == refusal.source()) {
-        // The messages of a valid delivery are consecutive.
-        long index = refusal.channelSequence() - delivery.messages().getFirst().sequence();
-        if (index >= 0
-            && index < delivery.messages().size()
-            && delivery.messages().get((int) index).payload()
-                instanceof ChannelMessage.Credit credit) {
-          return Credential.Payment.createCredential(refusal.source(), header.ledger(), credit);
-        }
+      List<ChannelMessage> messages =
+          switch (entry) {
+            case Entry.Delivery whole when whole.getSource() == refusal.source() ->
+                whole.messages();
+            case Entry.PrunedDelivery pruned when pruned.source() == refusal.source() ->
+                pruned.messages();
+            default -> List.of();
+          };
+      // The messages of a valid delivery are consecutive.
+      long index =
+          messages.isEmpty() ? -1 : refusal.channelSequence() - messages.getFirst().sequence();
+      if (index >= 0
+          && index < messages.size()
+          && messages.get((int) index).payload() instanceof ChannelMessage.Credit credit) {
+        return Credential.Payment.createCredential(refusal.source(), header.ledger(), credit);
       }
     }
     return null;

@@ -21,10 +21,12 @@ import org.tarnwell.replication.chain.LiquidityManager;
 import org.tarnwell.replication.chain.PayoutSubmitter;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.log.EvidenceTrimmer;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.RefusedPayments;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.ViewCertificate;
+import org.tarnwell.replication.sync.HistoryScrubber;
 
 /**
  * A node's copy of one ledger. It takes one event at a time, and is the driver: every event that
@@ -38,6 +40,8 @@ public final class Replica {
   private static final int MIN_LIMITING_LOAD_PERCENT = 60;
 
   final ReplicaParts parts;
+  final HistoryScrubber scrubber;
+  private final EvidenceTrimmer trimmer;
   private final NodeContext context;
   private final StoppableHost host;
   private final LedgerHead log;
@@ -55,6 +59,8 @@ public final class Replica {
     parts = new ReplicaParts(context.withHost(host), id, this::finishEvent);
     log = parts.log;
     sessions = parts.sessions;
+    scrubber = new HistoryScrubber(context.withHost(host), log);
+    trimmer = new EvidenceTrimmer(context, log);
     router = new MessageRouter(parts);
     payouts =
         new PayoutSubmitter(
@@ -177,6 +183,8 @@ public final class Replica {
     parts.backfill.onTick();
     parts.divergedChannels.onTick();
     parts.inbound.onTick();
+    trimmer.onTick();
+    scrubber.onTick();
     parts.outbound.onTick();
     parts.queue.onTick();
     parts.pendingCalls.expireWaiters();

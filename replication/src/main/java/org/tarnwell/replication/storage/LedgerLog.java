@@ -1,7 +1,9 @@
 package org.tarnwell.replication.storage;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -44,10 +46,20 @@ public final class LedgerLog {
   /** In results and updates. */
   private static final int MAX_REPLAY_WORK = 16_384;
 
+  /**
+   * The archive takes a certificate per 32 empty updates, or per 256 results. A proof reads the
+   * headers up to the next one.
+   */
+  private static final int CERTIFICATE_INTERVAL_WORK = 256;
+
+  private static final int UPDATE_WORK = 8;
+  private static final int MAX_TRIMMED_UPDATES = 4096;
+
   private final Store store;
   private final Rows rows;
   private final int ledger;
   private final ResultStore results;
+  private final RecentEvidence recent;
   private final DamagedUpdates damagedUpdates;
   private final long indexSeed;
   private final LruCache<Long, HeaderProof> headerProofs = new LruCache<>(16);
@@ -57,6 +69,7 @@ public final class LedgerLog {
   private long replayHeight;
 
   private State state;
+  private long workSinceArchivedCertificate = CERTIFICATE_INTERVAL_WORK;
 
   /** Opens a log for a caller that appends no results. */
   public LedgerLog(Store store, int ledger) {
@@ -74,6 +87,7 @@ public final class LedgerLog {
     State stored = rows.findRow(State.class, Table.LOG_STATE.createKey(ledger));
     this.state = stored == null ? new State(0, 0, 0, Hash.ZERO, 0, 0) : stored;
     this.replayHeight = state.indexedHeight() + 1;
+    this.recent = new RecentEvidence(rows, ledger, state.headHeight());
   }
 
   public State getState() {
@@ -146,17 +160,45 @@ public final class LedgerLog {
               .formatted(ledger, height, state.headHeight()));
     }
     getIndex().addResults(height, executed.results());
-    putUpdate(executed, resultsTree, encodedBody);
+    recent.putEvidence(executed.update(), putUpdate(executed, resultsTree, encodedBody));
+    workSinceArchivedCertificate += UPDATE_WORK + executed.results().size();
     setHeights(height, state.certifiedHeight());
   }
 
   /** Stores a verified certificate of an update in this log. */
   public void addCertificate(Certificate certificate) {
     long height = certificate.header().height();
-    rows.putRow(Certificate.class, Table.CERTIFICATE.createKey(ledger, height), certificate);
-    if (height > state.certifiedHeight()) {
+    boolean isNewest = height > state.certifiedHeight();
+    if (isNewest
+        && height > recent.getTrimmedHeight()
+        && workSinceArchivedCertificate < CERTIFICATE_INTERVAL_WORK
+        && certificate.header().handoverEpoch() == 0) {
+      recent.putCertificate(certificate);
+    } else {
+      archiveCertificate(certificate);
+      workSinceArchivedCertificate = isNewest ? 0 : workSinceArchivedCertificate;
+    }
+    if (isNewest) {
       setHeights(state.headHeight(), height);
     }
+  }
+
+  private void archiveCertificate(Certificate certificate) {
+    rows.putRow(
+        Certificate.class,
+        Table.CERTIFICATE.createKey(ledger, certificate.header().height()),
+        certificate);
+  }
+
+  /**
+   * Deletes a bounded part of the {@link RecentEvidence} through height, and none from the
+   * certified height on.
+   */
+  public void trimEvidence(long height) {
+    recent.trimThrough(
+        Math.min(
+            Math.min(height, state.certifiedHeight() - 1),
+            recent.getTrimmedHeight() + MAX_TRIMMED_UPDATES));
   }
 
   /** Stores a handover's certificate beside the log, since a snapshot may skip its update. */
@@ -215,9 +257,13 @@ public final class LedgerLog {
     headerProofs.clearEntries();
     for (long removed = state.headHeight(); removed > height; removed--) {
       results.deleteResults(removed);
+      recent.deleteRows(removed);
       for (Table table : List.of(Table.HEADER, Table.BODY, Table.CERTIFICATE)) {
         rows.deleteRow(table.createKey(ledger, removed));
       }
+    }
+    if (height < recent.getTrimmedHeight()) {
+      recent.setTrimmedHeight(height);
     }
     long certifiedHeight = Math.min(height, state.certifiedHeight());
     while (certifiedHeight > 0 && findCertificate(certifiedHeight) == null) {
@@ -231,12 +277,19 @@ public final class LedgerLog {
     long floor = state.backfillHeight() > 0 ? state.backfillFloor() : state.certifiedHeight();
     // Nothing is stored in an earlier gap, which may span millions of heights.
     truncateLog(Math.max(state.certifiedHeight(), state.backfillHeight()));
+    Certificate newest = recent.findCertificate(state.certifiedHeight());
+    if (newest != null) {
+      archiveCertificate(newest);
+    }
+    recent.trimThrough(state.headHeight());
+    recent.setTrimmedHeight(header.height());
+    workSinceArchivedCertificate = CERTIFICATE_INTERVAL_WORK;
     // A restart replays no update below the gap.
     getIndex().getLocations().storeMemtables();
     rows.putRow(
         SignedHeader.class,
         Table.HEADER.createKey(ledger, header.height()),
-        new SignedHeader(header, Signature.wrapArray(new byte[64])));
+        new SignedHeader(header, Update.NO_SIGNATURE));
     setState(
         new State(
             header.height(),
@@ -263,7 +316,16 @@ public final class LedgerLog {
             state.indexedHeight()));
   }
 
+  /** The signature of a trimmed update is {@link Update#NO_SIGNATURE}. */
   public @Nullable SignedHeader findHeader(long height) {
+    SignedHeader archived = findArchivedHeader(height);
+    RecentEvidence.Row row = recent.findRow(height);
+    return archived == null || row == null
+        ? archived
+        : new SignedHeader(archived.header(), row.signature());
+  }
+
+  private @Nullable SignedHeader findArchivedHeader(long height) {
     return rows.findRow(SignedHeader.class, Table.HEADER.createKey(ledger, height));
   }
 
@@ -288,30 +350,41 @@ public final class LedgerLog {
     for (long height = fromHeight;
         height != toHeight + step && byteCount < maxBytes;
         height += step) {
-      SignedHeader header = findHeader(height);
+      SignedHeader header = findArchivedHeader(height);
       byte[] bytes = store.getValue(Table.BODY.createKey(ledger, height));
       if (header == null || bytes == null) {
         break;
       }
-      byteCount += bytes.length;
-      updates.add(
+      Update archived =
           new Update(
-              header.header(), header.signature(), Encoding.decodeValue(UpdateBody.class, bytes)));
+              header.header(), header.signature(), Encoding.decodeValue(UpdateBody.class, bytes));
+      RecentEvidence.Row row = recent.findRow(height);
+      byteCount += bytes.length + (row == null ? 0 : row.evidence().getLength());
+      updates.add(row == null ? archived : RecentEvidence.restoreUpdate(archived, row));
     }
     return updates;
   }
 
   public @Nullable Certificate findCertificate(long height) {
-    return rows.findRow(Certificate.class, Table.CERTIFICATE.createKey(ledger, height));
+    Certificate unarchived = recent.findCertificate(height);
+    return unarchived != null
+        ? unarchived
+        : rows.findRow(Certificate.class, Table.CERTIFICATE.createKey(ledger, height));
   }
 
   /** Returns up to limit stored certificates with fromHeight <= height <= toHeight. */
   public List<Certificate> listCertificates(long fromHeight, long toHeight, int limit) {
-    return rows.scanRows(
-        Certificate.class,
-        Table.CERTIFICATE.createKey(ledger, fromHeight),
-        Table.CERTIFICATE.createKey(ledger, toHeight + 1),
-        limit);
+    List<Certificate> archived =
+        rows.scanRows(
+            Certificate.class,
+            Table.CERTIFICATE.createKey(ledger, fromHeight),
+            Table.CERTIFICATE.createKey(ledger, toHeight + 1),
+            limit);
+    return Stream.concat(
+            archived.stream(), recent.listCertificates(fromHeight, toHeight, limit).stream())
+        .sorted(Comparator.comparingLong(certificate -> certificate.header().height()))
+        .limit(limit)
+        .toList();
   }
 
   /** Returns the highest stored certificate whose epoch is at most maxEpoch. */
@@ -344,7 +417,7 @@ public final class LedgerLog {
       if (certificate != null) {
         return new HeaderProof(ancestors, certificate);
       }
-      SignedHeader header = findHeader(current);
+      SignedHeader header = findArchivedHeader(current);
       if (header == null) {
         break;
       }
@@ -353,19 +426,22 @@ public final class LedgerLog {
     return null;
   }
 
-  void putUpdate(ExecutedUpdate executed, MerkleTree resultsTree, @Nullable Bytes encodedBody) {
+  /** Archives the trimmed form of an update, and returns it. */
+  Update putUpdate(ExecutedUpdate executed, MerkleTree resultsTree, @Nullable Bytes encodedBody) {
     Update update = executed.update();
+    Update trimmed = update.trimEvidence();
     long height = update.header().height();
     rows.putRow(
         SignedHeader.class,
         Table.HEADER.createKey(ledger, height),
-        new SignedHeader(update.header(), update.signature()));
+        new SignedHeader(update.header(), trimmed.signature()));
     store.putValue(
         Table.BODY.createKey(ledger, height),
-        encodedBody == null
-            ? Encoding.encodeValue(UpdateBody.class, update.body())
+        encodedBody == null || trimmed.body().isPruned()
+            ? Encoding.encodeValue(UpdateBody.class, trimmed.body())
             : encodedBody.getArray());
     results.putResults(height, executed.results(), resultsTree);
+    return trimmed;
   }
 
   private void setHeights(long headHeight, long certifiedHeight) {

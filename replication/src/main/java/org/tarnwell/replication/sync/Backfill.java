@@ -163,8 +163,10 @@ public final class Backfill {
       return false;
     }
     EpochRecord epoch = context.chain().findEpoch(update.header().ledger(), id.epoch());
-    return update.hasMatchingBody()
+    // The signature of a trimmed update is not stored.
+    return update.hasMatchingCore()
         && (id.epoch() == 0
+            || update.body().blockHash() != null
             || (epoch != null
                 && context.findProposal(
                         update.header(), update.signature(), epoch.listParticipants())

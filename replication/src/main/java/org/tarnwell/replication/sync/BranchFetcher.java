@@ -234,6 +234,7 @@ public final class BranchFetcher {
       return;
     }
     UpdateId parent = log.findId(id.height() - 1);
+    boolean isCommitted = id.height() <= branch.chain.proven().height();
     // A later epoch follows a committed handover, which no update of this epoch can extend.
     if (id.height() <= log.getHeight()
         && id.height() > log.getFinalHeight()
@@ -242,9 +243,9 @@ public final class BranchFetcher {
         && parent != null
         && parent.hash().equals(update.header().parent())
         && !ingest.isInvalid(id.hash())
-        && update.hasMatchingBody()) {
+        && (isCommitted ? update.hasMatchingCore() : update.hasMatchingBody())) {
       writer.dropUpdates(id.height() - 1);
     }
-    ingest.offerUpdate(update, -1, id.height() <= branch.chain.proven().height(), Bytes.EMPTY);
+    ingest.offerUpdate(update, -1, isCommitted, Bytes.EMPTY);
   }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
@@ -172,17 +173,15 @@ public final class UpdateIngest {
     if (log.getEpochs().isVoid(id) || id.equals(log.findId(id.height()))) {
       return false;
     }
-    SignedAttestation proposal =
-        context.findProposal(header, update.signature(), listProposers(epoch, proposer));
+    SignedAttestation proposal = verifyUpdate(update, epoch, proposer, isCommitted);
     if (proposal == null) {
       return false;
     }
-    if (!update.hasMatchingBody()) {
-      return false;
-    }
     byte[] encodedBody = Encoding.encodeValue(UpdateBody.class, update.body());
-    lastProposer = proposal.signer();
-    validator.onProposal(proposal, sibling == null ? null : sibling.proposal);
+    if (!update.isTrimmed()) {
+      lastProposer = proposal.signer();
+      validator.onProposal(proposal, sibling == null ? null : sibling.proposal);
+    }
     Candidate candidate =
         new Candidate(
             update,
@@ -202,6 +201,22 @@ public final class UpdateIngest {
         && !header.parent().equals(log.getId().hash())
         && byParent.values().stream()
             .noneMatch(held -> held.getId().hash().equals(header.parent()));
+  }
+
+  /**
+   * Returns null unless update's body matches its header, and a participant signed it or it is
+   * committed and trimmed. The proposal of a trimmed update names no signer.
+   */
+  private @Nullable SignedAttestation verifyUpdate(
+      Update update, EpochRecord epoch, int proposer, boolean isCommitted) {
+    if (update.isTrimmed()) {
+      return isCommitted && update.hasMatchingCore()
+          ? SignedAttestation.createProposal(update.header().computeId(), -1, update.signature())
+          : null;
+    }
+    SignedAttestation proposal =
+        context.findProposal(update.header(), update.signature(), listProposers(epoch, proposer));
+    return proposal != null && update.hasMatchingBody() ? proposal : null;
   }
 
   private List<Integer> listProposers(EpochRecord epoch, int proposer) {
@@ -532,7 +547,9 @@ public final class UpdateIngest {
         .values()
         .removeIf(rejection -> rejection.epoch() < log.getEpochs().getRecord().currentEpoch());
     rejections.put(header.computeId().hash(), new Rejection(header.epoch(), isProposerOnly));
-    validator.onInvalidUpdate(update, proposal, isProposerOnly);
+    if (!update.isTrimmed()) {
+      validator.onInvalidUpdate(update, proposal, isProposerOnly);
+    }
   }
 
   /** Returns whether the update with hash has a defect that no proof of a source excuses. */

@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,18 +21,22 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
-import java.util.zip.CRC32C;
-import net.jpountz.lz4.LZ4Factory;
 import org.tarnwell.protocol.encoding.BinaryWriter;
 import org.tarnwell.replication.storage.Table;
 
 /**
  * The append-only files that hold updates, each those of one ledger. Values are written once, in
- * compressed groups, and the database holds a pointer to each. A group is the CRC32C of its other
- * bytes, its uncompressed length and an LZ4 block. Reads are thread-safe; one thread writes.
+ * {@link ArchiveGroups}, and the database holds a pointer to each. Reads are thread-safe; one
+ * thread writes.
  */
 final class ArchiveFiles implements AutoCloseable {
   static final String FILE_SUFFIX = ".archive";
+
+  /** Applied to keys in ascending order, puts the rows of an update together and its body last. */
+  static final Comparator<byte[]> ROW_ORDER =
+      ((Comparator<byte[]>) ArchiveFiles::compareUpdates)
+          .thenComparing(key -> key.length > 0 && key[0] == Table.BODY.ordinal());
+
   private static final int MAX_FILE_BYTES = 1 << 30;
 
   /**
@@ -39,11 +44,13 @@ final class ArchiveFiles implements AutoCloseable {
    */
   private static final int GROUP_BYTES = 16 * 1024;
 
-  private static final int GROUP_HEADER_BYTES = 2 * Integer.BYTES;
+  /** The room that a group needs to take another update, so that few small ones are split. */
+  private static final int SMALL_UPDATE_BYTES = 2048;
+
+  private static final int UPDATE_KEY_BYTES = Table.PREFIX_BYTES + Long.BYTES;
   private static final int CACHED_GROUPS = 64;
   private static final int MAX_IDLE_READERS = 16;
   private static final int POINTER_BYTES = 5 * Integer.BYTES;
-  private static final LZ4Factory LZ4 = LZ4Factory.nativeInstance();
 
   /** The ledger of a file of format 3, which holds the updates of all ledgers. */
   static final int ANY_LEDGER = -1;
@@ -65,7 +72,7 @@ final class ArchiveFiles implements AutoCloseable {
     }
   }
 
-  private record GroupId(int fileNumber, int offset, int length) {}
+  private record GroupId(int fileNumber, int offset, int length, boolean restoresHashes) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and the array is never modified.
   private record Member(byte[] key, int offset, int length) {}
@@ -78,7 +85,12 @@ final class ArchiveFiles implements AutoCloseable {
 
   private final BinaryWriter group = new BinaryWriter();
   private final List<Member> members = new ArrayList<>();
-  private ByteBuffer compressed = ByteBuffer.allocate(0);
+
+  /** The content of the written groups that hold rows of the current update. */
+  private final BinaryWriter dictionary = new BinaryWriter();
+
+  private int storedDictionaryBytes;
+  private byte[] lastKey = {};
 
   /** By file number. A file that grows is ahead of its row in the database until the next batch. */
   private final NavigableMap<Integer, FileRow> files = new ConcurrentSkipListMap<>();
@@ -153,38 +165,70 @@ final class ArchiveFiles implements AutoCloseable {
     return directory.resolve("%06d%s".formatted(number, FILE_SUFFIX));
   }
 
-  /** Adds a value. Its pointer reaches pointerSink in this call or a later one. */
+  /**
+   * Adds a value. Its pointer reaches pointerSink in this call or a later one. Values compress best
+   * in {@link #ROW_ORDER}.
+   */
   void addValue(byte[] key, byte[] value, BiConsumer<byte[], byte[]> pointerSink)
       throws IOException {
     int ledger = key.length < Table.PREFIX_BYTES ? ANY_LEDGER : ByteBuffer.wrap(key).getInt(1);
-    if (ledger != groupLedger || group.getLength() + value.length > GROUP_BYTES) {
-      writeGroup(pointerSink);
+    boolean isNewUpdate = ledger != groupLedger || compareUpdates(key, lastKey) != 0;
+    int maxBytes = isNewUpdate ? GROUP_BYTES - SMALL_UPDATE_BYTES : GROUP_BYTES;
+    boolean isGroupFull = group.getLength() + value.length > maxBytes;
+    // The results of an update repeat the keys, ids and memos of its body, and are read more often.
+    boolean usesDictionary =
+        !isNewUpdate
+            && key[0] == Table.BODY.ordinal()
+            && (isGroupFull || storedDictionaryBytes > 0);
+    if (ledger != groupLedger || isGroupFull || usesDictionary) {
+      writeGroup(pointerSink, false);
+    }
+    if (isNewUpdate) {
+      clearDictionary();
     }
     groupLedger = ledger;
+    lastKey = key;
+    group.writeByte(key[0]);
+    group.writeInt(value.length);
     members.add(new Member(key, group.getLength(), value.length));
     group.writeRaw(value);
+    if (usesDictionary) {
+      writeGroup(pointerSink, true);
+      clearDictionary();
+    }
   }
 
-  private void writeGroup(BiConsumer<byte[], byte[]> pointerSink) throws IOException {
+  private static int compareUpdates(byte[] left, byte[] right) {
+    boolean isLeftUpdate = Table.isArchiveKey(left) && left.length >= UPDATE_KEY_BYTES;
+    boolean isRightUpdate = Table.isArchiveKey(right) && right.length >= UPDATE_KEY_BYTES;
+    return isLeftUpdate && isRightUpdate
+        ? Arrays.compareUnsigned(left, 1, UPDATE_KEY_BYTES, right, 1, UPDATE_KEY_BYTES)
+        : Boolean.compare(isLeftUpdate, isRightUpdate);
+  }
+
+  private void clearDictionary() {
+    dictionary.resetBuffer();
+    storedDictionaryBytes = 0;
+  }
+
+  private void writeGroup(BiConsumer<byte[], byte[]> pointerSink, boolean usesDictionary)
+      throws IOException {
     if (members.isEmpty()) {
       return;
     }
-    int maxBytes = GROUP_HEADER_BYTES + LZ4.fastCompressor().maxCompressedLength(group.getLength());
-    if (compressed.capacity() < maxBytes) {
-      compressed = ByteBuffer.allocate(maxBytes);
-    }
-    int length =
-        GROUP_HEADER_BYTES
-            + LZ4.fastCompressor()
-                .compress(
-                    group.getArray(), 0, group.getLength(), compressed.array(), GROUP_HEADER_BYTES);
-    compressed.clear().limit(length).putInt(Integer.BYTES, group.getLength());
-    compressed.putInt(0, computeChecksum(compressed));
+    byte[] content = group.toByteArray();
+    int checksum = LogSegment.computeChecksum(content);
+    DerivedHashes.removeHashes(content);
+    ByteBuffer stored =
+        usesDictionary
+            ? ArchiveGroups.encodeGroup(
+                content, checksum, dictionary.toByteArray(), storedDictionaryBytes)
+            : ArchiveGroups.encodeGroup(content, checksum, new byte[0], 0);
     int fileNumber = openWriter();
     int fileBytes = Objects.requireNonNull(files.get(fileNumber)).size();
     FileChannel target = Objects.requireNonNull(writers.get(fileNumber));
-    while (compressed.hasRemaining()) {
-      target.write(compressed, (long) fileBytes + compressed.position());
+    while (stored.hasRemaining()) {
+      target.write(stored, (long) fileBytes + stored.position());
     }
     for (Member member : members) {
       pointerSink.accept(
@@ -192,12 +236,14 @@ final class ArchiveFiles implements AutoCloseable {
           ByteBuffer.allocate(POINTER_BYTES)
               .putInt(fileNumber)
               .putInt(fileBytes)
-              .putInt(length)
+              .putInt(stored.limit())
               .putInt(member.offset())
               .putInt(member.length())
               .array());
     }
-    files.put(fileNumber, new FileRow(groupLedger, Math.addExact(fileBytes, length)));
+    files.put(fileNumber, new FileRow(groupLedger, Math.addExact(fileBytes, stored.limit())));
+    dictionary.writeRaw(content);
+    storedDictionaryBytes += stored.limit();
     members.clear();
     group.resetBuffer();
   }
@@ -230,7 +276,8 @@ final class ArchiveFiles implements AutoCloseable {
 
   /** Makes the added values durable. Returns the rows of the files that grew, by their numbers. */
   Map<Integer, FileRow> syncValues(BiConsumer<byte[], byte[]> pointerSink) throws IOException {
-    writeGroup(pointerSink);
+    writeGroup(pointerSink, false);
+    clearDictionary();
     Map<Integer, FileRow> grown = new HashMap<>();
     for (int number : List.copyOf(writers.keySet())) {
       try (FileChannel writer = Objects.requireNonNull(writers.remove(number))) {
@@ -245,9 +292,11 @@ final class ArchiveFiles implements AutoCloseable {
     return grown;
   }
 
-  byte[] readValue(byte[] pointer) throws IOException {
+  byte[] readValue(byte[] key, byte[] pointer) throws IOException {
     ByteBuffer fields = ByteBuffer.wrap(pointer);
-    GroupId id = new GroupId(fields.getInt(), fields.getInt(), fields.getInt());
+    GroupId id =
+        new GroupId(
+            fields.getInt(), fields.getInt(), fields.getInt(), key[0] == Table.HEADER.ordinal());
     byte[] content;
     synchronized (groups) {
       content = groups.get(id);
@@ -261,7 +310,7 @@ final class ArchiveFiles implements AutoCloseable {
   }
 
   private void cacheGroup(GroupId id, byte[] content) {
-    if (content.length <= GROUP_BYTES) {
+    if (content.length <= GROUP_BYTES + DerivedHashes.ROW_PREFIX_BYTES) {
       synchronized (groups) {
         groups.put(id, content);
         if (groups.size() > CACHED_GROUPS) {
@@ -272,29 +321,56 @@ final class ArchiveFiles implements AutoCloseable {
   }
 
   private byte[] readGroup(GroupId id) throws IOException {
-    ByteBuffer stored = ByteBuffer.allocate(id.length());
+    ByteBuffer stored = requireIntact(id, readBytes(id.fileNumber(), id.offset(), id.length()));
+    int dictionaryBytes = ArchiveGroups.getStoredDictionaryBytes(stored);
+    BinaryWriter preceding = new BinaryWriter();
+    if (dictionaryBytes > 0) {
+      ByteBuffer storedGroups =
+          readBytes(id.fileNumber(), id.offset() - dictionaryBytes, dictionaryBytes);
+      while (storedGroups.hasRemaining()) {
+        preceding.writeRaw(
+            ArchiveGroups.decodeGroup(
+                requireIntact(id, ArchiveGroups.takeGroup(storedGroups)), new byte[0]));
+      }
+    }
+    byte[] content = ArchiveGroups.decodeGroup(stored, preceding.toByteArray());
+    if (id.restoresHashes() && ArchiveGroups.isFormatFour(stored)) {
+      DerivedHashes.restoreHashes(content);
+      if (LogSegment.computeChecksum(content) != ArchiveGroups.getContentChecksum(stored)) {
+        throw createChecksumException(id);
+      }
+    }
+    return content;
+  }
+
+  private ByteBuffer requireIntact(GroupId id, ByteBuffer stored) {
+    if (!ArchiveGroups.isIntact(stored)) {
+      throw createChecksumException(id);
+    }
+    return stored;
+  }
+
+  private CorruptStoreException createChecksumException(GroupId id) {
+    return new CorruptStoreException(
+        getPath(id.fileNumber()),
+        "the group at offset=" + id.offset() + " fails its checksum",
+        null);
+  }
+
+  private ByteBuffer readBytes(int fileNumber, int offset, int length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
     try {
-      FileChannel source = takeReader(id.fileNumber());
+      FileChannel source = takeReader(fileNumber);
       try {
-        LogSegment.readFully(source, getPath(id.fileNumber()), stored, id.offset());
+        LogSegment.readFully(source, getPath(fileNumber), bytes, offset);
       } finally {
-        releaseReader(id.fileNumber(), source);
+        releaseReader(fileNumber, source);
       }
     } catch (NoSuchFileException | EOFException exception) {
       throw new CorruptStoreException(
-          getPath(id.fileNumber()), "the file is missing or truncated", exception);
+          getPath(fileNumber), "the file is missing or truncated", exception);
     }
-    if (stored.getInt(0) != computeChecksum(stored)) {
-      throw new CorruptStoreException(
-          getPath(id.fileNumber()),
-          "the group at offset=" + id.offset() + " fails its checksum",
-          null);
-    }
-    byte[] content = new byte[stored.getInt(Integer.BYTES)];
-    LZ4.safeDecompressor()
-        .decompress(
-            stored.array(), GROUP_HEADER_BYTES, id.length() - GROUP_HEADER_BYTES, content, 0);
-    return content;
+    return bytes.flip();
   }
 
   private FileChannel takeReader(int number) throws IOException {
@@ -316,12 +392,6 @@ final class ArchiveFiles implements AutoCloseable {
     if (excess != null) {
       excess.close();
     }
-  }
-
-  private static int computeChecksum(ByteBuffer storedGroup) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(storedGroup.slice(Integer.BYTES, storedGroup.limit() - Integer.BYTES));
-    return (int) checksum.getValue();
   }
 
   /** Ends the current files. A later value starts a new one. */

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,9 +27,6 @@ import org.tarnwell.server.runtime.Log;
  * second column family points. Reads are thread-safe; one thread writes at a time.
  */
 final class Database implements AutoCloseable {
-  /** Puts the rows of one update next to each other, which the archive compresses best. */
-  static final Comparator<byte[]> ARCHIVE_ORDER = Database::compareUpdates;
-
   private static final long MIB = 1024 * 1024;
   private static final byte[] POINTER_FAMILY = "pointers".getBytes(StandardCharsets.US_ASCII);
 
@@ -42,7 +38,6 @@ final class Database implements AutoCloseable {
 
   private static final byte FILE_ROW_PREFIX = 1;
 
-  private static final int UPDATE_KEY_BYTES = Table.PREFIX_BYTES + Long.BYTES;
   private static final long MIGRATION_BATCH_BYTES = 16 * MIB;
 
   private enum Mode {
@@ -116,9 +111,9 @@ final class Database implements AutoCloseable {
     try {
       if (marker.isOldVersion()) {
         requireOldLog();
-        if (!isReadOnly) {
-          marker.upgradeVersion();
-        }
+      }
+      if (!isReadOnly) {
+        marker.upgradeVersion();
       }
       if (mode == Mode.DAMAGED && families.size() > 2) {
         // Reads would miss the rows that are not converted yet.
@@ -184,7 +179,7 @@ final class Database implements AutoCloseable {
         try (RocksIterator iterator = rocks.newIterator(families.get(index), readOptions)) {
           for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
             if (isPointerFamily && Table.isArchiveKey(iterator.key())) {
-              archive.readValue(iterator.value());
+              archive.readValue(iterator.key(), iterator.value());
             }
           }
           iterator.status();
@@ -239,14 +234,6 @@ final class Database implements AutoCloseable {
       }
       iterator.status();
     }
-  }
-
-  private static int compareUpdates(byte[] left, byte[] right) {
-    boolean isLeftUpdate = Table.isArchiveKey(left) && left.length >= UPDATE_KEY_BYTES;
-    boolean isRightUpdate = Table.isArchiveKey(right) && right.length >= UPDATE_KEY_BYTES;
-    return isLeftUpdate && isRightUpdate
-        ? Arrays.compareUnsigned(left, 1, UPDATE_KEY_BYTES, right, 1, UPDATE_KEY_BYTES)
-        : Boolean.compare(isLeftUpdate, isRightUpdate);
   }
 
   Path getDirectory() {
@@ -347,7 +334,9 @@ final class Database implements AutoCloseable {
 
   private byte[] resolveValue(byte[] key, byte[] stored) {
     try {
-      return Table.isArchiveKey(key) && !marker.isOldVersion() ? archive.readValue(stored) : stored;
+      return Table.isArchiveKey(key) && !marker.isOldVersion()
+          ? archive.readValue(key, stored)
+          : stored;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -426,9 +415,13 @@ final class Database implements AutoCloseable {
           row.encodeRow());
     }
 
+    /** The batch must hold no other write of key. */
     void deleteKey(byte[] key) {
       try {
-        writes.delete(getFamily(key), key);
+        // Most deleted rows never left the log, and need no tombstone.
+        if (rocks.keyMayExist(getFamily(key), key, null)) {
+          writes.delete(getFamily(key), key);
+        }
       } catch (RocksDBException exception) {
         throw translateException(exception);
       }

@@ -1,5 +1,6 @@
 package org.tarnwell.server.storage;
 
+import com.github.luben.zstd.util.Native;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
@@ -29,6 +30,8 @@ final class RocksOptions implements AutoCloseable {
 
   static {
     RocksDB.loadLibrary();
+    // Here, so that a library that cannot be loaded stops the start, and not the first flush.
+    Native.load();
     // On a small machine a compaction must not take half the core from the commit path. Flushes
     // keep their priority, because the lowest one can starve them, and then the log fills.
     Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
@@ -64,16 +67,14 @@ final class RocksOptions implements AutoCloseable {
         createFamilyOptions(memtableBytes)
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setMemtableWholeKeyFiltering(true);
-    pointerFamily =
-        createFamilyOptions(memtableBytes / 4).setCompressionType(CompressionType.LZ4_COMPRESSION);
+    pointerFamily = createFamilyOptions(memtableBytes / 4);
   }
 
   private ColumnFamilyOptions createFamilyOptions(long memtableBytes) {
     return new ColumnFamilyOptions()
         .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(3)
-        // Keys, hashes and index pages do not compress.
-        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setCompressionType(CompressionType.ZSTD_COMPRESSION)
         .setCompactionStyle(CompactionStyle.LEVEL)
         .setTargetFileSizeBase(4 * memtableBytes)
         .setMaxBytesForLevelBase(8 * memtableBytes)

@@ -241,7 +241,7 @@ final class StorageEngine implements AutoCloseable {
     }
     List<Map.Entry<byte[], LogSegment.Extent>> writes = new ArrayList<>();
     segment.extents.forEach((key, extent) -> writes.add(Map.entry(key, extent)));
-    writes.sort(Map.Entry.comparingByKey(Database.ARCHIVE_ORDER));
+    writes.sort(Map.Entry.comparingByKey(ArchiveFiles.ROW_ORDER));
     try (Arena arena = Arena.ofConfined();
         Database.Batch batch = database.createBatch()) {
       ByteBuffer content =

@@ -17,7 +17,10 @@ import java.util.zip.CRC32C;
  */
 final class SyncMarker implements AutoCloseable {
   static final String FILE_NAME = "SYNCED";
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
+
+  /** Its files are a subset of those of this version. */
+  private static final int PREVIOUS_VERSION = 3;
 
   /** Formats 1 and 2 both wrote this version, and a sequence number of RocksDB's own log. */
   private static final int OLD_VERSION = 1;
@@ -69,7 +72,7 @@ final class SyncMarker implements AutoCloseable {
       throw new CorruptStoreException(
           directory, "file=" + FILE_NAME + " has a damaged version", null);
     }
-    if (version != FORMAT_VERSION && version != OLD_VERSION) {
+    if (version != FORMAT_VERSION && version != PREVIOUS_VERSION && version != OLD_VERSION) {
       throw new StoreRefusedException(
           "file="
               + file
@@ -111,8 +114,11 @@ final class SyncMarker implements AutoCloseable {
 
   /** Makes earlier releases refuse the store. */
   void upgradeVersion() throws IOException {
-    content.putInt(0, FORMAT_VERSION).putInt(Integer.BYTES, computeCheckValue(FORMAT_VERSION));
-    writeSequence(0);
+    if (content.getInt(0) != FORMAT_VERSION) {
+      long sequence = isOldVersion() ? 0 : getSequence();
+      content.putInt(0, FORMAT_VERSION).putInt(Integer.BYTES, computeCheckValue(FORMAT_VERSION));
+      writeSequence(sequence);
+    }
   }
 
   long getSequence() {

@@ -29,6 +29,7 @@ import java.util.zip.CRC32C;
 final class WriteAheadLog implements AutoCloseable {
   static final String FILE_SUFFIX = ".wal";
   static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
+  private static final int LOG_VERSION = 3;
   private static final int BUFFER_BYTES = 256 * 1024;
   private static final int PAGE_BYTES = 4096;
 
@@ -157,7 +158,7 @@ final class WriteAheadLog implements AutoCloseable {
   static ByteBuffer createHeader(LogSegment segment) {
     ByteBuffer header =
         ByteBuffer.allocate(HEADER_BYTES)
-            .putInt(SyncMarker.FORMAT_VERSION)
+            .putInt(LOG_VERSION)
             .putLong(segment.firstSequence)
             .putLong(segment.salt);
     CRC32C checksum = new CRC32C();

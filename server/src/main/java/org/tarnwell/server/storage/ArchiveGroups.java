@@ -1,0 +1,106 @@
+package org.tarnwell.server.storage;
+
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import net.jpountz.lz4.LZ4Factory;
+
+/**
+ * The stored form of a group of archived rows (journal/stored-records.md). It starts with the
+ * CRC32C of its other bytes.
+ *
+ * <p>In format 3 the content's length and an LZ4 block follow. In format 4 the complement of that
+ * length follows, then the stored length, the stored length of the dictionary, the CRC32C of the
+ * content with its {@link DerivedHashes}, and a Zstandard frame. The dictionary is the content of
+ * the groups right before this one, which have none themselves.
+ */
+final class ArchiveGroups {
+  private static final int CONTENT_LENGTH_OFFSET = 4;
+  private static final int STORED_LENGTH_OFFSET = 8;
+  private static final int DICTIONARY_LENGTH_OFFSET = 12;
+  private static final int CONTENT_CHECKSUM_OFFSET = 16;
+  private static final int HEADER_BYTES = 20;
+  private static final int LZ4_HEADER_BYTES = 8;
+  private static final int COMPRESSION_LEVEL = 3;
+
+  private ArchiveGroups() {}
+
+  /** content lacks its derived hashes, and contentChecksum covers them. */
+  static ByteBuffer encodeGroup(
+      byte[] content, int contentChecksum, byte[] dictionary, int storedDictionaryBytes) {
+    byte[] frame;
+    try (ZstdCompressCtx context = new ZstdCompressCtx()) {
+      context.setLevel(COMPRESSION_LEVEL).setContentSize(false);
+      if (dictionary.length > 0) {
+        context.loadDict(dictionary);
+      }
+      frame = context.compress(content);
+    }
+    ByteBuffer stored =
+        ByteBuffer.allocate(HEADER_BYTES + frame.length)
+            .putInt(0)
+            .putInt(~content.length)
+            .putInt(HEADER_BYTES + frame.length)
+            .putInt(storedDictionaryBytes)
+            .putInt(contentChecksum)
+            .put(frame)
+            .flip();
+    return stored.putInt(0, computeChecksum(stored));
+  }
+
+  static boolean isIntact(ByteBuffer stored) {
+    return stored.getInt(0) == computeChecksum(stored);
+  }
+
+  /** Returns the first group of format 4 in groups, which may be damaged, and moves past it. */
+  static ByteBuffer takeGroup(ByteBuffer groups) {
+    int offset = groups.position();
+    int length = groups.getInt(offset + STORED_LENGTH_OFFSET);
+    ByteBuffer group = groups.slice(offset, Math.clamp(length, HEADER_BYTES, groups.remaining()));
+    groups.position(offset + group.limit());
+    return group;
+  }
+
+  static boolean isFormatFour(ByteBuffer stored) {
+    return stored.getInt(CONTENT_LENGTH_OFFSET) < 0;
+  }
+
+  static int getStoredDictionaryBytes(ByteBuffer stored) {
+    return isFormatFour(stored) ? stored.getInt(DICTIONARY_LENGTH_OFFSET) : 0;
+  }
+
+  static int getContentChecksum(ByteBuffer stored) {
+    return stored.getInt(CONTENT_CHECKSUM_OFFSET);
+  }
+
+  /** Returns the content of an intact group. */
+  static byte[] decodeGroup(ByteBuffer stored, byte[] dictionary) {
+    int length = stored.getInt(CONTENT_LENGTH_OFFSET);
+    if (!isFormatFour(stored)) {
+      return LZ4Factory.nativeInstance()
+          .safeDecompressor()
+          .decompress(stored.array(), LZ4_HEADER_BYTES, stored.limit() - LZ4_HEADER_BYTES, length);
+    }
+    byte[] content = new byte[~length];
+    try (ZstdDecompressCtx context = new ZstdDecompressCtx()) {
+      if (dictionary.length > 0) {
+        context.loadDict(dictionary);
+      }
+      context.decompressByteArray(
+          content,
+          0,
+          content.length,
+          stored.array(),
+          stored.arrayOffset() + HEADER_BYTES,
+          stored.limit() - HEADER_BYTES);
+    }
+    return content;
+  }
+
+  private static int computeChecksum(ByteBuffer stored) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(stored.slice(Integer.BYTES, stored.limit() - Integer.BYTES));
+    return (int) checksum.getValue();
+  }
+}
