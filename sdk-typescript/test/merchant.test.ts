@@ -1,8 +1,10 @@
 // Batches, payment requests, keys and statements on one real cluster.
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as waitForDelay } from "node:timers/promises";
+import { computeBatchUuid, computePartId } from "../src/ids.js";
 import {
   ConflictError,
   computeRefundId,
@@ -23,9 +25,9 @@ import {
   Wallet,
   WalletReader,
 } from "../src/index.js";
-import { createWallet, readKeyFile } from "../src/node.js";
+import { createWallet, readKeyFile, writeKeyFile } from "../src/node.js";
 import { getAttemptId, getLookupId } from "../src/payment-request.js";
-import { Cluster } from "./cluster.js";
+import { Cluster, runTarnwell, waitUntil } from "./cluster.js";
 import { sendRawTransfer } from "./raw-requests.js";
 
 const cluster = new Cluster();
@@ -87,6 +89,54 @@ test("an interrupted, reordered and repeated batch pays each row once", async ()
   );
   for (const payee of payees) assert.equal(await payee.getBalance(), 2500n);
   assert.equal(await payer.getBalance(), 1_000_000n - 7500n - 3000n * (await payer.getFee()));
+});
+
+test("concurrent runs of the SDK and the command line pay each row once", async () => {
+  const { wallet: payer, key } = await cluster.createWallet(client, 0, 10_000n);
+  const { wallet: payee } = await cluster.createWallet(client, 1);
+  const rows = Array.from({ length: 1500 }, (_, index) => ({
+    to: payee.address,
+    amount: 1n,
+    memo: `row ${index % 1000}`,
+  }));
+  const [keyFile, batchFile] = [
+    join(cluster.directory, "payer.key"),
+    join(cluster.directory, "rows.csv"),
+  ];
+  await writeKeyFile(keyFile, key, null);
+  const lines = rows.toReversed().map(({ to, amount, memo }) => `${to},${amount},${memo}\n`);
+  writeFileSync(batchFile, `address,amount,memo\n${lines.join("")}`);
+  const runCommand = () =>
+    runTarnwell(
+      "wallet",
+      "pay-batch",
+      "--network",
+      cluster.networkFile,
+      "--key",
+      keyFile,
+      "--id",
+      "shared",
+      batchFile,
+    );
+  // The SDK's second part waits for the command's first, so that both compete for the later ones.
+  let command: ReturnType<typeof runCommand> | undefined;
+  const delayedClient = cluster.createClient({
+    async fetch(url, init) {
+      if (
+        `${init?.body}`.includes(computePartId(computeBatchUuid("shared"), 1)) &&
+        `${init?.body}`.includes("multi_transfer")
+      ) {
+        command ??= runCommand();
+        await waitUntil(async () => (await payee.getBalance()) > 256n);
+      }
+      return fetch(url, init);
+    },
+  });
+  const results = await new Wallet(delayedClient, key).sendBatch({ id: "shared", rows });
+  assert.equal((await command).completed, rows.length);
+  assert.ok(results.every(({ status }) => status === "completed"));
+  assert.deepEqual(new Set(results.map(({ isRepeat }) => isRepeat)), new Set([true, undefined]));
+  assert.deepEqual([await payee.getBalance(), await payer.getBalance()], [1500n, 7000n]);
 });
 
 test("a batch and its repeat are split for a proxy that accepts 8 KiB", async () => {
