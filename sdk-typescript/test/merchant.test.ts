@@ -403,9 +403,11 @@ test("a view key reads until it is revoked, and a stranger never does", async ()
     /role=view/,
   );
   const { sequence } = await viewer.getHistory();
-  const streamEnded = assert.rejects(viewer.followHistory({ after: sequence + 1n }).next(), {
-    code: "unauthorized",
-  });
+  const followWallet = async () => {
+    for await (const { type } of viewer.followHistory({ after: sequence }))
+      assert.equal(type, "view_key_removed");
+  };
+  const streamEnded = assert.rejects(followWallet(), { code: "unauthorized" });
   await assert.rejects(wallet.revokeViewKey(wallet.publicKey), { code: "not_found" });
   assert.equal((await wallet.revokeViewKey(getKeyInfo(viewKey).publicKey)).status, "completed");
   await assert.rejects(viewer.getBalance(), { code: "unauthorized" });
@@ -550,7 +552,7 @@ test("a statement waits for the end of its period, or ends with an error", async
   await waitForDelay(1000);
   await wallet.sendPayment({ to: wallet.address, amount: 1n, memo: "late" });
   assert.equal((await statement).at(-1), "late");
-  const [boundary, memos] = [new Date(Date.now() + 3_600_000), [] as string[]];
+  const [boundary, memos] = [new Date(Number(timeMillis) + 3_600_000), [] as string[]];
   await assert.rejects(listMemos({ to: boundary }, memos), { name: "OpenPeriodError" });
   assert.deepEqual(memos, await statement);
   await assert.rejects(listMemos({ from: boundary }), { name: "OpenPeriodError" });
