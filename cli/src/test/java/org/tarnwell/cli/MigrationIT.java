@@ -1,5 +1,6 @@
 package org.tarnwell.cli;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,8 +34,8 @@ import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Address;
 
 /**
- * Starts this build on networks that commits 0acc51e (format 1) and 3baa6b2 (format 2) wrote and
- * then killed. WriteFixture.java, beside each archive, is the scenario.
+ * Starts this build on networks that commits 0acc51e, 3baa6b2 and 0d0bfe35 (formats 1 to 3) wrote
+ * and then killed. WriteFixture.java, beside each archive, is the scenario.
  */
 @Execution(ExecutionMode.CONCURRENT)
 class MigrationIT {
@@ -44,7 +45,7 @@ class MigrationIT {
   private TestCluster cluster;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void oldNetworkOpensWholeAndFinishesItsRequests(int format) throws Exception {
     Path fixture =
         CommandRun.ROOT.resolve(
@@ -74,6 +75,8 @@ class MigrationIT {
           Map.of("first-epoch", "1000", "same-ledger", "200", "second-epoch", "300"));
       if (format == 2) {
         requireOldBusinessPayments();
+      } else if (format == 3) {
+        repeatBusinessPayments();
       }
       cluster.requireCleanAudit();
       try (NetworkClient client = cluster.openClient()) {
@@ -210,6 +213,26 @@ class MigrationIT {
     cluster
         .runWallet("refund", getKey("erin"), "--id", createId(102))
         .requireFailure("name the payer");
+  }
+
+  /** Repeats a payment request and a batch of format 3, and appends a row to the batch. */
+  private void repeatBusinessPayments() throws Exception {
+    String uri = Files.readString(directory.resolve("paid-request.uri"));
+    cluster.runWallet("wait", getKey("erin-view"), "--request", uri).requireSuccess();
+    cluster.runWallet("pay", getKey("frank"), "--request", uri).requireSuccess();
+    Path payroll = directory.resolve("payroll.csv");
+    String erin = cluster.runWallet("address", getKey("erin")).getString("address");
+    Files.writeString(payroll, erin + ",7,July\n", APPEND);
+    assertThat(
+            cluster
+                .runWallet("pay-batch", getKey("frank"), payroll, "--id", "payroll")
+                .requireSuccess()
+                .getValue("paid_earlier"))
+        .isEqualTo(2);
+    assertThat(cluster.getBalance(getKey("erin"))).isEqualTo("507");
+    assertThat(cluster.getBalance(getKey("frank"))).isEqualTo("4489");
+    requireOldHistories("erin");
+    requireOldReceipts(Map.of("paid-request", "450"));
   }
 
   /** Later formats may add properties to an entry, but every old one keeps its value. */
