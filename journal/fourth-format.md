@@ -18,6 +18,8 @@ Hashing the core encodes a body once more than format 3 did; that cost was not m
 **The block hash** is in every core, not only in those that raise the chain height: it also marks the format of a body, and consecutive bodies repeat it.
 A mismatch first meant no verdict in every case. That spared a leader that rewinds the chain height, which `newEpochCannotRewindTheChainHeight` caught; such an update is invalid on every chain, and is still executed and convicted.
 
+Format 3 left the upgrade to the leader. A dishonest operator could then keep a new ledger on the old rules, under which a delayed recovery reinstalls a key. So nodes also drop an update without a block hash at a block of format 4.
+
 ## `MultiTransfer`
 
 **Problem.** Clients built locks from rejected transfers, so that concurrent runs of a batch paid no row twice. With many rows under one id, the ledger's own rule that an id applies once is the lock.

@@ -27,6 +27,7 @@ import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.storage.Rows;
@@ -339,6 +340,20 @@ public final class ChainView implements ChainReader {
     // Releases before format 4 stored no hashes.
     SignedBlock kept = intactRows.findRow(SignedBlock.class, createBlockKey(height));
     return kept == null ? null : Hashing.hashRecord(kept.block());
+  }
+
+  /**
+   * An update that names no block conflicts with one of format 4, so no leader can keep older
+   * rules.
+   */
+  @Override
+  public boolean conflictsWith(Update update) {
+    if (update.body().blockHash() != null) {
+      return ChainReader.super.conflictsWith(update);
+    }
+    SignedBlock kept =
+        intactRows.findRow(SignedBlock.class, createBlockKey(update.header().chainHeight()));
+    return kept != null && kept.block().version() >= 4;
   }
 
   @Override
