@@ -249,10 +249,10 @@ class MigrationIT {
     }
   }
 
-  /** Earlier releases printed a chain account and a view key as the address of a wallet. */
+  /** Formats 1 and 2 printed a chain account and a view key as the address of a wallet. */
   private static Map<Object, Object> convertCounterparty(Map<?, ?> entry) {
     Map<Object, Object> converted = new HashMap<>(entry);
-    if (entry.get("counterparty") instanceof String address) {
+    if (entry.get("counterparty") instanceof String address && address.startsWith("tw1")) {
       PublicKey key = Address.parseAddress(address).key();
       converted.put(
           "counterparty",

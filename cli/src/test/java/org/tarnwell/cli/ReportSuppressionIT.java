@@ -126,14 +126,17 @@ class ReportSuppressionIT {
         cluster.processes.getNode(2).killProcess();
         Execution payment = proposePayments(operator, entries, createChainReader(client, route));
         Receipt receipt = createReceipt(payment, signers);
+        UpdateBody emptyBody =
+            new UpdateBody(List.of(), List.of(), Hash.ZERO, 0, payment.body().blockHash(), null);
         AtomicInteger proposalCount = new AtomicInteger();
         Future<?> proposals =
             executor.scheduleAtFixedRate(
                 () ->
                     sendProposal(
                         operator,
-                        createInvalidHeader(payment.header(), proposalCount.incrementAndGet()),
-                        new UpdateBody(List.of(), List.of()),
+                        createInvalidHeader(
+                            payment.header(), emptyBody, proposalCount.incrementAndGet()),
+                        emptyBody,
                         List.of(4, 5)),
                 0,
                 PROPOSAL_PERIOD_MS,
@@ -279,14 +282,14 @@ class ReportSuppressionIT {
     members.forEach(member -> sendMessage(member, message));
   }
 
-  private static Header createInvalidHeader(Header parent, int index) {
+  private static Header createInvalidHeader(Header parent, UpdateBody body, int index) {
     return new Header(
         0,
         1,
         parent.height() + 1,
         parent.computeId().hash(),
         parent.chainHeight(),
-        Hashing.hashRecord(new UpdateBody(List.of(), List.of())),
+        body.computeHash(),
         Hash.ZERO,
         Hash.ZERO,
         Hash.ZERO,

@@ -186,7 +186,7 @@ class CheckerScenariosTest {
                     .getInvariants()
                     .getNoSilentLoss()
                     .checkExpired(request.getRequest()))
-        .hasMessageContaining("was proven expired, but has entry");
+        .hasMessageContaining("was proven expired, but has result");
   }
 
   private static Topology createTopology(int operatorCount) {
