@@ -9,6 +9,7 @@ import com.google.zxing.common.HybridBinarizer;
 import com.google.zxing.qrcode.QRCodeReader;
 import java.awt.image.BufferedImage;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -24,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.imageio.ImageIO;
 import org.apache.commons.csv.CSVRecord;
@@ -137,6 +139,50 @@ class BusinessIT {
     assertThat(cluster.getBalance(payee)).isEqualTo(Long.toString(2L * (rowCount + 1)));
     assertThat(cluster.getBalance(payer))
         .isEqualTo(Long.toString(OPENING_BALANCE - 3L * (rowCount + 1)));
+  }
+
+  /** The rows fit in this heap, and their proofs do not. */
+  @Test
+  void batchAndItsRepeatKeepNoProofs() throws Exception {
+    Path file = writePayroll(12_000);
+    for (int earlierCount : List.of(0, 12_000)) {
+      assertThat(payBatchInHeap(file, "56m").requireSuccess().getValue("paid_earlier"))
+          .isEqualTo(earlierCount);
+    }
+    assertThat(cluster.getBalance(payee)).isEqualTo("12000");
+  }
+
+  @Test
+  void lackOfMemoryIsAnErrorAndNoOutcome() throws Exception {
+    CommandRun run = payBatchInHeap(writePayroll(400_000), "24m");
+    assertThat(run.exitCode()).isEqualTo(1);
+    assertThat(run.errors()).contains("OutOfMemoryError");
+    assertThat(run.output()).isEmpty();
+  }
+
+  private Path writePayroll(int rowCount) throws IOException {
+    return Files.write(
+        directory.resolve("payroll.csv"),
+        Stream.concat(
+                Stream.of("address,amount,memo"),
+                IntStream.range(0, rowCount).mapToObj(index -> payeeAddress + ",1,row " + index))
+            .toList());
+  }
+
+  private CommandRun payBatchInHeap(Path file, String heapSize) throws Exception {
+    return CommandRun.runProcess(
+        CommandRun.createBuilder(
+            Map.of("TARNWELL_JAVA_OPTS", "-Xmn8m -Xmx" + heapSize),
+            "wallet",
+            "pay-batch",
+            "--json",
+            "--network",
+            cluster.processes.getNetworkFile(),
+            "--key",
+            payer,
+            "--id",
+            "January",
+            file));
   }
 
   @Test

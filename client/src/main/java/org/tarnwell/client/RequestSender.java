@@ -372,7 +372,7 @@ final class RequestSender {
 
   private CompletableFuture<RequestResult> sendSigned(SignedRequest signed, long deadlineNs) {
     return tracker
-        .sendRequest(wallet, signed, false, deadlineNs)
+        .sendOrFind(wallet, signed, deadlineNs)
         .thenCompose(result -> cancelIfExpired(signed.request(), result, deadlineNs));
   }
 
@@ -386,7 +386,7 @@ final class RequestSender {
             request.id(),
             new Action.Cancel(),
             deadlineNs,
-            cancel -> tracker.sendRequest(wallet, cancel, false, deadlineNs))
+            cancel -> tracker.sendOrFind(wallet, cancel, deadlineNs))
         .thenCompose(
             cancelled -> {
               ResultProof outcome = cancelled.outcome();
@@ -398,7 +398,7 @@ final class RequestSender {
         .exceptionally(failure -> RequestTracker.createUnknown(request.id(), null, failure));
   }
 
-  /** Signs action under an id that was never signed before, perhaps with a shared signature. */
+  /** Signs action without a lookup of id, perhaps with a shared signature. */
   CompletableFuture<SignedRequest> signNewId(UUID id, Action action, long deadlineNs) {
     int ledger = wallet.address().ledger();
     return client
@@ -415,28 +415,39 @@ final class RequestSender {
 
   /**
    * Follows the outcome of id, or signs action and passes it to send if id has none. The check
-   * precedes the signature, because requests that share a signature disclose each other.
+   * precedes the signature, because requests that share a signature disclose each other. An id of
+   * version 7 is signed unchecked, unless the ledger may be stalled: the members refuse its repeat,
+   * and its submission returns the first outcome.
    */
   private CompletableFuture<RequestResult> signIfAbsent(
       UUID id,
       Action action,
       long deadlineNs,
       Function<SignedRequest, CompletableFuture<RequestResult>> send) {
+    int ledger = wallet.address().ledger();
     return client
-        .proposeExpiry(wallet.address().ledger(), deadlineNs)
+        .proposeExpiry(ledger, deadlineNs)
         .thenCompose(
-            proposedExpiry ->
-                confirmExpiry(id, proposedExpiry, deadlineNs)
-                    .thenCompose(
-                        expiry -> {
-                          Request request = createRequest(id, expiry, action);
-                          return tracker.runIfAbsent(
-                              wallet,
-                              request,
-                              deadlineNs,
-                              () -> signer.signRequest(request).thenCompose(send));
-                        })
+            expiry ->
+                (id.version() == 7 && client.getLagDetector().isExpiryAdmitted(ledger, expiry)
+                        ? signNewId(id, action, deadlineNs).thenCompose(send)
+                        : signAfterLookup(id, action, expiry, deadlineNs, send))
                     .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure)));
+  }
+
+  private CompletableFuture<RequestResult> signAfterLookup(
+      UUID id,
+      Action action,
+      long proposedExpiry,
+      long deadlineNs,
+      Function<SignedRequest, CompletableFuture<RequestResult>> send) {
+    return confirmExpiry(id, proposedExpiry, deadlineNs)
+        .thenCompose(
+            expiry -> {
+              Request request = createRequest(id, expiry, action);
+              return tracker.runIfAbsent(
+                  wallet, request, deadlineNs, () -> signer.signRequest(request).thenCompose(send));
+            });
   }
 
   /**

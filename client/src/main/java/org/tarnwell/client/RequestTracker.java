@@ -31,6 +31,8 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 /** Drives signed requests to a final, verified status. A timeout gives the status UNKNOWN. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class RequestTracker {
+  private static final long LOOKUP_DELAY_NS = 500_000_000;
+
   private final LedgerCaller caller;
   private final HistoryReader history;
   private final PayoutCollector payouts;
@@ -52,9 +54,41 @@ final class RequestTracker {
    */
   CompletableFuture<RequestResult> sendRequest(
       WalletReader wallet, SignedRequest signed, boolean failsIfRationed, long deadlineNs) {
-    Request request = signed.request();
     Set<ProblemCode> finalCodes = failsIfRationed ? Set.of(ProblemCode.RATIONED) : Set.of();
-    return submitRequest(wallet, signed, finalCodes, deadlineNs)
+    return finishSubmission(
+        wallet,
+        signed.request(),
+        submitRequest(wallet, signed, finalCodes, deadlineNs),
+        deadlineNs);
+  }
+
+  /**
+   * Sends signed, whose id may have an outcome. A frozen ledger answers no submission, but its
+   * members still serve that outcome, so a lookup starts if the answer is late.
+   */
+  CompletableFuture<RequestResult> sendOrFind(
+      WalletReader wallet, SignedRequest signed, long deadlineNs) {
+    CompletableFuture<Optional<Answer.Outcome>> outcome =
+        submitRequest(wallet, signed, Set.of(), deadlineNs);
+    Runnable startLookup =
+        () -> {
+          CompletableFuture<Optional<Answer.Outcome>> lookup =
+              wallet.outcomes().findOutcome(signed.request().id(), 0, deadlineNs);
+          lookup.thenAccept(found -> found.ifPresent(_ -> outcome.complete(found)));
+          outcome.whenComplete((_, _) -> Scheduler.abandonFuture(lookup));
+        };
+    CoarseTimers.Timer timer =
+        scheduler.getCoarseTimers().scheduleAt(System.nanoTime() + LOOKUP_DELAY_NS, startLookup);
+    outcome.whenComplete((_, _) -> timer.cancelTimer());
+    return finishSubmission(wallet, signed.request(), outcome, deadlineNs);
+  }
+
+  private CompletableFuture<RequestResult> finishSubmission(
+      WalletReader wallet,
+      Request request,
+      CompletableFuture<Optional<Answer.Outcome>> submission,
+      long deadlineNs) {
+    return submission
         .thenCompose(
             outcome ->
                 outcome.isPresent()

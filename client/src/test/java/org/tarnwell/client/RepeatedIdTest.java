@@ -28,6 +28,27 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** An id applies once, and its final status never changes. */
 class RepeatedIdTest extends NetworkFixture {
+  @Test
+  void version7IdIsSignedWithoutALookupAndAppliesOnce() {
+    UUID id = RequestIds.createId();
+    overrideAnswers(call -> call.call() instanceof Call.GetAbsence, null);
+    RequestResult first = wallet.sendPayment(id, RECIPIENT, 5, "").join();
+    assertThat(first.status()).isEqualTo(Status.COMPLETED);
+    assertThat(wallet.sendPayment(id, RECIPIENT, 5, "").join()).isEqualTo(first);
+    assertFailsWith(wallet.sendPayment(id, RECIPIENT, 6, ""), ProblemCode.CONFLICT);
+    assertThat(listPayments()).hasSize(1);
+  }
+
+  @Test
+  void repeatOfAVersion7IdGetsItsOutcomeFromALedgerThatAnswersNoSubmission() {
+    UUID id = RequestIds.createId();
+    openClient(LONG_BLOCK_MS, ClientOptions.DEFAULTS);
+    RequestResult first = wallet.sendPayment(id, RECIPIENT, 5, "").join();
+    overrideAnswers(call -> call.call() instanceof Call.Submit, null);
+    assertThat(wallet.sendPayment(id, RECIPIENT, 5, "").join()).isEqualTo(first);
+    assertFailsWith(wallet.sendPayment(id, RECIPIENT, 6, ""), ProblemCode.CONFLICT);
+  }
+
   private static final ClientOptions SHORT_TIMEOUT =
       ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(2));
 
