@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
-# Times `wallet pay` and `wallet pay-batch` (3 of 20,000 rows, their repeats, then 3 of 10 rows) on a new local cluster of 8 operators.
+# Times `wallet pay` and `wallet pay-batch` (3 of 20,000 rows, their repeats, then 3 of 10 rows) on a new local cluster of 8 operators,
+# and then the Java SDK with chosen ids.
 # Usage: benchmarks/commands.sh [TARNWELL]. With an older build's launcher it skips the batch.
 set -euo pipefail
-tarnwell=$(readlink -f "${1:-$(dirname "$0")/../bin/tarnwell}")
+root=$(dirname "$(dirname "$(readlink -f "$0")")")
+tarnwell=$(readlink -f "${1:-$root/bin/tarnwell}")
 readonly PAYMENT_COUNT=21 BATCH_COUNT=3 ROW_COUNT=20000
 directory=$(mktemp -d)
 trap '"$tarnwell" cluster down --dir "$directory/net" >/dev/null; rm -rf "$directory"' EXIT
@@ -51,4 +53,8 @@ if "$tarnwell" wallet pay-batch --help 2>&1 | grep -e --allow-similar >/dev/null
   time_batches repeat 1 "$ROW_COUNT"
   time_batches small_batch $((BATCH_COUNT + 1)) 10
 fi
+source "$root/bin/lib/jdk.sh"
+find_jdk java
+"$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED -cp "${tarnwell%/bin/*}/build/lib/*" \
+  "$root/benchmarks/ChosenIds.java" net/network.json payer.key "$(sed -n 2p addresses)"
 echo "median_pay_ms=$(sed -n "$((PAYMENT_COUNT / 2 + 1))p" pay_ms)"
