@@ -12,6 +12,9 @@ the shared timeout of their lookups. [client.md](../docs/client.md#batches) has 
 | A lookup leaves the window one second after its debit is known. | A shorter timeout for a silent ledger | A stalled destination then delays no other row, and its own rows keep their whole timeout. |
 | The window refills when it is half empty. | Refilling after each answer | Absence queries that start together share one signed statement per member. |
 
+The window first awaited a promise before every lookup. That ended the microtask, so each id had its own absence query: 20,293 calls and 7.7 s for
+3,000 rows, against 105 calls and 2.9 s now.
+
 **Status 413.** A node's sender halves its request size and queues the calls again. A single call that is still too large is halved by its owner: the ids
 of an absence query, down to 16, and the rows of a part. A dishonest node can force those sizes, which only costs round trips.
 

@@ -25,11 +25,12 @@ function isNumber(cell = ""): boolean {
 export class RowAlignment {
   /** An address has a checksum, so a valid row is aligned up to it; -1 if a row has two. */
   #anchorIndex: number;
-  /** The columns in which a row with the header's cell count has a number. */
+  /** The columns in which a row that is not short has a number. */
   readonly #numberColumns = new Set<number>();
   /** Each distance at which some row has a number before its amount, and none after it. */
   readonly #precedingNumberDistances = new Set<number>();
   #minCellCount = Number.POSITIVE_INFINITY;
+  #maxCellCount = 0;
   #hasNumberAfterAmount = false;
 
   /** `rows` has the cells, without padding, of each row that is not empty. */
@@ -37,13 +38,14 @@ export class RowAlignment {
     private readonly header: HeaderLayout,
     rows: string[][],
   ) {
-    const { addressIndex, amountIndex, columnCount } = header;
+    const { addressIndex, amountIndex, cellCount } = header;
     this.#anchorIndex = addressIndex;
     for (const cells of rows) {
       this.#minCellCount = Math.min(this.#minCellCount, cells.length);
+      this.#maxCellCount = Math.max(this.#maxCellCount, cells.length);
       for (const index of listNumberIndexes(cells)) {
         this.#hasNumberAfterAmount ||= index > amountIndex;
-        if (cells.length >= columnCount) this.#numberColumns.add(index);
+        if (!this.#isShort(cells, cellCount)) this.#numberColumns.add(index);
         if (index < amountIndex && !isNumber(cells[2 * amountIndex - index]))
           this.#precedingNumberDistances.add(amountIndex - index);
       }
@@ -68,12 +70,14 @@ export class RowAlignment {
       return `It has ${cells.length} columns, and the header ${cellCount}. ${quotingAdvice}, and remove additional separators.`;
     const isUnexpected = (index: number) =>
       index > anchorIndex && index < amountIndex && !this.#numberColumns.has(index);
+    // Without fixed columns, the longer rows are the ones that are refused.
+    const expectedCount = Math.max(cellCount, this.#hasFixedColumns() ? this.#maxCellCount : 0);
     if (
-      cells.length < columnCount &&
+      this.#isShort(cells, expectedCount) &&
       amountIndex > anchorIndex &&
       (this.#hasNumberAfterAmount || numberIndexes.some(isUnexpected))
     )
-      return `It has ${cells.length} columns, and the header ${columnCount}. Add a separator for each empty cell.`;
+      return `It has ${cells.length} columns instead of ${expectedCount}. Add a separator for each empty cell.`;
     const splitText = this.#findSplitText(cells, text, mayHaveShiftedAmount);
     if (splitText)
       return `"${splitText}" may be one cell or two. Put it in quotation marks, or remove the space.`;
@@ -90,6 +94,11 @@ export class RowAlignment {
     if (mayHaveShiftedAmount && (this.#minCellCount < columnCount || laterIndexes.some(isShifted)))
       return `${cells[amountIndex]} or ${cells[laterIndexes[0] as number]} may be the amount, because the rows' columns differ. ${quotingAdvice}, or move the amount's column directly after the address.`;
     return undefined;
+  }
+
+  /** A row that fills the last named column lacks at most trailing separators. */
+  #isShort(cells: string[], expectedCount: number): boolean {
+    return cells.length < expectedCount && !cells[this.header.columnCount - 1];
   }
 
   /** Whether no unquoted delimiter can change the amount or the memo without adding a column. */

@@ -30,13 +30,14 @@ final class RowAlignment {
   /** The index up to which every valid row is aligned; -1 if a row has two destinations. */
   private final int anchorIndex;
 
-  /** The columns in which a row with the header's cell count has a number. */
+  /** The columns in which a row that is not short has a number. */
   private final BitSet numberColumns = new BitSet();
 
   /** Each distance at which some row has a number before its amount, and none after it. */
   private final BitSet precedingNumberDistances = new BitSet();
 
   private int minCellCount = Integer.MAX_VALUE;
+  private int maxCellCount;
   private boolean hasNumberAfterAmount;
 
   /** rows has the cells, without padding, of each row that is not empty. */
@@ -46,9 +47,10 @@ final class RowAlignment {
     int amountIndex = header.amountIndex();
     for (List<String> cells : rows) {
       minCellCount = Math.min(minCellCount, cells.size());
+      maxCellCount = Math.max(maxCellCount, cells.size());
       BitSet numbers = findNumbers(cells);
       hasNumberAfterAmount |= numbers.length() > amountIndex + 1;
-      if (cells.size() >= header.columnCount()) {
+      if (!isShort(cells, header.cellCount())) {
         numberColumns.or(numbers);
       }
       numbers.stream()
@@ -73,16 +75,18 @@ final class RowAlignment {
         amountIndex > anchorIndex + 1 && numbers.length() > amountIndex + 1;
     if (cells.size() > header.cellCount()
         && (mayHaveShiftedAmount || (cells.size() > minCellCount && !hasFixedColumns()))) {
-      return describeCellCount(cells)
-          + "Put each cell that contains '%s' in quotes, and remove additional separators."
-              .formatted(header.delimiter());
+      return "the row has %d columns and the header %d. Put each cell that contains '%s' in quotes, and remove additional separators."
+          .formatted(cells.size(), header.cellCount(), header.delimiter());
     }
-    if (cells.size() < header.columnCount() && amountIndex > anchorIndex) {
+    // Without fixed columns, the longer rows are the ones that are refused.
+    int expectedCount = Math.max(header.cellCount(), hasFixedColumns() ? maxCellCount : 0);
+    if (isShort(cells, expectedCount) && amountIndex > anchorIndex) {
       BitSet unexpectedNumbers = numbers.get(0, amountIndex);
       unexpectedNumbers.clear(0, anchorIndex + 1);
       unexpectedNumbers.andNot(numberColumns);
       if (hasNumberAfterAmount || !unexpectedNumbers.isEmpty()) {
-        return describeCellCount(cells) + "Add a separator for each empty cell.";
+        return "the row has %d columns instead of %d. Add a separator for each empty cell."
+            .formatted(cells.size(), expectedCount);
       }
     }
     String splitText = findSplitText(cells, text, mayHaveShiftedAmount);
@@ -151,11 +155,9 @@ final class RowAlignment {
     return null;
   }
 
-  private String describeCellCount(List<String> cells) {
-    return "the row has %d columns and the header %d. "
-        .formatted(
-            cells.size(),
-            cells.size() > header.cellCount() ? header.cellCount() : header.columnCount());
+  /** A row that fills the last named column lacks at most trailing separators. */
+  private boolean isShort(List<String> cells, int expectedCount) {
+    return cells.size() < expectedCount && getCell(cells, header.columnCount() - 1).isEmpty();
   }
 
   private static BitSet findNumbers(List<String> cells) {
