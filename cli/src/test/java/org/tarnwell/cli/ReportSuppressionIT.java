@@ -79,13 +79,18 @@ import org.tarnwell.settlement.Lottery;
 class ReportSuppressionIT {
   private static final int REQUEST_COUNT = 4000;
   private static final int PROPOSAL_PERIOD_MS = 50;
+  private static final List<Integer> MEMBERS = List.of(1, 2, 3, 4, 5);
   private static final List<Integer> HONEST_MEMBERS = List.of(3, 4, 5);
+
+  /** A restarted member echoes, and so prevotes, only after this many updates. */
+  private static final int UNECHOED_UPDATE_COUNT = 12;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
   private final BlockingQueue<PeerMessage.Updates> responses = new LinkedBlockingQueue<>();
   private final Map<Integer, SignedAttestation> prevotes = new ConcurrentHashMap<>();
+  private final Map<Integer, SignedAttestation> cosignatures = new ConcurrentHashMap<>();
   private final Map<Integer, SignedReport> reports = new ConcurrentHashMap<>();
   private final Set<Integer> readyMembers = ConcurrentHashMap.newKeySet();
   private volatile CoreLoop loop;
@@ -118,13 +123,12 @@ class ReportSuppressionIT {
         waitUntil(
             "ready members",
             () -> {
-              HONEST_MEMBERS.forEach(
-                  member -> sendMessage(member, new PeerMessage.Beacon(0, 1, 0)));
-              return readyMembers.containsAll(HONEST_MEMBERS);
+              MEMBERS.forEach(member -> sendMessage(member, new PeerMessage.Beacon(0, 1, 0)));
+              return readyMembers.containsAll(MEMBERS);
             });
+        Execution payment = proposePayments(operator, entries, createChainReader(client, route));
         cluster.processes.getNode(1).killProcess();
         cluster.processes.getNode(2).killProcess();
-        Execution payment = proposePayments(operator, entries, createChainReader(client, route));
         Receipt receipt = createReceipt(payment, signers);
         UpdateBody emptyBody =
             new UpdateBody(List.of(), List.of(), Hash.ZERO, 0, payment.body().blockHash(), null);
@@ -199,20 +203,46 @@ class ReportSuppressionIT {
   private Execution proposePayments(Signer operator, List<Entry> entries, ChainReader chain)
       throws InterruptedException {
     Ledger ledger = fetchLedger(chain);
+    for (int count = 0; count < UNECHOED_UPDATE_COUNT; count++) {
+      commitEmptyUpdate(operator, ledger, chain);
+    }
+    Execution payment = proposeUpdate(operator, ledger, entries, chain);
+    waitUntil("prevotes", () -> haveHonestMembersSigned(prevotes, payment));
+    return payment;
+  }
+
+  private void commitEmptyUpdate(Signer operator, Ledger ledger, ChainReader chain)
+      throws InterruptedException {
+    MEMBERS.forEach(
+        member ->
+            sendMessage(
+                member, new PeerMessage.RequestLock(0, 1, ledger.getHeadId().height() + 1)));
+    Execution empty = proposeUpdate(operator, ledger, List.of(), chain);
+    waitUntil("co-signatures", () -> haveHonestMembersSigned(cosignatures, empty));
+    List<NodeSignature> signatures =
+        HONEST_MEMBERS.stream()
+            .map(member -> new NodeSignature(member, cosignatures.get(member).signature()))
+            .toList();
+    PeerMessage certified =
+        new PeerMessage.Certified(0, new QuorumProof.Certificate(empty.header(), signatures));
+    MEMBERS.forEach(member -> sendMessage(member, certified));
+  }
+
+  private Execution proposeUpdate(
+      Signer operator, Ledger ledger, List<Entry> entries, ChainReader chain) {
     UpdateBuilder builder =
         ledger.beginUpdate(1, chain.getHeight(), System.currentTimeMillis(), Hash.ZERO, chain);
     entries.forEach(builder::addEntry);
-    Execution payment = builder.finishUpdate(List.of(), 0);
-    sendProposal(operator, payment.header(), payment.body(), HONEST_MEMBERS);
-    waitUntil(
-        "prevotes",
-        () ->
-            HONEST_MEMBERS.stream()
-                .map(prevotes::get)
-                .allMatch(
-                    signed ->
-                        signed != null && signed.attestation().update().equals(payment.id())));
-    return payment;
+    Execution execution = builder.finishUpdate(List.of(), 0);
+    sendProposal(operator, execution.header(), execution.body(), MEMBERS);
+    return execution;
+  }
+
+  private static boolean haveHonestMembersSigned(
+      Map<Integer, SignedAttestation> attestations, Execution execution) {
+    return HONEST_MEMBERS.stream()
+        .map(attestations::get)
+        .allMatch(signed -> signed != null && signed.attestation().update().equals(execution.id()));
   }
 
   private Void runTransport(Signer signer, Verifier verifier, ChainFact.Route route)
@@ -251,6 +281,9 @@ class ReportSuppressionIT {
           when attest.attestation().attestation().kind() == Attestation.Kind.PREVOTE
               && attest.attestation().signer() == peer ->
           prevotes.put(peer, attest.attestation());
+      case PeerMessage.Attest attest
+          when attest.attestation().attestation().kind() == Attestation.Kind.COSIGN ->
+          cosignatures.put(peer, attest.attestation());
       case PeerMessage.Reports received ->
           received.reports().forEach(signed -> reports.put(signed.report().member(), signed));
       default -> {}
