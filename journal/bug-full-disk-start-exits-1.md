@@ -13,3 +13,5 @@
 **Test.** `ServerProcessTest.failedWriteAtStartHaltsAndALaterStartIsNormal` and `NodeDataDirectoryTest.startsEmptyAndKeepsADamagedGenesisFile` failed before the fix. On the tmpfs the node now exits with 70, and starts once there is space.
 
 **Cost.** None.
+
+A node now [waits for space](disk-space.md) instead. The chain still halts.

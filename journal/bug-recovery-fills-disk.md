@@ -23,8 +23,7 @@ on which all 13 payments completed. Once the file system was grown, the backfill
 
 ## Why the rest is open
 
-The history stays incomplete until the administrator grows the disk, or moves `store-corrupt-*` to another one. The chain's records, the snapshots, up to 4,096 updates per ledger and all new updates are still written,
-so they can fill a disk with little room.
+The history stays incomplete until the administrator grows the disk, or moves `store-corrupt-*` to another one. The pause is now the first of [several levels](disk-space.md), so new updates no longer halt the node either.
 
 | Option | Why it was not built |
 | --- | --- |

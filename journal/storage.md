@@ -1,7 +1,7 @@
 # Storage
 
 The sections from "A log of our own" on describe format 3. The earlier ones explain the group commit and the loss detection that it
-kept, and the design around RocksDB's log that it replaced.
+kept, and the design around RocksDB's log that it replaced. Format 4 changed [the records](stored-records.md) and [the compactions](compaction.md).
 
 ## Problem
 

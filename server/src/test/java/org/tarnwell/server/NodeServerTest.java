@@ -20,6 +20,7 @@ import java.util.Base64;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -135,11 +136,13 @@ class NodeServerTest {
   @Test
   void restartsEmptyWhenReadFindsCorruption() throws Exception {
     byte[] key = {3};
+    byte[] incompressible = new byte[20_000];
+    new SplittableRandom(1).nextBytes(incompressible);
     try (LoopThread thread = fixture.startNode()) {
       thread.runOnLoop(
           () -> {
-            fixture.node.store.putValue(new byte[] {2}, new byte[20_000]);
-            fixture.node.store.putValue(key, new byte[20_000]);
+            fixture.node.store.putValue(new byte[] {2}, incompressible);
+            fixture.node.store.putValue(key, incompressible);
           });
       // A checkpoint moves the log into a table file.
       CompletableFuture<IOException> failure = new CompletableFuture<>();
