@@ -31,7 +31,7 @@ Format 3 left the upgrade to the leader. A dishonest operator could then keep a 
 | What proves a part? | One `RowOutcomes` with the whole request | A list of row ids is 16 bytes a row in place of about 75, but a client then needs 256 more proofs to learn what was paid. |
 | How do rejected rows count? | Each is an unpaid result, and each debited row offsets one | Counting the request once lets a wallet store 256 times its quota. Without the offset, a flood of rejections would stop any payroll with 17 unopened recipients. |
 
-**Escalation.** A member watches 64 escalations, and an honest leader must fit those of all members into its next update. Seven members with 64 full parts each would need 28 updates, and would accuse it.
+**Escalation.** A member watches 64 escalations, and an honest leader must fit those of all members into its next update. Seven members with 64 full parts each would need 28 updates, so they could accuse it of an omission.
 So a member forwards and times one part at a time, and the leader keeps one per member. Rows have their own limit of 4,096 per update, so that they displace no escalated request.
 Two costs follow: the largest delivery shrinks from 8.6 to 7.8 MiB, and members stop timing a debit once its channel holds 8,192 unacknowledged credits, in place of 12,288.
 A wallet that is served only by escalation gets one part per member and tick.

@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -137,6 +139,24 @@ final class AuditorTest {
     assertThat(report.ledgers()).hasSize(4).allMatch(ledger -> ledger.signatureCount() > 10);
     assertThat(Json.writeString(report)).contains("\"passed\":true");
     assertThat(AuditCommand.formatReport(report)).contains("Audit passed");
+  }
+
+  @Test
+  void replaysTheRowsOfAMultiTransfer() throws IOException {
+    List<Action.Row> rows =
+        IntStream.range(0, MemoryNetwork.LEDGER_COUNT)
+            .mapToObj(
+                ledger -> new Action.Row(new UUID(1, ledger), network.getAddress(ledger), 10, ""))
+            .toList();
+    network.saveUpdate(
+        0, network.createRequest(0, new Action.MultiTransfer(rows, 1, new UUID(0, 0), true)));
+    network.transferAmount(0, 1, 5);
+
+    AuditReport report = runAudit();
+
+    assertThat(report.findings()).isEmpty();
+    assertThat(report.ledgers().getFirst().totals().pendingOutbound()).isEqualTo(3 * 11 + 6);
+    assertThat(report.ledgers().get(1).totals().netPosition()).isEqualTo(15);
   }
 
   @Test

@@ -67,19 +67,20 @@ class MultiTransferScenariosTest {
     List<String> events = scenario.recordEvents(ledger -> ledger == 0);
     List<PeerMessage.Accuse> accusations = scenario.recordMessages(PeerMessage.Accuse.class);
     List<PeerMessage.Propose> proposals = scenario.recordMessages(PeerMessage.Propose.class);
-    for (int member : scenario.listMembers()) {
-      for (int count = 0; count < Escalations.MAX_OPEN; count++) {
+    List<PeerMessage.Forward> forwards = scenario.recordMessages(PeerMessage.Forward.class);
+    // The parts accumulate at the members, and then all reach the leader with one tick.
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Forward);
+    List<Address> recipients = Collections.nCopies(Limits.MAX_TRANSFER_ROWS, scenario.getWallet(0));
+    for (int count = 0; count < Escalations.MAX_OPEN; count++) {
+      for (int member : scenario.listMembers()) {
         sendCall(
             scenario,
             member,
-            scenario.wallets.signMultiTransfer(
-                scenario.getWallet(0),
-                Collections.nCopies(Limits.MAX_TRANSFER_ROWS, scenario.getWallet(0)),
-                1,
-                false));
-        scenario.simulation.runBlocks(0.001);
+            scenario.wallets.signMultiTransfer(scenario.getWallet(0), recipients, 1, false));
       }
+      scenario.simulation.runBlocks(0.001);
     }
+    scenario.world.getNetwork().getDropFilters().clear();
     scenario.simulation.runBlocks(2);
 
     assertThat(
@@ -88,6 +89,7 @@ class MultiTransferScenariosTest {
                 .distinct()
                 .flatMap(update -> update.body().entries().stream()))
         .hasSizeGreaterThan(7 * 10);
+    assertThat(forwards.stream().map(forward -> forward.requests().size())).containsOnly(1);
     assertThat(events).doesNotContain("escalation_overdue");
     assertThat(accusations).isEmpty();
     assertThat(scenario.simulation.findLeader(0)).isZero();
