@@ -1,6 +1,6 @@
 # A debit on a diverged channel was lost if the source had no notice yet
 
-**Status:** open for the cases under "Not covered". The first case found is fixed.
+**Status:** fixed, except for the debits in flight that belong to [the loss itself](bug-lost-debit-stalls-ledger.md).
 
 **Found by** the developer of [the first fix](bug-voided-message-swallows-payments.md) that closed such a channel, in the simulator. An independent tester showed it with a restarted node.
 
@@ -26,5 +26,7 @@
 **Test.** `DivergedChannelTest`: `debitBeforeTheFirstNoticeIsCreditedOrRefunded`, `restartedNodesDebitNothingWithoutAnswers` and `escalationFromBeforeTheFreezeIsNotDebited`.
 On real processes, with the source's members restarted and the destination paused, a payment of 100 took the payer from 10,000 to 9,899 and credited nothing. With the fix no balance changes.
 
-**Expected failures.** `debitToAMajorityOfLegacyMembersIsCreditedOrRefunded` and `forwardedDebitIsCreditedOrRefunded`, in the same class, lose a payment of 100 in the simulator.
-In the second, a member forwards the debit as an escalation. A leader that is dishonest or runs 0.3.0 has no test. No fix of these cases was built.
+**Second fix.** Only a declared base can void a message now. That alone left the case open after a declaration. So the leader also refuses a forwarded debit on an unconfirmed channel, and members
+sign no update that holds one. This is no validity rule: it convicts nobody, and a certified update is executed. A member that cannot reach the other ledger's majority after a restart holds
+such updates until it can, which is why the rule covers the timeouts of earlier formats only once the channel has diverged.
+`forwardedDebitIsCreditedOrRefunded` and `membersSignNoDebitThatADishonestLeaderProposes` test it.

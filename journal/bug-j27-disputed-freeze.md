@@ -1,6 +1,6 @@
 # One dead and one diverged member freeze a ledger for over 30 blocks
 
-**Status:** open. One of its causes is fixed.
+**Status:** fixed by echoes and [endorsed bases](member-selected-bases.md). The sections below describe the earlier protocol.
 
 ## How it shows
 
@@ -38,6 +38,10 @@ uncommitted for 3 ticks. It changes what a member signs, and the store does not 
 
 The [fix of J26](bug-j26-view-without-slow-member.md) makes one way to diverge rarer. A network that prefers availability can lower `dispute_blocks`.
 
+## Fix
+
+Member 3 has no echoes for X, so it never prevotes or reports it. A commit of X on the locked path would have reached a reporter or the witnesses. The postponement of reports is deleted.
+
 ## Test
 
-For the rest, `DisputedFreezeTest.freezeEndsInSevenBlocksDespiteADivergedMember` is marked as expected to fail. It also checks that the ledger resumes after the window.
+`DisputedFreezeTest.freezeEndsInSevenBlocksDespiteADivergedMember`.

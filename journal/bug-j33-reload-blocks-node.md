@@ -19,4 +19,5 @@ after a fraud, which costs the cheater its stake. Neither was attempted.
 
 ## Test
 
-`SlowMachineScenariosTest.fraudCostsTwoBlocksAndDelaysNoOtherLedgerDespiteASlowReload` is marked as expected to fail, once for each ledger.
+`SlowMachineScenariosTest.fraudCostsTwoBlocksAndDelaysNoOtherLedgerDespiteASlowReload` is marked as expected to fail for the other ledger. The cheater's ledger now resumes in time in that script, because three
+members have a recent snapshot and the two that reload for over a block lose their seats. It still waits if a majority reloads that long.

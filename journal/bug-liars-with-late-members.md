@@ -1,6 +1,6 @@
 # Lying members and late or diskless ones can together lose a completed payment
 
-**Status:** open. It is what remains of [J7](bug-j7-restored-members-late-operator.md).
+**Status:** fixed by echoes, acknowledged locks and [endorsed bases](member-selected-bases.md). The sections below describe the earlier protocol.
 
 ## How it shows
 
@@ -20,6 +20,11 @@ update, no report mentions it at all. The same holds with members that lost thei
 The chain no longer counts convicted members or recovered reports towards the majority that ends a window, which covers liars that leave evidence and
 honest nodes that lost their disks. Requiring every member's signature for a commit would close the rest, and let one dead member stop every payment.
 
+## Fix
+
+The two runs differ for a member, which can execute the update, and for witnesses outside the quorum. Member 3 endorses the payment if it is valid, and learns of a lock from the
+witnesses. No timeout ends the window.
+
 ## Test
 
-`ReportSuppressionTest.paymentSurvivesUnconvictedLiarsAndLateMembers` is marked as expected to fail.
+`ReportSuppressionTest.paymentSurvivesUnconvictedLiarsAndLateMembers` and `SilentMinorityTest.witnessesRevealALockThatEveryReportOmits`. Random seeds no longer heal their faults during a report window.

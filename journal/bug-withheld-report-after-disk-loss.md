@@ -5,7 +5,7 @@
 ## How it shows
 
 The simulator's seed 7402775 breaks `FreezesEnd`. Of 3 members, one loses its disk, and a dishonest one sends no report in the freeze that follows. Only one report is
-from an intact disk, so the chain waits for the third without a timeout. Nothing is lost. The wait ends once the chain's `lost_operators` lists the silent member.
+from an intact disk, so the chain waits for the third without a timeout. Nothing is lost. The wait ends with `tarnwell chain declare-lost`.
 
 ## Why no safe fix exists
 
@@ -17,7 +17,7 @@ with the same head, in this run too:
 3. Member 3 receives the update. It and member 2 prevote, and the payer gets the certificate.
 4. The operator and member 3 stay cut off from the others and the chain.
 
-Any rule that ends the first freeze ends this one, without the payment. The checker has no exemption for this case, so random seeds can still show it.
+Any rule that ends the first freeze ends this one, without the payment. In random seeds such a ledger keeps its safety checks and loses its deadlines.
 
 ## Failed attempt
 

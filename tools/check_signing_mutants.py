@@ -20,7 +20,7 @@ class Mutant:
     replacement: str
     source_file: str = "consensus/SigningRules.java"
     module: str = "replication"
-    test: str = "*RulesTest"
+    test: str = "SigningRulesTest,EchoRulesTest,LockRulesTest"
 
 
 MUTANTS = (
@@ -58,15 +58,16 @@ MUTANTS = (
     Mutant("explain a signature by a fetched update", "update.height() <= explainedHeight &&", ""),
     Mutant("explain a signature on another fork", "&& (own == null || own.equals(update))", ""),
     Mutant("report with signatures unchecked", "&& !needsChecks &&", "&&"),
-    Mutant("report before fetching longer heads", "if (frozen.isReportDue() &&", "if ("),
+    Mutant("report before evidence can raise the verdict", "if (frozen.isReportDue() &&", "if ("),
     Mutant("report without a seat", "return isMember && !isReportOnChain", "return !isReportOnChain"),
     Mutant("report again what the chain holds", "&& !isReportOnChain", ""),
     Mutant("report before a majority answered", "&& handshake.answerCount() >= thresholds.majority()", ""),
-    Mutant("report before recovering", "&& (!state.hasLostState() || handshake.hasRecovered())", ""),
+    Mutant("report the log of a lost disk", "boolean isEmpty = state.hasLostState();", "boolean isEmpty = false;"),
+    Mutant("report past the last prevote", "|| header.height() > getPrevotedHeight()", ""),
     Mutant("report a lost disk as intact", "state.hasLostState(), Lottery", "false, Lottery"),
     Mutant("report twice", "restoreReport(signed); return signed;", "return signed;"),
     Mutant("report again after a restart", "if (stored.report() != null) {", "if (false) {"),
-    Mutant("report fewer updates than signed", "while (hashes.size() < Limits.MAX_UNCERTIFIED_UPDATES)", "while (hashes.size() < 31)"),
+    Mutant("report fewer updates than signed", "hashes.size() < Limits.MAX_UNCERTIFIED_UPDATES)", "hashes.size() < 31)"),
     Mutant("report a fork as the proof's extension", "|| (parent != null && !header.parent().equals(parent.hash()))", ""),
     Mutant("report the next epoch's updates", "|| header.epoch() != record.epoch()", ""),
     Mutant("lower a verdict", "compareTo(observed.verdict()) >= 0", "compareTo(observed.verdict()) == 0"),
@@ -104,6 +105,22 @@ MUTANTS = (
     Mutant("serve any peer as a witness", "|| !LedgerEpochs.isParticipant(epoch, peer)", "", "witness/Witness.java", "lab", "WitnessTest"),
     Mutant("serve any rate as a witness", "requestCount <= MAX_REQUESTS_PER_SECOND", "true", "witness/Witness.java", "lab", "WitnessTest"),
     Mutant("write no overdue lock", "hold.onTimeout();", "if (true) { return; }", "replica/WitnessPolicy.java", "lab", "WitnessScenariosTest"),
+    Mutant("select on a majority without the witnesses", "hasReadQuorum ?", "true ?", "takeover/BaseSelector.java", test="BaseSelectorTest"),
+    Mutant("exclude a candidate that a minority omits", "child).size() < thresholds.majority()", "child).size() < thresholds.majority() - 1", "takeover/BaseSelector.java", test="BaseSelectorTest"),
+    Mutant("follow one of two candidates", "candidates.size() != 1", "candidates.isEmpty()", "takeover/BaseSelector.java", test="BaseSelectorTest"),
+    Mutant("trust an update that a minority reports", "supporters.size() >= thresholds.majority()", "supporters.size() >= thresholds.majority() - 1", "takeover/BaseSelector.java", test="BaseSelectorTest"),
+    Mutant("trust the locks of an earlier format", "witnessesAssignedAt > Math.max(registeredAt, proofChainHeight)", "false", "takeover/BaseSelector.java", test="BaseSelectorTest"),
+    Mutant("count a recovered report as intact", "held != null && !held.report().recovered();", "held != null;", "takeover/ReportPool.java", test="ReportPoolTest"),
+    Mutant("relay no second report", "reports.listAllReports()", "reports.listReports()", "takeover/TakeoverCoordinator.java", "lab", "SelectionFetchTest"),
+    Mutant("ignore the witnesses' lock", "proof = witnessedLock.update();", "", "takeover/BaseEndorser.java", "lab", "SilentMinorityTest"),
+    Mutant("endorse an unchecked selection", "(!selected.hashes().isEmpty() && (!log.containsUpdate(base)", "(false && (!log.containsUpdate(base)", "takeover/BaseEndorser.java", "lab", "SelectionFetchTest"),
+    Mutant("endorse only once", "if (base.equals(ownBase) ||", "if (ownBase != null ||", "takeover/BaseEndorser.java", "lab", "SelectionFetchTest"),
+    Mutant("keep no dropped update", "droppedUpdates.addUpdate(getStoredUpdate(dropped));", "", "log/LedgerHead.java", "lab", "SelectionFetchTest"),
+    Mutant("ban a selected update's proposer", "validator.isSelected(candidate.getId()) ?", "false ?", "sync/UpdateIngest.java", "lab", "SelectionFetchTest"),
+    Mutant("execute an invalid selection again", "return rejection != null && !rejection.isProposerOnly();", "return false;", "sync/UpdateIngest.java", "lab", "SelectionFetchTest"),
+    Mutant("accept a delivery without its source's proof", "return unprovenHeaders.isEmpty();", "return true;", "sync/DeliveryProofs.java", "lab", "DeliveryTagScenariosTest"),
+    Mutant("await a majority after a declaration", "? record.members().size()", "? peers.countAnswers()", "replica/Heartbeats.java", "lab", "SilentMinorityTest"),
+    Mutant("sign a debit on a diverged channel", "&& !parts.divergedChannels.isRefused(update)", "", "replica/AppendPolicy.java", "lab", "DivergedChannelTest"),
     Mutant("send signatures before their sync", "member.sendEcho(ready.echo());", "member.sendEcho(ready.echo()); sendSignatures(ready);", "replica/EpochSession.java", "lab", "SyncBeforeSendTest"),
     Mutant("send a report before its sync", "if (ready.needsSync()) {", "if (ready.report() != null) { sendSignatures(ready); } else if (ready.needsSync()) {", "replica/EpochSession.java", "lab", "SyncBeforeSendTest"),
 )

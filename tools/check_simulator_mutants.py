@@ -44,11 +44,11 @@ MUTANTS = {
             }""",
         ),
     ],
-    "base ignores voted heads": [Edit("BaseSelection", "return path.getLast();", "return path.getFirst();")],
-    "close on any majority of reports": [
-        Edit("Freezes", "case CONSISTENT -> CONSISTENT_WINDOW_BLOCKS;", "case CONSISTENT -> 0;"),
-        Edit("Freezes", "case DISPUTED -> state.getNetworkParameters().disputeBlocks();", "case DISPUTED -> 0;"),
-        Edit("Freezes", "|| isAwaitingRemovals(ledger))", ")"),
+    "the selection omits prevoted updates": [
+        Edit("BaseSelector", "List<ReportedChain> supporters = listSupporters(reports, proof);", "List<ReportedChain> supporters = List.of();"),
+    ],
+    "select on a majority without the witnesses": [
+        Edit("BaseSelector", "hasReadQuorum ?", "true ?"),
     ],
     "sign again at a dropped height": [
         Edit("SigningRules", "Math.max(state.maxSignedHeight(), explainedHeight))", "0)"),

@@ -8,7 +8,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -190,8 +189,6 @@ public final class NodeServer {
                 new SecureRandom().nextLong(),
                 restored)
             .withUpdatePeriod(periodMs * 1000L)
-            .withLostOperators(
-                Set.copyOf(Objects.requireNonNullElse(config.lostOperators(), List.of())))
             .withFailoverTimeout(Objects.requireNonNullElse(config.failoverTimeoutMs(), 0) * 1000L);
     try (StartupRedeemer redeemer = new StartupRedeemer(network, signer);
         CoreLoop loop = new CoreLoop();

@@ -29,9 +29,15 @@ public enum Behavior {
   DOUBLE_VOTE,
   /** As member, accuses the operator without cause. */
   FALSE_ACCUSATION,
-  /** As member, reports a stale or conflicting head, with no verdict. */
+  /**
+   * As member, reports a stale or conflicting head with no verdict, and endorses a different base
+   * towards each member.
+   */
   FALSE_REPORT,
-  /** As member, never reveals its lottery secret, and sends no report unless FALSE_REPORT is on. */
+  /**
+   * As member, never reveals its lottery secret, and sends no report or endorsement unless
+   * FALSE_REPORT is on.
+   */
   WITHHOLD_REVEAL,
   /** As member, sends no vote or co-signature, but reports and reveals. */
   WITHHOLD_VOTES,

@@ -31,9 +31,11 @@ public interface Collusion {
 
   /** Accomplices make the same choice, because lies that agree close the window soonest. */
   default FalseHead chooseFalseHead(EpochRecord epoch) {
-    return switch (Math.floorMod(epoch.operatorKey().hashCode() + epoch.epoch(), 4)) {
+    return switch (Math.floorMod(epoch.operatorKey().hashCode() + epoch.epoch(), 6)) {
       case 0 -> FalseHead.START;
       case 1 -> FalseHead.INVENTED;
+      case 4 -> FalseHead.TRUNCATED;
+      case 5 -> FalseHead.SPLIT;
       default -> FalseHead.ECHOED;
     };
   }

@@ -3,8 +3,14 @@ package org.tarnwell.lab.simulator;
 /** A rare situation that random faults must reach often. */
 public enum CoveragePoint {
   WINDOW_CLOSED_AT_ONCE,
-  WINDOW_OF_3_BLOCKS,
-  DISPUTED_WINDOW,
+  /** A freeze waited for 12 blocks or more. */
+  LONG_WINDOW,
+  WITNESSES_READ,
+  /** An honest member relayed two different intact reports of one member. */
+  DOUBLE_REPORT,
+  /** An honest member received updates of a selection or base by their hashes. */
+  BRANCH_FETCHED,
+  BASE_DECLARED,
   VERDICT_BLAMELESS,
   VERDICT_FRAUD,
   VACANCY_FOR_RESIGNATION,

@@ -16,6 +16,7 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vacancy;
@@ -65,6 +66,18 @@ final class CoverageRecorder implements SimulationObserver {
           CoveragePoint.BYZANTINE_MEMBER_LED);
     } else if (message instanceof PeerMessage.LockWritten) {
       recordIf(!model.isByzantine(sender), CoveragePoint.LOCK_WRITTEN);
+    } else if (message instanceof PeerMessage.ReadLock) {
+      recordIf(!model.isByzantine(sender), CoveragePoint.WITNESSES_READ);
+    } else if (message instanceof PeerMessage.Reports(int _, List<SignedReport> reports)) {
+      recordIf(
+          !model.isByzantine(sender)
+              && reports.stream().map(signed -> signed.report().member()).distinct().count()
+                  < reports.size(),
+          CoveragePoint.DOUBLE_REPORT);
+    } else if (message instanceof PeerMessage.Branch branch) {
+      recordIf(
+          !model.isByzantine(recipient) && !branch.updates().isEmpty(),
+          CoveragePoint.BRANCH_FETCHED);
     } else if (message instanceof PeerMessage.FetchHistory fetch) {
       recordIf(fetch.throughHeight() > 1, CoveragePoint.SNAPSHOT_AND_BACKFILL);
     } else if (message instanceof PeerMessage.Deliver deliver) {
@@ -131,8 +144,10 @@ final class CoverageRecorder implements SimulationObserver {
     long windowBlocks =
         previous.takeover() == null ? 0 : outcome.closedAt() - previous.takeover().frozenAt();
     recordIf(windowBlocks == 0, CoveragePoint.WINDOW_CLOSED_AT_ONCE);
-    recordIf(windowBlocks == 3, CoveragePoint.WINDOW_OF_3_BLOCKS);
-    recordIf(windowBlocks >= 12, CoveragePoint.DISPUTED_WINDOW);
+    recordIf(windowBlocks >= 12, CoveragePoint.LONG_WINDOW);
+    recordIf(
+        outcome.baseSource() == TakeoverOutcome.BaseSource.DECLARATION,
+        CoveragePoint.BASE_DECLARED);
     reachedPoints.add(
         outcome.verdict() == Verdict.BLAMELESS
             ? CoveragePoint.VERDICT_BLAMELESS

@@ -160,6 +160,7 @@ final class RandomFaults {
                 PeerMessage.Certified.class,
                 PeerMessage.Deliver.class,
                 PeerMessage.Reports.class,
+                PeerMessage.Endorse.class,
                 PeerMessage.Suspect.class,
                 PeerMessage.ViewChange.class,
                 PeerMessage.NewView.class,

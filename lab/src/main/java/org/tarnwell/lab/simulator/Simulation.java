@@ -17,6 +17,7 @@ import org.tarnwell.lab.simulator.coalition.Coalition;
 import org.tarnwell.lab.simulator.coalition.Strategy;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.fault.FaultModel;
+import org.tarnwell.lab.simulator.fault.SimulatedAdministrator;
 import org.tarnwell.lab.simulator.fault.Triggers;
 import org.tarnwell.lab.simulator.invariant.Invariants;
 import org.tarnwell.lab.simulator.invariant.Progress;
@@ -75,7 +76,7 @@ public final class Simulation {
     accounts = new SimulatedAccounts(world);
     world.getObservers().add(model);
     invariants = new Invariants(world, model, faults);
-    world.getObservers().addAll(List.of(coverage, faults, triggers, accounts));
+    world.getObservers().addAll(List.of(coverage, triggers, accounts));
     wallets = new SimulatedWallets(world, model, invariants, accounts);
     traffic = new RandomTraffic(world, wallets, accounts);
   }
@@ -157,6 +158,7 @@ public final class Simulation {
       node.setCpuCosts(
           CpuCosts.TYPICAL.multiplyCosts(world.getRandom().nextDouble(1, MAX_SLOWDOWN)));
     }
+    world.getObservers().add(new SimulatedAdministrator(world, model, faults::isNetworkHealthy));
     startSimulation();
     RandomFaults randomFaults = new RandomFaults(this);
     boolean hasSpareNode = world.getNodes().size() > world.getLedgerCount();

@@ -140,8 +140,13 @@ class BackfillingMembersTest {
     scenario.faults.crashNode(1, Scenario.UNTIL_HEALED);
     submitToOperator(scenario);
 
+    // Member 2 reports an update whose id member 3 cannot check, and member 1 may have prevoted it.
+    scenario.simulation.runBlocks(30);
+    assertThat(scenario.listOutcomes()).hasSize(freezeCount);
+    scenario.world.getNetwork().getDropFilters().clear();
+
     scenario.simulation.runUntil(
-        "a closed report window", 40, () -> scenario.listOutcomes().size() > freezeCount);
+        "a closed report window", 3, () -> scenario.listOutcomes().size() > freezeCount);
     scenario.finishScenario();
   }
 
@@ -158,9 +163,11 @@ class BackfillingMembersTest {
         .isGreaterThan(scenario.getReplica(0).certifiedHeight());
 
     scenario.faults.wipeDisks(List.of(0, 1, 2), 0.1);
+    scenario.simulation.runBlocks(6);
+    scenario.world.getChain().declareLost(false, true, 0, 1, 2);
 
     scenario.simulation.runUntil(
-        "a closed report window", 15, () -> scenario.listOutcomes().size() > freezeCount);
+        "a closed report window", 9, () -> scenario.listOutcomes().size() > freezeCount);
     assertThat(scenario.listOutcomes().getLast().base().height()).isGreaterThanOrEqualTo(height);
   }
 

@@ -20,6 +20,7 @@ import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
@@ -99,6 +100,41 @@ final class DeliveryTagScenariosTest {
     assertThat(outcome.verdict()).isEqualTo(Verdict.FRAUD);
     assertThat(outcome.ranking()).containsExactlyInAnyOrderElementsOf(members);
     assertThat(scenario.isConvicted(0)).isTrue();
+    scenario.finishScenario();
+  }
+
+  /** Two reports list the update, and the third member, whose endorsement they need, refused it. */
+  @Test
+  void memberWithoutTagsEndorsesADeliveryThatItsSourceProves() {
+    corruptOperator(Behavior.FORGE_TAGS, Behavior.WITHHOLD_TAGS);
+    List<PeerMessage.Attest> attestations = scenario.recordMessages(PeerMessage.Attest.class);
+    SimulatedNetwork.MessageFilter filter =
+        scenario.dropMessages(
+            (_, _, message) ->
+                message instanceof PeerMessage.Invalid
+                    || message instanceof PeerMessage.Reports
+                    || message instanceof PeerMessage.RequestLock);
+    UpdateId forged = payAndListDeliveries().getFirst().update().header().computeId();
+    List<Integer> prevoters =
+        attestations.stream()
+            .map(PeerMessage.Attest::attestation)
+            .filter(
+                signed ->
+                    signed.attestation().equals(new Attestation(Attestation.Kind.PREVOTE, forged)))
+            .map(SignedAttestation::signer)
+            .distinct()
+            .toList();
+    assertThat(prevoters).hasSize(4);
+    scenario.faults.crashNode(prevoters.get(0), Scenario.UNTIL_HEALED);
+    scenario.faults.crashNode(prevoters.get(1), Scenario.UNTIL_HEALED);
+    scenario.world.getNetwork().getDropFilters().remove(filter);
+    filter = scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.SourceProof);
+    scenario.simulation.runBlocks(5);
+    assertThat(scenario.listOutcomes()).isEmpty();
+
+    scenario.world.getNetwork().getDropFilters().remove(filter);
+
+    assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(forged.height());
     scenario.finishScenario();
   }
 

@@ -1,14 +1,12 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
-import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Every node is honest. Only member 3 gets the operator's last update, and member 5 dies. */
@@ -18,7 +16,7 @@ class DisputedFreezeTest {
 
   /** Member 3 serves that update only after the freeze, and later than the reports are due. */
   @Test
-  void reportsWaitForTheUpdatesOfASlowMember() {
+  void slowMemberWithALongerLogDelaysNoBase() {
     Scenario scenario = startSlowMemberFreeze(1_500_000);
     SimulatedRequest payment = scenario.payLocally();
     scenario.simulation.runBlocks(5);
@@ -27,11 +25,11 @@ class DisputedFreezeTest {
   }
 
   @Test
-  void memberThatServesNoUpdatesDelaysTheReportsByOneBlock() {
+  void memberThatServesNoUpdatesDelaysNoReport() {
     Scenario scenario = startSlowMemberFreeze(0);
     scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Updates);
     List<PeerMessage.Reports> reports = scenario.recordMessages(PeerMessage.Reports.class);
-    scenario.simulation.runBlocks(1.1);
+    scenario.simulation.runBlocks(0.1);
 
     assertThat(reports.stream().flatMap(message -> message.reports().stream()))
         .extracting(signed -> signed.report().member())
@@ -79,14 +77,8 @@ class DisputedFreezeTest {
     scenario.simulation.runBlocks(0.05);
     scenario.world.getNode(DEAD_MEMBER).crashNode();
     scenario.simulation.runBlocks(7);
-    SimulatedRequest.State state = payment.getState();
-    assertThat(scenario.world.getChain().getEpoch(0, 1).state())
-        .isNotEqualTo(EpochRecord.State.ACTIVE);
-    scenario.simulation.runUntil("a new epoch", 30, () -> scenario.getEpoch().epoch() > 1);
-    assertThat(scenario.awaitOutcome(scenario.payLocally(), 1))
-        .isEqualTo(SimulatedRequest.State.COMPLETED);
 
-    expectFailure(
-        "j27-disputed-freeze", () -> assertThat(state).isEqualTo(SimulatedRequest.State.COMPLETED));
+    assertThat(payment.getState()).isEqualTo(SimulatedRequest.State.COMPLETED);
+    assertThat(scenario.getEpoch().epoch()).isGreaterThan(1);
   }
 }

@@ -1,23 +1,27 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tarnwell.lab.simulator.coalition.Branch;
+import org.tarnwell.lab.simulator.coalition.Coalition;
+import org.tarnwell.lab.simulator.coalition.Strategy;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
+import org.tarnwell.ledger.Execution;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.host.NodeStatus;
@@ -49,16 +53,21 @@ class DivergedChannelTest {
   }
 
   private void loseOperator(List<DiskImage> images) {
-    scenario.simulation.getModel().recordCapture(scenario.getEpoch());
+    // Ledger 7 has the members 0, 1 and 2.
+    for (int ledger : List.of(0, 7)) {
+      scenario
+          .simulation
+          .getModel()
+          .recordCapture(scenario.world.getChain().getCurrentEpoch(ledger));
+    }
     scenario.simulation.getModel().markImpaired(0);
     scenario.world.getNode(0).killNode();
-    scenario.world.getChain().getState().configureLostOperators(Set.of(0));
     for (DiskImage image : images) {
       SimulatedNode node = scenario.world.getNode(image.node());
-      node.setLostOperators(Set.of(0));
       restartNode(image.node());
       node.replaceDisk(image.disk().createCopy(), true);
     }
+    scenario.world.getChain().declareLost(false, true, 0, 1, 2, 3);
   }
 
   /** Ledger 4 is paused during the report window, so it submits no certificate. */
@@ -72,6 +81,15 @@ class DivergedChannelTest {
     paused.forEach(node -> scenario.world.getNode(node).addPause(-1));
     scenario.simulation.runBlocks(8);
     assertCredited(0, 3);
+  }
+
+  /** Makes the ledgers compare their channels, and loses no update. */
+  private void freezeWithDeclaration() {
+    scenario.faults.killNode(3, Scenario.UNTIL_HEALED);
+    scenario.awaitFreeze();
+    scenario.world.getChain().declareLost(false, false, 3);
+    scenario.awaitOutcome();
+    scenario.faults.healAll();
   }
 
   private int awaitLeader(int ledger) {
@@ -219,9 +237,9 @@ class DivergedChannelTest {
                     && answer.peerLedger() == 4));
   }
 
-  /** A freeze that the reports decide in its first block loses no update. */
+  /** An endorsed base loses no update. */
   @Test
-  void mismatchesOfAMinorityAndMissingAnswersStopNoDebitAfterADecidedFreeze() {
+  void mismatchesOfAMinorityAndMissingAnswersStopNoDebitAfterAnEndorsedBase() {
     dropAnswers();
     scenario.freezeLedger(0);
     scenario.awaitOutcome();
@@ -234,8 +252,7 @@ class DivergedChannelTest {
   void mismatchesOfAMajorityCloseTheChannelUntilItMatches() {
     List<String> events = scenario.recordEvents(ledger -> ledger == 0);
     dropAnswers();
-    scenario.freezeLedger(0);
-    scenario.awaitOutcome();
+    freezeWithDeclaration();
     scenario.simulation.runBlocks(1);
     injectAnswers(6, false);
     assertThat(events).contains("channel_diverged");
@@ -255,14 +272,14 @@ class DivergedChannelTest {
   void mismatchesOfOutdatedRequestsCloseNoChannel() {
     List<String> events = scenario.recordEvents(ledger -> ledger == 0);
     dropAnswers();
-    scenario.freezeLedger(0);
-    scenario.awaitOutcome();
+    freezeWithDeclaration();
     scenario.simulation.runBlocks(1);
     completePayment(4, 0);
     scenario.simulation.runBlocks(1);
     injectAnswers(6, false);
 
     assertThat(events).doesNotContain("channel_diverged");
+    scenario.world.getNetwork().getDropFilters().clear();
     completePayment(0, 4);
   }
 
@@ -304,8 +321,7 @@ class DivergedChannelTest {
   @Test
   void laggingReplicaReportsNoDivergenceDuringAChainOutage() {
     List<String> events = scenario.recordEvents(ledger -> ledger == 0);
-    scenario.freezeLedger(0);
-    scenario.awaitOutcome();
+    freezeWithDeclaration();
     scenario.simulation.runBlocks(3);
     completePayment(0, 4);
     int operator = scenario.getEpoch().operator();
@@ -384,19 +400,33 @@ class DivergedChannelTest {
     scenario.injectMessage(
         member, leader, new PeerMessage.Forward(0, List.of(signTransfer(0, 4, 100)), List.of()));
 
-    expectLostDebit(payerBalance, payeeBalance);
+    assertNoLostDebit(payerBalance, payeeBalance);
   }
 
-  private void expectLostDebit(long payerBalance, long payeeBalance) {
+  @Test
+  void membersSignNoDebitThatADishonestLeaderProposes() {
+    List<DiskImage> images = captureDisks();
+    completePayment(0, 4);
+    voidUpdatesAfter(images);
+    long payerBalance = getBalance(0);
+    long payeeBalance = getBalance(4);
+    int leader = awaitLeader(0);
+    Coalition coalition =
+        scenario.simulation.startCoalition(List.of(leader), ledger -> ledger == 0, Strategy.NONE);
+    Branch branch = Objects.requireNonNull(coalition.startBranch(leader, 0));
+
+    Execution execution =
+        branch.proposeUpdate(List.of(new Entry.Submission(signTransfer(0, 4, 100))));
+
+    assertThat(execution.header().totals().pendingOutbound()).isGreaterThanOrEqualTo(100);
+    assertNoLostDebit(payerBalance, payeeBalance);
+  }
+
+  private void assertNoLostDebit(long payerBalance, long payeeBalance) {
     scenario.simulation.runBlocks(10);
     long debitedAmount = payerBalance - getBalance(0);
     long creditedAmount = getBalance(4) - payeeBalance;
-    expectFailure(
-        "debit-before-divergence-notice",
-        () ->
-            assertThat(debitedAmount < 100 || creditedAmount == 100)
-                .as("debitedAmount=%d creditedAmount=%d", debitedAmount, creditedAmount)
-                .isTrue());
+    assertThat(debitedAmount).isEqualTo(creditedAmount);
   }
 
   @Test

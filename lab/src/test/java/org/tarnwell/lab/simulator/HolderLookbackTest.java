@@ -19,7 +19,7 @@ class HolderLookbackTest {
     Scenario scenario = new Scenario(Topology.createTopology(80, 3), 1);
     scenario.world.removeWorkLimits();
     // The draws depend on the block height. From this one they meet the precondition below.
-    scenario.simulation.runBlocks(2);
+    scenario.simulation.runBlocks(4);
     List<Integer> holders = scenario.listMembers();
     SimulatedNetwork.MessageFilter filter =
         scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.SnapshotChunk);
@@ -31,8 +31,14 @@ class HolderLookbackTest {
       scenario.simulation.runBlocks(0.5);
     }
     scenario.world.getNode(0).killNode();
-    scenario.simulation.runUntil(
-        "epochs without a commit", 100, () -> scenario.getEpoch().epoch() >= 3 + emptyEpochCount);
+    // Left alone, syncing newcomers double their timeout with each of these epochs.
+    while (scenario.getEpoch().epoch() < 3 + emptyEpochCount) {
+      int emptyEpoch = scenario.getEpoch().epoch();
+      scenario.simulation.runBlocks(2);
+      scenario.freezeLedger(0);
+      scenario.simulation.runUntil(
+          "an epoch without a commit", 5, () -> scenario.getEpoch().epoch() > emptyEpoch);
+    }
     for (int epoch = 3; epoch <= scenario.getEpoch().epoch(); epoch++) {
       EpochRecord record = scenario.world.getChain().getEpoch(0, epoch);
       assertThat(Collections.disjoint(record.listMembers(), holders))

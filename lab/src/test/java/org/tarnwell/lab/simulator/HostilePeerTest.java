@@ -137,7 +137,8 @@ final class HostilePeerTest {
                 .filter(report -> report.member() == 1)
                 .forEach(reports::add);
           }
-          return false;
+          // This keeps the epoch frozen until member 1 has restarted.
+          return message instanceof PeerMessage.Endorse;
         });
     FaultInjector faults = simulation.getFaults();
     FaultInjector.DiskImage oldDisk = faults.captureDisk(1);

@@ -68,7 +68,14 @@ class LateSignaturesTest {
         IntStream.rangeClosed(quorumSize / 2 + 2, quorumSize).boxed().toList(),
         ledger -> ledger == 0,
         new Strategy(
-            true, false, 0, new VotingPolicy(List.of(schedule), false), null, List.of(dropRule)));
+            true,
+            false,
+            0,
+            new VotingPolicy(List.of(schedule), false),
+            null,
+            List.of(
+                dropRule,
+                ScriptedLeader.createRule(Rule.Effect.IGNORE, 1, PeerMessage.Accuse.class))));
     for (int index = 0; index < BACKLOG_UPDATE_COUNT; index++) {
       scenario.payLocally();
       scenario.simulation.runBlocks(0.001);

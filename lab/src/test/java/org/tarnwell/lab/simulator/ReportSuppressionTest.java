@@ -3,7 +3,6 @@ package org.tarnwell.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +47,7 @@ class ReportSuppressionTest {
             Rule.Effect.DROP,
             0,
             PeerMessage.Reports.class,
+            PeerMessage.Endorse.class,
             PeerMessage.Certified.class,
             PeerMessage.Deliver.class,
             Transaction.Freeze.class,
@@ -143,16 +143,16 @@ class ReportSuppressionTest {
       scenario.corruptNodes(List.of(DESTINATION));
       network.getLink(DESTINATION, network.getChainEndpoint()).addBlock(1);
     }
-    // Direct faults, because the fault injector would end them after the window's first block.
-    Stream.of(4, 5).forEach(member -> scenario.world.getNode(member).addPause(1));
-    // The certificate convicts members 1 and 2, so the window would otherwise wait for 4 and 5.
-    scenario.world.getChain().getState().configureLostOperators(Set.of(4, 5));
+    Stream.of(4, 5).forEach(member -> scenario.faults.pauseNode(member, Scenario.UNTIL_HEALED));
     sendInvalidProposals(leader, List.of(3), 1);
     sendStaleReports(leader, List.of(3));
+    // A declared base beside two liars omits every update whose certificate the chain lacks.
+    scenario.awaitFreeze();
+    scenario.world.getChain().declareLost(false, true, 4, 5);
     scenario.simulation.runUntil("a closed window", 35, () -> !scenario.listOutcomes().isEmpty());
     assertThat(scenario.awaitOutcome().base()).isEqualTo(debit.id());
 
-    Stream.of(4, 5).forEach(member -> scenario.world.getNode(member).addPause(-1));
+    scenario.faults.healAll();
     Address merchant = scenario.wallets.getAddress(DESTINATION, 2);
     assertThat(
             scenario.awaitOutcome(
@@ -191,8 +191,8 @@ class ReportSuppressionTest {
   }
 
   /**
-   * The liars omit only the payment. The chain sees the same reports when members 4 and 5 are a
-   * dishonest minority that stays silent, which must not stall the ledger.
+   * The liars omit only the payment. Member 3 endorses no base without it, and two liars are no
+   * majority.
    */
   @Test
   void paymentSurvivesUnconvictedLiarsAndLateMembers() {
@@ -214,8 +214,10 @@ class ReportSuppressionTest {
                 .toList()));
     scenario.awaitFreeze();
 
-    ExpectedViolation.expectViolation(
-        "liars-with-late-members", "Durability", () -> scenario.simulation.runBlocks(45));
+    scenario.simulation.runBlocks(36);
+    assertThat(scenario.listOutcomes()).isEmpty();
+
+    assertThat(scenario.awaitOutcome().base()).isEqualTo(payment.id());
   }
 
   @Test

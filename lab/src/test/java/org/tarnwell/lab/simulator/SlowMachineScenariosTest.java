@@ -38,9 +38,7 @@ class SlowMachineScenariosTest {
     assertThat(scenario.awaitOutcome(own, 8)).isEqualTo(SimulatedRequest.State.COMPLETED);
     assertThat(scenario.awaitOutcome(other, 8)).isEqualTo(SimulatedRequest.State.COMPLETED);
 
-    expectFailure(
-        "j33-reload-blocks-node",
-        () -> assertThat(own.getWaitMicros()).isLessThan(2 * EventLoop.BLOCK_MICROS));
+    assertThat(own.getWaitMicros()).isLessThan(2 * EventLoop.BLOCK_MICROS);
     expectFailure(
         "j33-reload-blocks-node", () -> assertThat(other.getWaitMicros()).isLessThan(2_000_000));
   }

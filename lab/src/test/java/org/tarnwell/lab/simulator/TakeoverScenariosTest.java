@@ -26,11 +26,9 @@ import org.tarnwell.lab.simulator.coalition.VotingPolicy;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
-import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
-import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vacancy;
@@ -62,7 +60,7 @@ class TakeoverScenariosTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void hiddenHeadSurvivesTheLongWindow(boolean memberReturns) {
+  void hiddenHeadSurvivesALiarBesideALateMember(boolean isEndorsementWithheld) {
     Scenario scenario = new Scenario(3, 1);
     scenario.dropMessages(
         (_, recipient, message) ->
@@ -74,27 +72,32 @@ class TakeoverScenariosTest {
                     || message instanceof PeerMessage.Updates));
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 0.2)).isEqualTo(State.COMPLETED);
     UpdateId committedHead = scenario.getCommittedHead();
-    // Direct pauses, because the fault injector would end them after the window's first block.
+    scenario.dropMessages(
+        (sender, _, message) ->
+            isEndorsementWithheld && sender == 3 && message instanceof PeerMessage.Endorse);
+    scenario.blockChainAccess(isEndorsementWithheld ? List.of(3) : List.of());
     scenario.world.getNode(0).addPause(1);
     scenario.world.getNode(1).addPause(1);
     scenario.faults.setFalseHead(FalseHead.START);
     scenario.corruptNodes(List.of(3), Behavior.FALSE_ACCUSATION, Behavior.FALSE_REPORT);
     scenario.awaitFreeze();
     scenario.simulation.runBlocks(25);
-    assertThat(scenario.listOutcomes()).isEmpty();
+    assertThat(scenario.listOutcomes().isEmpty()).isEqualTo(isEndorsementWithheld);
 
-    scenario.world.getNode(memberReturns ? 1 : 0).addPause(-1);
+    scenario.world.getNode(1).addPause(-1);
     assertThat(scenario.awaitOutcome().base()).isEqualTo(committedHead);
-    scenario.world.getNode(memberReturns ? 0 : 1).addPause(-1);
+    scenario.world.getNode(0).addPause(-1);
     scenario.finishScenario();
   }
 
-  /** The stale reports agree, so only the 3-block window lets the informed members report. */
+  /** The stale reports agree, and omit what the informed members hold. */
   @Test
   void agreeingStaleReportsDoNotCloseTheWindowEarly() {
     Scenario scenario = startHiddenHead(Topology.createTopology(5));
     UpdateId committedHead = scenario.getCommittedHead();
     scenario.awaitFreeze();
+    scenario.simulation.runBlocks(35);
+    scenario.faults.healAll();
 
     assertThat(scenario.awaitOutcome().base().height())
         .isGreaterThanOrEqualTo(committedHead.height());
@@ -103,11 +106,10 @@ class TakeoverScenariosTest {
 
   /** Blocks hold one transaction, and other ledgers' reports are ahead of the only lock. */
   @Test
-  void queuedReportKeepsTheWindowOpen() {
+  void queuedReportLosesNoCommit() {
     Scenario scenario = startHiddenHead(Topology.createTopology(5).withBlockCapacity(1));
     UpdateId committedHead = scenario.getCommittedHead();
 
-    // Direct faults, because the fault injector would end them after the window's first block.
     SimulatedNetwork network = scenario.world.getNetwork();
     List<SimulatedNetwork.Link> links =
         Stream.of(0, 1, 2).map(node -> network.getLink(node, network.getChainEndpoint())).toList();
@@ -123,23 +125,9 @@ class TakeoverScenariosTest {
     scenario.simulation.runBlocks(0.5);
     links.get(1).addBlock(-1);
     scenario.world.getNode(1).startNode();
-    List<Long> deferredHeights = new ArrayList<>();
-    scenario
-        .world
-        .getObservers()
-        .add(
-            new SimulationObserver() {
-              @Override
-              public void onBlock(Block block) {
-                if (block.deferredLedgers().contains(0)) {
-                  deferredHeights.add(block.height());
-                }
-              }
-            });
 
     assertThat(scenario.awaitOutcome().base().height())
         .isGreaterThanOrEqualTo(committedHead.height());
-    assertThat(deferredHeights).contains(scenario.world.getChain().getEpoch(0, 1).stoppedAt() + 3);
   }
 
   /** Only member 1 is honest and holds the lock; member 3 voted for the other fork. */
@@ -219,7 +207,9 @@ class TakeoverScenariosTest {
     assertThat(scenario.getEpoch().epoch()).isEqualTo(1);
 
     List<PeerMessage.Reports> reports = scenario.recordMessages(PeerMessage.Reports.class);
-    scenario.simulation.runUntil("the end of epoch 1", 12, () -> scenario.getEpoch().epoch() > 1);
+    scenario.simulation.runBlocks(10);
+    scenario.faults.healAll();
+    scenario.simulation.runUntil("the end of epoch 1", 2, () -> scenario.getEpoch().epoch() > 1);
     assertThat(reports).anyMatch(message -> message.reports().getFirst().report().epoch() == 1);
     scenario.finishScenario();
     assertThat(scenario.world.getChain().getEpoch(0, 2).state())
@@ -260,14 +250,22 @@ class TakeoverScenariosTest {
       assertThat(scenario.awaitOutcome(scenario.payLocally(), 1)).isEqualTo(State.COMPLETED);
       scenario.simulation.runBlocks(1);
       UpdateId committedHead = scenario.getCommittedHead();
-      scenario.faults.wipeDisks(scenario.listMembers().subList(0, quorumSize / 2 + 1), 0.1);
+      List<Integer> wiped = scenario.listMembers().subList(0, quorumSize / 2 + 1);
+      scenario.faults.wipeDisks(wiped, 0.1);
       if (stalePrefix) {
         scenario.corruptNodes(List.of(0));
         scenario.faults.crashNode(0, 0.05);
         scenario.world.getNode(0).replaceDisk(staleDisk, false);
       }
+      scenario.simulation.runBlocks(10);
+      assertThat(scenario.listOutcomes()).isEmpty();
 
-      assertThat(scenario.awaitOutcome(scenario.payLocally(), 25)).isEqualTo(State.COMPLETED);
+      // The operator's old disk leaves other quorums without an intact member.
+      Stream<Integer> lost =
+          Stream.concat(wiped.stream(), stalePrefix ? Stream.of(0) : Stream.of());
+      scenario.world.getChain().declareLost(false, stalePrefix, lost.toArray(Integer[]::new));
+
+      assertThat(scenario.awaitOutcome(scenario.payLocally(), 15)).isEqualTo(State.COMPLETED);
       assertThat(scenario.awaitOutcome().base().height())
           .isGreaterThanOrEqualTo(committedHead.height());
       scenario.finishScenario();

@@ -20,6 +20,7 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.chain.Endorsement;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.Transaction;
@@ -112,6 +113,7 @@ class ValidUpdateScenariosTest {
             Rule.Effect.DROP,
             0,
             PeerMessage.Reports.class,
+            PeerMessage.Endorse.class,
             Transaction.Freeze.class,
             PeerMessage.Updates.class);
     ScriptedLeader leader =
@@ -131,9 +133,23 @@ class ValidUpdateScenariosTest {
               0, leader.branch.createChild(chain.getLedger(0).pendingEpoch()), null));
     }
     leader.branch.setAudience(member -> member == 3);
-    UpdateId last = leader.branch.proposeUpdate(List.of()).id();
+    Header lastHeader = leader.branch.proposeUpdate(List.of()).header();
+    UpdateId last = lastHeader.computeId();
+    // Without member 5's report, member 3 selects and endorses the update that only it holds.
     SimulatedNetwork.MessageFilter filter =
-        scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Updates);
+        scenario.dropMessages(
+            (sender, _, message) ->
+                message instanceof PeerMessage.Updates
+                    || message instanceof PeerMessage.Branch
+                    || (sender == 5 && message instanceof PeerMessage.Reports));
+    Endorsement endorsement = Endorsement.createEndorsement(scenario.getEpoch(), lastHeader);
+    for (int member : List.of(1, 2)) {
+      scenario.injectMessage(
+          member,
+          3,
+          new PeerMessage.Endorse(
+              0, endorsement, leader.coalition.getForger().signRecord(member, endorsement)));
+    }
     scenario.simulation.runBlocks(0.01);
     PeerMessage reports =
         new PeerMessage.Reports(

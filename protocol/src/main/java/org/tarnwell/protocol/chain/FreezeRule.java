@@ -7,7 +7,7 @@ public final class FreezeRule {
    * commit. Turn it on once nodes echo, acknowledge locks, witness and endorse: without those a
    * ledger would stay frozen (journal/endorsed-bases.md).
    */
-  public static final boolean IS_ENDORSED = false;
+  public static final boolean IS_ENDORSED = true;
 
   private FreezeRule() {}
 }

@@ -210,6 +210,11 @@ public final class RequestQueue {
 
   /** Returns false if the update has no room for the request, which then stays queued. */
   private boolean addEntry(UpdateBuilder builder, SignedRequest request) {
+    // A dishonest member can forward a debit that the members would not sign.
+    if (divergedChannels.mayLoseDebit(request)) {
+      pendingCalls.refuseRequest(request.request(), Admission.DESTINATION_UNAVAILABLE);
+      return true;
+    }
     if (!mayProposeIds(request.request())) {
       pendingCalls.refuseAsUncheckable(request.request());
       return true;

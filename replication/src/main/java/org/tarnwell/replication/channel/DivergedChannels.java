@@ -7,25 +7,26 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.context.FreezeHistory.Freeze;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.log.UncheckedSignatures;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
- * Defers debits on the channels that a freeze may have broken. If it voided a processed message,
- * the source reuses the sequence number, and the destination accepts no later credit, refund or
- * acknowledgement. So after a freeze of either ledger, a majority of the peer ledger's members must
- * confirm that each ledger's inbound head is in the other's outbound hash chain. Nothing is stored:
- * a new replica or process asks again.
+ * Defers debits on the channels that a declared base may have broken. If it voided a processed
+ * message, the source reuses the sequence number, and the destination accepts no later credit,
+ * refund or acknowledgement. So after such a freeze of either ledger, a majority of the peer
+ * ledger's members must confirm that each ledger's inbound head is in the other's outbound hash
+ * chain. Nothing is stored: a new replica or process asks again.
  */
 public final class DivergedChannels {
   /** A replica that lags causes mismatches too, so a member counts only after this many. */
@@ -37,6 +38,7 @@ public final class DivergedChannels {
 
   private final NodeContext context;
   private final LedgerHead log;
+  private final Runnable onConfirmed;
 
   // The keys and items of these are peer ledgers.
   private final Map<Integer, Comparison> comparisons = new HashMap<>();
@@ -45,27 +47,51 @@ public final class DivergedChannels {
 
   private long tickCount;
 
-  public DivergedChannels(NodeContext context, LedgerHead log) {
+  /** As of the last block or tick. False saves the checks of each request. */
+  private boolean hasUnconfirmedChannel;
+
+  public DivergedChannels(NodeContext context, LedgerHead log, Runnable onConfirmed) {
+    this.onConfirmed = onConfirmed;
     this.context = context;
     this.log = log;
   }
 
-  /** Returns whether signed pays to another ledger whose channel is not known to be intact. */
+  /** Returns whether signed pays to another ledger that is frozen, or if {@link #mayLoseDebit}. */
   public boolean isDeferred(SignedRequest signed) {
+    return paysTo(signed, peer -> peer.takeover() != null || !isConfirmed(peer));
+  }
+
+  /** Returns whether signed pays to another ledger whose channel is not known to be intact. */
+  public boolean mayLoseDebit(SignedRequest signed) {
+    return paysTo(signed, peer -> !isConfirmed(peer));
+  }
+
+  /**
+   * Returns whether a member must not sign update yet, so that a dishonest leader cannot lose a
+   * debit. That stalls a member that cannot reach the other ledger, which the timeout of an earlier
+   * format does not justify without a mismatch.
+   */
+  public boolean isRefused(Update update) {
+    return hasUnconfirmedChannel
+        && UncheckedSignatures.listRequests(update).stream()
+            .anyMatch(signed -> paysTo(signed, this::isClosed));
+  }
+
+  private boolean isClosed(LedgerRecord peer) {
+    return !isConfirmed(peer)
+        && (divergedLedgers.contains(peer.id())
+            || getFreeze(peer).isDeclared()
+            || getFreeze(log.getEpochs().getRecord()).isDeclared());
+  }
+
+  private boolean paysTo(SignedRequest signed, Predicate<LedgerRecord> isMatch) {
     for (Address recipient : signed.request().action().listRecipients()) {
-      if (isDeferred(recipient.ledger())) {
+      LedgerRecord peer = findPeerLedger(recipient.ledger());
+      if (peer != null && isMatch.test(peer)) {
         return true;
       }
     }
     return false;
-  }
-
-  private boolean isDeferred(int destination) {
-    LedgerRecord peer = findPeerLedger(destination);
-    return peer != null
-        && (peer.takeover() != null
-            || divergedLedgers.contains(peer.id())
-            || !isConfirmed(peer, Freeze::uncertainResumedAt));
   }
 
   public List<Integer> listDivergedLedgers() {
@@ -79,10 +105,13 @@ public final class DivergedChannels {
 
   /** Asks the members of every unconfirmed peer ledger that have not reported a match. */
   public void requestHeads() {
+    hasUnconfirmedChannel = false;
     for (LedgerRecord peer : context.chain().listLedgers()) {
-      if (peer.id() == log.getLedgerId()
-          || peer.takeover() != null
-          || isConfirmed(peer, Freeze::resumedAt)
+      if (peer.id() == log.getLedgerId() || isConfirmed(peer)) {
+        continue;
+      }
+      hasUnconfirmedChannel = true;
+      if (peer.takeover() != null
           || (divergedLedgers.contains(peer.id())
               && tickCount % NodeContext.TICKS_PER_BLOCK != 0)) {
         continue;
@@ -95,7 +124,7 @@ public final class DivergedChannels {
   }
 
   private void requestHead(Ledger ledger, LedgerRecord peer) {
-    long resumedAt = getResumedAt(peer, Freeze::resumedAt);
+    long resumedAt = getResumedAt(peer);
     Comparison comparison = findComparison(peer);
     if (comparison == null) {
       comparison = new Comparison(resumedAt, new HashSet<>(), new HashMap<>());
@@ -119,9 +148,7 @@ public final class DivergedChannels {
   public @Nullable PeerMessage compareChannel(PeerMessage.CompareChannel request) {
     LedgerRecord peer = findPeerLedger(request.peerLedger());
     Ledger ledger = peer == null ? null : findComparableLedger(peer);
-    if (peer == null
-        || ledger == null
-        || getResumedAt(peer, Freeze::resumedAt) < request.resumedAt()) {
+    if (peer == null || ledger == null || getResumedAt(peer) < request.resumedAt()) {
       return null;
     }
     boolean isMatch =
@@ -171,6 +198,7 @@ public final class DivergedChannels {
       confirmedHeights.put(peer.id(), comparison.resumedAt());
       comparisons.remove(peer.id());
       divergedLedgers.remove(peer.id());
+      onConfirmed.run();
     }
   }
 
@@ -196,23 +224,20 @@ public final class DivergedChannels {
   /** Returns the open comparison with peer, unless another freeze has ended since its start. */
   private @Nullable Comparison findComparison(LedgerRecord peer) {
     Comparison comparison = comparisons.get(peer.id());
-    return comparison != null && comparison.resumedAt() == getResumedAt(peer, Freeze::resumedAt)
-        ? comparison
-        : null;
+    return comparison != null && comparison.resumedAt() == getResumedAt(peer) ? comparison : null;
   }
 
-  private boolean isConfirmed(LedgerRecord peer, ToLongFunction<Freeze> getHeight) {
-    long resumedAt = getResumedAt(peer, getHeight);
+  private boolean isConfirmed(LedgerRecord peer) {
+    long resumedAt = getResumedAt(peer);
     return resumedAt == 0 || resumedAt <= confirmedHeights.getOrDefault(peer.id(), 0L);
   }
 
   /**
    * Returns the greater height of the two ledgers' freezes, or 0 if one ledger is newer than it.
    */
-  private long getResumedAt(LedgerRecord peer, ToLongFunction<Freeze> getHeight) {
+  private long getResumedAt(LedgerRecord peer) {
     LedgerRecord own = log.getEpochs().getRecord();
-    long resumedAt =
-        Math.max(getHeight.applyAsLong(getFreeze(own)), getHeight.applyAsLong(getFreeze(peer)));
+    long resumedAt = Math.max(getFreeze(own).resumedAt(), getFreeze(peer).resumedAt());
     return resumedAt < Math.max(own.createdAt(), peer.createdAt()) ? 0 : resumedAt;
   }
 

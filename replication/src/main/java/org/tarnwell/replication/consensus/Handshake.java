@@ -6,6 +6,5 @@ package org.tarnwell.replication.consensus;
  * @param answerCount the members, itself included, that have shown the newest signature of its own
  *     that they hold
  * @param isNewEpoch whether the epoch was registered after this process had read the chain's tip
- * @param hasRecovered whether it holds what enough intact members hold
  */
-public record Handshake(int answerCount, boolean isNewEpoch, boolean hasRecovered) {}
+public record Handshake(int answerCount, boolean isNewEpoch) {}

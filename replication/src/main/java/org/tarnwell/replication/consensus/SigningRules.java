@@ -8,7 +8,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.FreezeRule;
 import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Verdict;
@@ -56,7 +55,7 @@ public final class SigningRules {
   private EpochState state;
   private EpochState storedState;
   private Stage stage;
-  private Handshake handshake = new Handshake(0, false, false);
+  private Handshake handshake = new Handshake(0, false);
   private boolean isReportOnChain;
   private long certifiedHeight;
   private long lockRequestedHeight;
@@ -64,13 +63,6 @@ public final class SigningRules {
   private long takenLockHeight;
   private boolean hasStoredEchoLimit;
   private @Nullable UpdateId sentEcho;
-
-  /**
-   * This node's newest proposals, above this height, have no other member's vote yet. It neither
-   * votes for them nor reports them, since updates that only it holds would dispute a freeze's
-   * base.
-   */
-  private long supportedHeight = Long.MAX_VALUE;
 
   /** Updates fetched since the start explain no signature until this process has signed them. */
   private long explainedHeight;
@@ -226,7 +218,7 @@ public final class SigningRules {
     return switch (stage) {
       case Stage.ChangingView _ -> isInherited(update);
       case Stage.InView _ -> proposer == getLeader() || isInherited(update);
-      // Reports that name the same head close the report window sooner.
+      // A frozen member executes what it must endorse, or give a verdict on.
       case Stage.Frozen _, Stage.Reported _ -> true;
       case Stage.Closed _ -> false;
     };
@@ -282,26 +274,6 @@ public final class SigningRules {
     if (isCertificate) {
       certifiedHeight = Math.max(certifiedHeight, height);
     }
-    raiseSupportedHeight(height);
-  }
-
-  /**
-   * Applies another member's prevote, vote or co-signature. Returns whether this node may now sign
-   * more.
-   */
-  public boolean applyPeerVote(UpdateId update) {
-    return update.height() > supportedHeight
-        && update.equals(log.findId(update.height()))
-        && raiseSupportedHeight(update.height());
-  }
-
-  private boolean raiseSupportedHeight(long height) {
-    if (height <= supportedHeight) {
-      return false;
-    }
-    supportedHeight =
-        height >= getAttestedHeight(Attestation.Kind.PROPOSE) ? Long.MAX_VALUE : height;
-    return true;
   }
 
   /** Applies an unchecked proposal from peer. Returns the echo to send, if any. */
@@ -401,7 +373,6 @@ public final class SigningRules {
 
   /** Must precede, in the same event, any removal of this epoch's updates from the log. */
   public void recordTruncation() {
-    supportedHeight = Long.MAX_VALUE;
     state = state.withMaxSignedHeight(Math.max(state.maxSignedHeight(), explainedHeight));
   }
 
@@ -487,9 +458,6 @@ public final class SigningRules {
     Update update =
         new Update(header, signAttestation(Attestation.Kind.PROPOSE, id).signature(), body);
     proposals.add(update);
-    if (isMember) {
-      supportedHeight = Math.min(supportedHeight, id.height() - 1);
-    }
     return update;
   }
 
@@ -501,10 +469,6 @@ public final class SigningRules {
     long lockedHeight = 0;
     boolean needsSync = false;
     boolean needsChecks = false;
-    // A later leader has extended this node's proposals.
-    if (log.getId().height() > getAttestedHeight(Attestation.Kind.PROPOSE)) {
-      supportedHeight = Long.MAX_VALUE;
-    }
     if (stage instanceof Stage.Frozen frozen) {
       needsChecks = log.getCheckedHeight() < log.getId().height();
       if (frozen.isReportDue() && !needsChecks && canReport()) {
@@ -577,7 +541,6 @@ public final class SigningRules {
             Math.min(
                 proofHeight + Limits.MAX_UNCERTIFIED_UPDATES,
                 getCertifiedHeight() + MAX_UPDATES_PAST_CERTIFICATE));
-    lastHeight = Math.min(lastHeight, supportedHeight);
     // Unanimity is impossible without this member's echoes. Its vote makes the others vote too.
     if (!echoes.canResumeAt(getProofHeight())) {
       requestLock(lastHeight);
@@ -630,15 +593,12 @@ public final class SigningRules {
   }
 
   private boolean canReport() {
-    return isMember
-        && !isReportOnChain
-        && handshake.answerCount() >= thresholds.majority()
-        && (FreezeRule.IS_ENDORSED || !state.hasLostState() || handshake.hasRecovered());
+    return isMember && !isReportOnChain && handshake.answerCount() >= thresholds.majority();
   }
 
   private SignedReport signReport(EpochState.Freeze freeze) {
     // A disk that lost its state proves no omission, so its report lists nothing.
-    boolean isEmpty = FreezeRule.IS_ENDORSED && state.hasLostState();
+    boolean isEmpty = state.hasLostState();
     QuorumProof proof = isEmpty ? null : state.proof();
     Header last = proof == null ? null : proof.header();
     UpdateId parent = last != null ? last.computeId() : record.start();
@@ -646,7 +606,7 @@ public final class SigningRules {
     while (!isEmpty && hashes.size() < Limits.MAX_UNCERTIFIED_UPDATES) {
       Header header = log.findHeader(getProofHeight() + hashes.size() + 1);
       if (header == null
-          || header.height() > (FreezeRule.IS_ENDORSED ? getPrevotedHeight() : supportedHeight)
+          || header.height() > getPrevotedHeight()
           || header.epoch() != record.epoch()
           || (parent != null && !header.parent().equals(parent.hash()))) {
         break;

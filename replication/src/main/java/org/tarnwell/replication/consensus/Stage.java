@@ -22,7 +22,7 @@ sealed interface Stage {
    */
   record InView(@Nullable LogSuffix inherited) implements Open {}
 
-  /** The node signs no more updates. It reports once it has had time to fetch longer heads. */
+  /** The node signs no more updates. It reports once evidence has had time to raise its verdict. */
   record Frozen(EpochState.Freeze freeze, boolean isReportDue) implements Stage {}
 
   record Reported() implements Stage {}

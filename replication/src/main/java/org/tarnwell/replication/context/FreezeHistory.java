@@ -3,32 +3,34 @@ package org.tarnwell.replication.context;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.replication.chain.ChainView;
 
-/** The completed freezes of every ledger, derived from the chain's epoch records. */
+/**
+ * The completed freezes that may have lost a committed update, derived from the chain's records.
+ */
 public final class FreezeHistory {
   /**
-   * A ledger's newest freeze. All fields are 0 if it had none.
+   * A ledger's newest such freeze. All heights are 0 if it had none.
    *
    * @param resumedAt the chain height at which the freeze ended
    * @param stoppedAt the chain height from which no delivery of an update that it voided is valid
    * @param baseHeight the height of the update from which the ledger resumed
-   * @param uncertainResumedAt resumedAt of the newest freeze that outlasted its first block. A
-   *     freeze ends in its first block only if the reports prove that no committed update is lost.
+   * @param isDeclared whether members were declared lost; otherwise a timeout of format 1 to 3
+   *     ended it
    */
-  public record Freeze(long resumedAt, long stoppedAt, long baseHeight, long uncertainResumedAt) {}
+  public record Freeze(long resumedAt, long stoppedAt, long baseHeight, boolean isDeclared) {}
 
   /** The newest freeze before epoch. */
   private record Cached(int epoch, Freeze freeze) {}
 
-  private static final Cached INITIAL = new Cached(1, new Freeze(0, 0, 0, 0));
+  private static final Cached INITIAL = new Cached(1, new Freeze(0, 0, 0, false));
 
-  private final ChainReader chain;
+  private final ChainView chain;
   private final Map<Integer, Cached> byLedger = new HashMap<>();
 
-  FreezeHistory(ChainReader chain) {
+  FreezeHistory(ChainView chain) {
     this.chain = chain;
   }
 
@@ -45,12 +47,16 @@ public final class FreezeHistory {
     return cached.freeze();
   }
 
-  private static Freeze updateFreeze(Freeze previous, EpochRecord ended, EpochRecord next) {
+  private Freeze updateFreeze(Freeze previous, EpochRecord ended, EpochRecord next) {
     // Format 1 recorded no endedAt.
     long resumedAt = Math.max(ended.endedAt(), next.registeredAt());
-    boolean isUncertain = resumedAt > ended.stoppedAt();
-    // A handover goes to an epoch that an earlier block has registered.
-    if (ended.end() == null || (!isUncertain && next.registeredAt() < ended.stoppedAt())) {
+    boolean isDeclared = !chain.listLostMembers(ended.ledger(), ended.epoch()).isEmpty();
+    // Format 4 gives every open epoch a witness set. Before it, a freeze ended in its first block
+    // only if the reports proved that nothing was lost.
+    boolean hasTimedOut =
+        resumedAt > ended.stoppedAt()
+            && chain.findWitnessSet(ended.ledger(), ended.epoch()) == null;
+    if (ended.end() == null || !(isDeclared || hasTimedOut)) {
       return previous;
     }
     // A pending epoch may have begun. Its certificates count until the freeze cancels it.
@@ -59,6 +65,6 @@ public final class FreezeHistory {
         resumedAt,
         hasCancelledEpoch ? resumedAt : ended.stoppedAt(),
         ended.end().height(),
-        isUncertain ? resumedAt : previous.uncertainResumedAt());
+        isDeclared);
   }
 }

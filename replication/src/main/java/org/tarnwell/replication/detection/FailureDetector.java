@@ -3,7 +3,6 @@ package org.tarnwell.replication.detection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.FreezeRule;
 import org.tarnwell.replication.context.Deadline;
 import org.tarnwell.replication.context.RunClock;
 import org.tarnwell.replication.context.Timeouts;
@@ -199,9 +198,7 @@ public final class FailureDetector {
   public boolean isStalled() {
     return progress.isTiming(epoch)
         && (progress.isStalled()
-            || (FreezeRule.IS_ENDORSED
-                && progress.hasStoppedCommitting()
-                && !peers.isVoteThresholdHeard()))
+            || (progress.hasStoppedCommitting() && !peers.isVoteThresholdHeard()))
         && !areMembersStarting();
   }
 

@@ -1,6 +1,5 @@
 package org.tarnwell.replication.host;
 
-import java.util.Set;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
@@ -16,7 +15,6 @@ import org.tarnwell.protocol.crypto.Verifier;
  *     (journal/dense-clusters.md).
  * @param failoverTimeoutMicros how long a member hears nothing from its leader before it suspects
  *     it
- * @param lostOperators the operators that are gone for good, for which no recovery waits
  */
 public record NodeSettings(
     NetworkDescriptor network,
@@ -26,8 +24,7 @@ public record NodeSettings(
     boolean restored,
     CommitTuning tuning,
     long updatePeriodMicros,
-    long failoverTimeoutMicros,
-    Set<Integer> lostOperators) {
+    long failoverTimeoutMicros) {
   public static final long DEFAULT_FAILOVER_TIMEOUT_MICROS = 800_000;
 
   public NodeSettings(
@@ -44,8 +41,7 @@ public record NodeSettings(
         restored,
         CommitTuning.DEFAULTS,
         0,
-        DEFAULT_FAILOVER_TIMEOUT_MICROS,
-        Set.of());
+        DEFAULT_FAILOVER_TIMEOUT_MICROS);
   }
 
   public NodeSettings withTuning(CommitTuning next) {
@@ -57,8 +53,7 @@ public record NodeSettings(
         restored,
         next,
         updatePeriodMicros,
-        failoverTimeoutMicros,
-        lostOperators);
+        failoverTimeoutMicros);
   }
 
   public NodeSettings withUpdatePeriod(long periodMicros) {
@@ -70,8 +65,7 @@ public record NodeSettings(
         restored,
         tuning,
         periodMicros,
-        failoverTimeoutMicros,
-        lostOperators);
+        failoverTimeoutMicros);
   }
 
   /** A timeoutMicros of 0 selects the default. */
@@ -84,20 +78,6 @@ public record NodeSettings(
         restored,
         tuning,
         updatePeriodMicros,
-        timeoutMicros == 0 ? DEFAULT_FAILOVER_TIMEOUT_MICROS : timeoutMicros,
-        lostOperators);
-  }
-
-  public NodeSettings withLostOperators(Set<Integer> operators) {
-    return new NodeSettings(
-        network,
-        signer,
-        verifier,
-        incarnation,
-        restored,
-        tuning,
-        updatePeriodMicros,
-        failoverTimeoutMicros,
-        operators);
+        timeoutMicros == 0 ? DEFAULT_FAILOVER_TIMEOUT_MICROS : timeoutMicros);
   }
 }

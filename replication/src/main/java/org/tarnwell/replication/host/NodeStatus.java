@@ -76,28 +76,5 @@ public record NodeStatus(
       int votingMemberCount,
       long missingLiquidity,
       @Nullable List<Integer> divergedLedgers,
-      @Nullable FreezeWait freezeWait) {
-    public ReplicaStatus withBackfillHeight(long height) {
-      return new ReplicaStatus(
-          ledger,
-          epoch,
-          role,
-          phase,
-          headHeight,
-          certifiedHeight,
-          lagUpdates,
-          walletCount,
-          totals,
-          channelBacklog,
-          accusationCount,
-          height,
-          health,
-          leader,
-          view,
-          votingMemberCount,
-          missingLiquidity,
-          divergedLedgers,
-          freezeWait);
-    }
-  }
+      @Nullable FreezeWait freezeWait) {}
 }

@@ -1,7 +1,6 @@
 package org.tarnwell.replication.log;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +38,6 @@ public final class Archive {
   public static final int MAX_HISTORY_UPDATES = 64;
 
   private final NodeContext context;
-  private final Map<Integer, QuarantinedArchive> quarantinedArchives = new HashMap<>();
 
   public Archive(NodeContext context) {
     this.context = context;
@@ -64,28 +62,10 @@ public final class Archive {
         });
   }
 
-  public PeerMessage.Updates getUpdates(PeerMessage.FetchUpdates fetch) {
-    LedgerLog log = new LedgerLog(context.store().getTolerantView(), fetch.ledger());
-    return getQuarantinedArchive(fetch.ledger())
-        .selectPage(readUpdates(log, fetch.ledger(), fetch.fromHeight()), fetch.fromHeight());
-  }
-
-  /**
-   * Returns the answer to a peer, or null. A recovering member takes an empty page from outside its
-   * epoch as proof that the sender holds no later update, which a damaged store may hide.
-   */
-  public @Nullable PeerMessage findUpdates(PeerMessage.FetchUpdates fetch) {
-    PeerMessage.Updates page = getUpdates(fetch);
-    return page.updates().isEmpty() && getQuarantinedArchive(fetch.ledger()).omitsEmptyPage(fetch)
-        ? null
-        : page;
-  }
-
-  private QuarantinedArchive getQuarantinedArchive(int ledger) {
-    return quarantinedArchives.computeIfAbsent(ledger, id -> new QuarantinedArchive(context, id));
-  }
-
-  static PeerMessage.Updates readUpdates(LedgerLog log, int ledger, long fromHeight) {
+  public PeerMessage.Updates findUpdates(PeerMessage.FetchUpdates fetch) {
+    int ledger = fetch.ledger();
+    long fromHeight = fetch.fromHeight();
+    LedgerLog log = new LedgerLog(context.store().getTolerantView(), ledger);
     LedgerLog.State state = log.getState();
     List<Update> updates = listUpdates(log, fromHeight, state.headHeight(), LedgerHead.WINDOW);
     Certificate certificate = log.findCertificate(state.certifiedHeight());
@@ -174,18 +154,17 @@ public final class Archive {
   }
 
   public @Nullable PeerMessage findSnapshotChunk(PeerMessage.FetchSnapshot fetch) {
-    PeerMessage quarantined = getQuarantinedArchive(fetch.ledger()).findSnapshotChunk(fetch);
     SnapshotStore snapshots = new SnapshotStore(context.store(), fetch.ledger());
     SnapshotManifest manifest = snapshots.findManifest();
-    if (quarantined != null || manifest == null || !hasChunk(manifest, fetch)) {
-      return quarantined;
+    if (manifest == null || !hasChunk(manifest, fetch)) {
+      return null;
     }
     int index = fetch.chunkIndex();
     return new PeerMessage.SnapshotChunk(
         fetch.ledger(), manifest, index, snapshots.getChunk(index));
   }
 
-  static boolean hasChunk(SnapshotManifest manifest, PeerMessage.FetchSnapshot fetch) {
+  private static boolean hasChunk(SnapshotManifest manifest, PeerMessage.FetchSnapshot fetch) {
     return (fetch.height() == 0 || fetch.height() == manifest.header().height())
         && fetch.chunkIndex() >= 0
         && fetch.chunkIndex() < manifest.chunkCount();

@@ -92,29 +92,6 @@ public final class LedgerEpochs {
     return participants;
   }
 
-  /**
-   * Returns the participants of the epochs that were still open after the block at chainHeight. No
-   * other node can hold an update of that chainHeight or a later one, because a node executes an
-   * update only after its block, and closes its replica in the block that ends its part.
-   */
-  public Set<Integer> listParticipantsSince(long chainHeight) {
-    Set<Integer> operators = new LinkedHashSet<>();
-    for (int number = getRecord().nextEpoch() - 1; number >= 1; number--) {
-      EpochRecord epoch = findEpoch(number);
-      if (epoch == null) {
-        continue;
-      }
-      boolean isEnded = epoch.state() == EpochRecord.State.ENDED;
-      boolean isClosed = isEnded || epoch.state() == EpochRecord.State.CANCELLED;
-      if (!isClosed || Math.max(epoch.stoppedAt(), epoch.endedAt()) > chainHeight) {
-        operators.addAll(epoch.listParticipants());
-      } else if (isEnded) {
-        break;
-      }
-    }
-    return operators;
-  }
-
   /** Returns the peers that may hold the ledger's recent data, newest epochs first. */
   public List<Integer> listHolders() {
     UpdateId start = Objects.requireNonNull(findEpoch(getRecord().currentEpoch())).start();

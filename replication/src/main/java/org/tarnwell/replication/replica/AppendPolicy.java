@@ -56,6 +56,7 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
     return isTimely
             && header.height() <= maxHeight
             && (header.handoverEpoch() == 0 || mayHandOver(header))
+            && !parts.divergedChannels.isRefused(update)
         ? Permission.APPEND
         : Permission.HOLD;
   }
@@ -103,20 +104,7 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
   public boolean maySkipIdCheck(List<UpdateId> branch) {
     EpochSession session = parts.sessions.findSession(branch.getFirst().epoch());
     return session != null
-        && (session.countHolders(branch) >= session.rules.getRecord().getThresholds().majority()
-            || isRecoveringWithoutHistory(session));
-  }
-
-  /**
-   * The update may have committed with a vote that this node has lost, so its report must include
-   * it, and no backfill will finish.
-   */
-  private static boolean isRecoveringWithoutHistory(EpochSession session) {
-    return session.rules.isFrozen()
-        && session.rules.getState().hasLostState()
-        && session.rules.listParticipants().stream()
-            .map(session.peers::findRecentStatus)
-            .noneMatch(status -> status != null && status.hasHistory());
+        && session.countHolders(branch) >= session.rules.getRecord().getThresholds().majority();
   }
 
   @Override

@@ -52,7 +52,6 @@ final class EpochSession {
   final FraudReporter fraud;
   final MemberSession member;
   final WitnessReader witnessReader;
-  final StateRecovery recovery;
   private final ReplicaParts parts;
   private final NodeContext context;
   private final LedgerHead log;
@@ -120,7 +119,6 @@ final class EpochSession {
             this::isReady,
             parts.download::isFarBehind);
     member = new MemberSession(parts, rules, peers, witnessWriter);
-    recovery = new StateRecovery(parts, rules, peers);
     heartbeats = new Heartbeats(parts, this);
     role = rules.isChangingView() ? new Role.AwaitingView(view) : createStartedRole();
   }
@@ -378,7 +376,6 @@ final class EpochSession {
         parts.synchronizer.recordClaim(peer, update.height());
       }
       parts.outbound.tags.addTags(signed, attest.tags());
-      rules.applyPeerVote(update);
       collectAttestation(signed, false);
       // A member that is stuck needs the votes of the others.
       // A convicted one could keep the ledger on the locked path until its seat is redrawn.
@@ -437,9 +434,6 @@ final class EpochSession {
       member.shareAttestation();
       member.sendEcho(rules.findOpenEcho());
       failover.requestLeadIfDue();
-      recovery.pollQuarantinedStores();
-      recovery.pollOutsideHolders();
-      recovery.logAwaitedPeers();
     }
     member.onTick();
     if (detector.isStalled()) {

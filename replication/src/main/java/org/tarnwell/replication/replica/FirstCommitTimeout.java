@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.RunClock;
 import org.tarnwell.replication.context.Timeouts;
 import org.tarnwell.replication.log.LedgerEpochs;
@@ -45,8 +46,10 @@ final class FirstCommitTimeout {
   long computeMicros(EpochSession live) {
     long minMicros = timeouts.getBlocksMicros(MIN_BLOCKS);
     Certificate certificate = log.findCertificate();
-    EpochRecord committed =
-        certificate == null ? null : log.getEpochs().findEpoch(certificate.header().epoch());
+    // A newcomer that awaits its snapshot has no certificate, and must not accuse sooner.
+    UpdateId last =
+        certificate == null ? live.rules.getRecord().start() : certificate.header().computeId();
+    EpochRecord committed = last == null ? null : log.getEpochs().findEpoch(last.epoch());
     if (committed == null) {
       return minMicros;
     }
@@ -83,7 +86,11 @@ final class FirstCommitTimeout {
     return member == self ? live.isReady() : status != null && status.ready();
   }
 
-  private static boolean isSyncing(EpochSession live, int member) {
+  private boolean isSyncing(EpochSession live, int member) {
+    if (member == self) {
+      return !live.rules.getState().hasLostState()
+          && log.getHeight() < live.rules.getCertifiedHeight();
+    }
     PeerMessage.Status status = live.peers.findRecentStatus(member);
     return status != null
         && !status.hasLostState()

@@ -15,7 +15,6 @@ import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.log.LedgerEpochs;
-import org.tarnwell.replication.log.QuarantinedHead;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.LedgerLog;
 
@@ -34,9 +33,6 @@ public final class FormerReplicas {
 
   /** For each ledger, the highest update that a store that was moved aside may hold. */
   private final Map<Integer, Long> quarantinedHeights = new TreeMap<>();
-
-  /** The ledgers whose last update may be unreadable in a store that was moved aside. */
-  private final Set<Integer> unknownHeadLedgers = new HashSet<>();
 
   private int tickCount;
 
@@ -77,11 +73,6 @@ public final class FormerReplicas {
   /** Lists ledger if the store, or one that was moved aside, holds any of its updates. */
   public void addLedger(int ledger) {
     long liveHeight = new LedgerLog(context.store(), ledger).getState().headHeight();
-    if (QuarantinedHead.isAnyHeadUnknown(context.store(), ledger)
-        && hasParticipated(Objects.requireNonNull(context.chain().findLedger(ledger)))) {
-      unknownHeadLedgers.add(ledger);
-      quarantinedHeights.merge(ledger, liveHeight + 1, Math::max);
-    }
     if (quarantinedHeights.containsKey(ledger) || liveHeight > 0) {
       holdersByLedger.put(ledger, new HashSet<>());
     }
@@ -108,9 +99,8 @@ public final class FormerReplicas {
     }
     EpochRecord epoch = getEpoch(status.ledger());
     UpdateId start = epoch.start();
-    boolean mayLackHead = status.hasLostState() && unknownHeadLedgers.contains(status.ledger());
     // A member that executes the ledger from its first update has no gap, but may be far behind.
-    if (!mayLackHead
+    if (!status.hasLostState()
         && status.hasHistory()
         && start != null
         && status.head().height() >= start.height()) {

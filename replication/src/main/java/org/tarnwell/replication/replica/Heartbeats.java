@@ -66,13 +66,7 @@ final class Heartbeats {
       sendStatus(List.of(peer));
     }
     long height = rules.isMember() ? status.head().height() : status.certifiedHeight();
-    session.recovery.abandonForkIfDiverged();
-    if (rules.isFrozen() && height > log.getHeight()) {
-      // A report that lacks another member's updates can dispute the base, so no fetch delays this.
-      if (!session.recovery.defersFetch(peer)) {
-        parts.synchronizer.fetchUpdates(peer);
-      }
-    } else if (isRestarted) {
+    if (isRestarted) {
       parts.synchronizer.fetchNow(peer, height);
     } else {
       parts.synchronizer.recordClaim(peer, height);
@@ -103,10 +97,7 @@ final class Heartbeats {
 
   void applyHandshake() {
     rules.applyHandshake(
-        new Handshake(
-            countAnswers(),
-            context.chain().isRegisteredSinceStart(rules.getRecord()),
-            session.recovery.hasRecovered()));
+        new Handshake(countAnswers(), context.chain().isRegisteredSinceStart(rules.getRecord())));
     updateProposalFloor();
   }
 
@@ -126,16 +117,11 @@ final class Heartbeats {
    *
    * <p>If every participant has a floor, only a freeze resumes the ledger. So without the chain,
    * the members drop theirs. They vote at those heights in any case.
-   *
-   * <p>No proposal commits once a majority has lost its state, and one could fork from an update
-   * that those members have yet to recover, which would block their reports.
    */
   private void updateProposalFloor() {
     Thresholds thresholds = rules.getRecord().getThresholds();
     int answerCount = peers.countAnswers();
-    if (countMembersWithLostState() >= thresholds.majority()) {
-      rules.setProposalFloor(Long.MAX_VALUE);
-    } else if (answerCount == thresholds.memberCount()
+    if (answerCount == thresholds.memberCount()
         || context.chain().isRegisteredSinceStart(rules.getRecord())
         || (hasSetProposalFloor
             && rules.getRecord().operator() != context.self()
@@ -153,16 +139,6 @@ final class Heartbeats {
     }
   }
 
-  private long countMembersWithLostState() {
-    return rules.getRecord().listMembers().stream()
-        .map(peers::findAnswer)
-        .filter(answer -> answer != null && answer.hasLostState())
-        .count();
-  }
-
-  /**
-   * After a freeze, these heartbeats make every member fetch the longest chain before it reports.
-   */
   void broadcastIfChanged() {
     if (session.getPhase() != sentPhase) {
       broadcastStatus();
@@ -207,20 +183,14 @@ final class Heartbeats {
       int recipient, boolean canLead, Capacity capacity, long roundTripMicros) {
     boolean isParticipant = peers.isParticipant(recipient);
     PeerMessage.Status heard = isParticipant ? peers.findStatus(recipient) : null;
-    // A recovering member must also catch up with the stores that this node has moved aside.
-    boolean includesQuarantined =
-        isParticipant && rules.getState().hasLostState() && (heard == null || heard.hasLostState());
-    UpdateId head = includesQuarantined ? session.recovery.getOwnHead() : log.getId();
-    long certifiedHeight =
-        includesQuarantined ? session.recovery.getOwnCertifiedHeight() : log.getCertifiedHeight();
     return new PeerMessage.Status(
         log.getLedgerId(),
         session.epoch,
         context.settings().incarnation(),
         heard == null ? 0 : heard.incarnation(),
         context.chain().getHeight(),
-        head,
-        certifiedHeight,
+        log.getId(),
+        log.getCertifiedHeight(),
         session.isReady(),
         rules.getState().hasLostState(),
         canLead,

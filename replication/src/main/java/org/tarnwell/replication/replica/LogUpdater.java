@@ -2,7 +2,6 @@ package org.tarnwell.replication.replica;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -12,7 +11,6 @@ import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
-import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.log.LedgerEpochs;
@@ -61,13 +59,13 @@ final class LogUpdater implements LogWriter {
     EpochSession current = sessions.findCurrentSession();
     log.getDroppedUpdates().discardThrough(log.getCertifiedHeight());
     parts.branchFetcher.onChainAdvanced();
+    parts.divergedChannels.requestHeads();
     parts.synchronizer.getIngest().drainCandidates();
     parts.synchronizer.fetchIfBehindChain();
     parts.download.onChainAdvanced();
     parts.certificateSubmitter.onChainAdvanced(
         current == null ? null : current.rules.getState().proof());
     parts.inbound.onChainAdvanced();
-    parts.divergedChannels.requestHeads();
   }
 
   /** Rolls back the updates that lie beyond, or on a fork of, their epoch's final update. */
@@ -103,25 +101,6 @@ final class LogUpdater implements LogWriter {
           start != null && start.height() < log.getHeight() && log.containsUpdate(start);
       rollBack(Math.max(log.getFinalHeight(), start != null && keepsStart ? start.height() : 0));
     }
-  }
-
-  /**
-   * Drops the updates that no lock, certificate or start of the epoch of rules covers. Only a node
-   * that signs nothing in that epoch may. Returns whether there were any.
-   */
-  boolean dropUnprovenUpdates(SigningRules rules) {
-    QuorumProof proof = rules.getState().proof();
-    long height =
-        Stream.of(rules.getRecord().start(), proof == null ? null : proof.header().computeId())
-            .filter(update -> update != null && log.containsUpdate(update))
-            .mapToLong(UpdateId::height)
-            .reduce(log.getFinalHeight(), Math::max);
-    if (height >= log.getHeight()) {
-      return false;
-    }
-    rules.recordTruncation();
-    rollBack(height);
-    return true;
   }
 
   @Override

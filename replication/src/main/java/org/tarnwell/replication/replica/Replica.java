@@ -155,7 +155,6 @@ public final class Replica {
     boolean isHeartbeat = ++tickCount % 2 == 0;
     parts.clock.onTimer();
     parts.timeBounds.onTick();
-    parts.quarantinedHistory.offerProofs();
     EpochSession live = getLiveSession();
     parts.timers.onTick(live, parts.download.isFarBehind());
     sessions.listSessions().forEach(session -> session.onTick(isHeartbeat));
@@ -296,14 +295,13 @@ public final class Replica {
   }
 
   public NodeStatus.ReplicaStatus getStatus() {
-    return parts.quarantinedHistory.addMissingHeight(
-        StatusReader.createStatus(
-            context,
-            log,
-            getLiveSession(),
-            sessions.getLeader(),
-            liquidity.getMissingLiquidity(),
-            parts.divergedChannels.listDivergedLedgers()));
+    return StatusReader.createStatus(
+        context,
+        log,
+        getLiveSession(),
+        sessions.getLeader(),
+        liquidity.getMissingLiquidity(),
+        parts.divergedChannels.listDivergedLedgers());
   }
 
   public Credential.@Nullable Payment findRefusedPayment(Header header, Result.Refusal refusal) {

@@ -1,6 +1,5 @@
 package org.tarnwell.replication.replica;
 
-import org.jspecify.annotations.Nullable;
 import org.tarnwell.replication.call.CallHandler;
 import org.tarnwell.replication.call.Escalations;
 import org.tarnwell.replication.call.PendingCalls;
@@ -51,7 +50,6 @@ final class ReplicaParts {
   final ReplicaTimers timers;
   final CapacityMeter meter;
   final TimeBounds timeBounds;
-  QuarantinedHistory quarantinedHistory;
 
   ReplicaParts(NodeContext node, int ledger, Runnable finishEvent) {
     context = node.withHost(new DrivenHost(node.host(), finishEvent));
@@ -65,7 +63,7 @@ final class ReplicaParts {
     outbound = new OutboundChannels(node, log, sessions);
     snapshotter = new Snapshotter(context, log, outbound::storeHeads);
     inbound = new InboundChannels(node, log, sessions);
-    divergedChannels = new DivergedChannels(node, log);
+    divergedChannels = new DivergedChannels(node, log, this::resumeHeldUpdates);
     inboundTags = new InboundTags(node);
     deliveryChecks = new DeliveryChecks(node, log, inbound);
     pendingCalls = new PendingCalls(node, log);
@@ -76,7 +74,7 @@ final class ReplicaParts {
     meter = new CapacityMeter(timeouts, node.startedAtMicros(), node.getTimeMicros());
     download =
         new SnapshotDownload(
-            context, log, writer, meter::getMinNanosPerResult, this::findCertifiedHead);
+            context, log, writer, meter::getMinNanosPerResult, this::getUnservedHeight);
     backfill = new Backfill(context, log, writer);
     synchronizer =
         new Synchronizer(context, log, writer, download, inboundTags, new AppendPolicy(this));
@@ -85,10 +83,13 @@ final class ReplicaParts {
     handoverPolicy = new HandoverPolicy(context, log, clock);
     timeBounds = new TimeBounds(timeouts.convertToTicks(timeouts.getQueueingMicros()));
     timers = new ReplicaTimers(context, log, clock, escalations, handoverPolicy, timeBounds);
-    quarantinedHistory = new QuarantinedHistory(this, ledger);
   }
 
-  private Synchronizer.@Nullable CertifiedHead findCertifiedHead(int peer) {
-    return synchronizer.findCertifiedHead(peer);
+  private void resumeHeldUpdates() {
+    context.host().scheduleTask(0, synchronizer.getIngest()::drainCandidates);
+  }
+
+  private long getUnservedHeight(int peer) {
+    return synchronizer.getUnservedHeight(peer);
   }
 }

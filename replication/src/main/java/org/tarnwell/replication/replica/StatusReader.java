@@ -96,8 +96,22 @@ final class StatusReader {
     boolean isCaughtUp =
         log.findLedger() != null
             && log.getHeight() >= requiredHeight
-            && (!hasLostState || session.recovery.hasRecovered());
+            && (!hasLostState || hasReachedIntactMajority(log, session));
     return gapHeight > 0 || isCaughtUp ? gapHeight : knownHeight;
+  }
+
+  /** Peers that lost their state too may lack the same updates. */
+  private static boolean hasReachedIntactMajority(LedgerHead log, EpochSession session) {
+    EpochRecord record = session.rules.getRecord();
+    return record.listMembers().stream()
+            .map(session.peers::findAnswer)
+            .filter(
+                status ->
+                    status != null
+                        && !status.hasLostState()
+                        && status.certifiedHeight() <= log.getHeight())
+            .count()
+        >= record.getThresholds().majority();
   }
 
   /** quarantinedHeight is the highest update in a store that was moved aside, or 0. */

@@ -230,7 +230,13 @@ public final class BranchFetcher {
 
   private void offerUpdate(Target branch, Update update) {
     UpdateId id = update.header().computeId();
-    if (!id.hash().equals(branch.hashes.get(id.height())) || id.epoch() > branch.head.epoch()) {
+    // A dishonest majority can certify another update, for which the log would drop this one again.
+    boolean isOverruled =
+        log.getCertificatesAhead().findCertificate(id.height()) != null
+            && !log.getCertificatesAhead().isCertified(id);
+    if (!id.hash().equals(branch.hashes.get(id.height()))
+        || id.epoch() > branch.head.epoch()
+        || isOverruled) {
       return;
     }
     UpdateId parent = log.findId(id.height() - 1);

@@ -1,7 +1,7 @@
 package org.tarnwell.replication.sync;
 
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
@@ -44,7 +44,7 @@ public final class SnapshotDownload {
   private final LedgerHead log;
   private final LogWriter writer;
   private final LongSupplier getNanosPerResult;
-  private final IntFunction<Synchronizer.@Nullable CertifiedHead> findCertifiedHead;
+  private final IntToLongFunction getUnservedHeight;
   private final CatchUpPolicy policy = new CatchUpPolicy();
   private final RotationDelay rotationDelay;
   private final TimeoutScale scale = new TimeoutScale();
@@ -67,8 +67,8 @@ public final class SnapshotDownload {
       LedgerHead log,
       LogWriter writer,
       LongSupplier getNanosPerResult,
-      IntFunction<Synchronizer.@Nullable CertifiedHead> findCertifiedHead) {
-    this.findCertifiedHead = findCertifiedHead;
+      IntToLongFunction getUnservedHeight) {
+    this.getUnservedHeight = getUnservedHeight;
     this.getNanosPerResult = getNanosPerResult;
     this.context = context;
     this.log = log;
@@ -105,8 +105,7 @@ public final class SnapshotDownload {
         getMissingCount() > 0
             && lastTickHeight == log.getHeight()
             && log.getEpochs().listHolders().stream()
-                .map(findCertifiedHead::apply)
-                .anyMatch(head -> head != null && head.update().height() > log.getHeight());
+                .anyMatch(peer -> getUnservedHeight.applyAsLong(peer) > log.getHeight());
     unservedTickCount = isUnserved ? unservedTickCount + 1 : 0;
     lastTickHeight = log.getHeight();
   }

@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Header;
@@ -24,9 +23,6 @@ import org.tarnwell.replication.message.PeerMessage;
 
 /** Fetches the updates that a replica lacks. */
 public final class Synchronizer {
-
-  /** The newest certified update in a peer's store, by its own account. */
-  public record CertifiedHead(UpdateId update, long receivedAtMicros) {}
 
   private static final int NO_PEER = -1;
   private static final int BASE_WAIT_LOG_TICKS = 5 * NodeContext.TICKS_PER_BLOCK;
@@ -59,10 +55,7 @@ public final class Synchronizer {
   /** The peers that owe a response. Updates from any other peer are ignored. */
   private final Set<Integer> requestedPeers = new HashSet<>();
 
-  /** For each peer, the last head of this log that the peer's next update did not extend. */
-  private final Map<Integer, UpdateId> unlinkedHeads = new HashMap<>();
-
-  private final Map<Integer, CertifiedHead> certifiedHeads = new HashMap<>();
+  private final Map<Integer, Long> unservedHeights = new HashMap<>();
 
   public Synchronizer(
       NodeContext context,
@@ -221,25 +214,19 @@ public final class Synchronizer {
     context.sendMessage(peer, new PeerMessage.FetchUpdates(log.getLedgerId(), log.getHeight() + 1));
   }
 
-  /** Asks for peer's newest certificate, which it sends also if it has left the ledger. */
-  public void requestCertifiedHead(int peer) {
-    context.sendMessage(peer, new PeerMessage.FetchUpdates(log.getLedgerId(), Long.MAX_VALUE));
-  }
-
-  public @Nullable CertifiedHead findCertifiedHead(int peer) {
-    return certifiedHeads.get(peer);
+  /** Returns the certified height that peer named in its last answer without updates, or 0. */
+  public long getUnservedHeight(int peer) {
+    return unservedHeights.getOrDefault(peer, 0L);
   }
 
   public void onUpdates(int peer, PeerMessage.Updates response) {
     List<Update> updates = response.updates();
     boolean isRequested = requestedPeers.remove(peer);
     if (updates.isEmpty()) {
-      UpdateId certified =
-          response.certificate() == null
-              ? UpdateId.createOrigin(log.getLedgerId())
-              : response.certificate().header().computeId();
-      certifiedHeads.put(peer, new CertifiedHead(certified, context.getTimeMicros()));
-      pacer.recordEnd(peer, certified.height());
+      long certifiedHeight =
+          response.certificate() == null ? 0 : response.certificate().header().height();
+      unservedHeights.put(peer, certifiedHeight);
+      pacer.recordEnd(peer, certifiedHeight);
     } else {
       // The response to an earlier request may have removed peer from requestedPeers.
       isRequested |= pacer.recordPage(peer, updates.getFirst().header().height());
@@ -252,14 +239,11 @@ public final class Synchronizer {
     }
     int committedCount = countCommitted(response);
     long heightBefore = log.getHeight();
-    if (!updates.isEmpty() && isUnlinked(updates.getFirst().header())) {
-      unlinkedHeads.put(peer, log.getId());
-      if (committedCount > 0) {
-        writer.abandonFork(heightBefore + 1);
-        // Responses to earlier requests would seem unlinked too.
-        requestedPeers.clear();
-        pacer.clearRequests();
-      }
+    if (committedCount > 0 && isUnlinked(updates.getFirst().header())) {
+      writer.abandonFork(heightBefore + 1);
+      // Responses to earlier requests would seem unlinked too.
+      requestedPeers.clear();
+      pacer.clearRequests();
     }
     for (int index = 0; index < updates.size(); index++) {
       ingest.offerUpdate(updates.get(index), -1, index < committedCount, Bytes.EMPTY);
@@ -269,11 +253,6 @@ public final class Synchronizer {
       continuationPeer = peer;
       onAdvanced();
     }
-  }
-
-  /** Returns whether peer has sent an update that is one above the head, and does not extend it. */
-  public boolean isForked(int peer) {
-    return log.getId().equals(unlinkedHeads.get(peer));
   }
 
   /** Continues with the peer whose last response advanced the head, until it has no more. */

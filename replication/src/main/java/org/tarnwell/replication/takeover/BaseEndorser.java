@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EndorsedBase;
 import org.tarnwell.protocol.chain.Endorsement;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.FreezeRule;
 import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.NodeSignature;
@@ -76,8 +75,7 @@ final class BaseEndorser {
   /** A pending epoch has no start to select from. */
   boolean isSelecting() {
     EpochRecord record = rules.getRecord();
-    return FreezeRule.IS_ENDORSED
-        && rules.isMember()
+    return rules.isMember()
         && rules.isFrozen()
         && !rules.isClosed()
         && record.state() != EpochRecord.State.REGISTERED
@@ -137,32 +135,25 @@ final class BaseEndorser {
 
   private @Nullable ReportedChain selectBase() {
     int reportCount = countIntactReports();
-    if (!BaseSelector.hasEnoughReports(thresholds, reportCount, witnesses.hasReadQuorum())
-        || (reportCount < thresholds.memberCount() && mayHideUnacknowledgedCommit())) {
+    if (!BaseSelector.hasEnoughReports(thresholds, reportCount, witnesses.hasReadQuorum())) {
       return null;
     }
     Header proven = findProvenHeader();
+    WitnessSet witnessSet = context.chain().findWitnessSet(log.getLedgerId(), getEpoch());
+    if (reportCount < thresholds.memberCount()
+        && BaseSelector.needsEveryReport(
+            thresholds,
+            rules.getRecord().registeredAt(),
+            witnessSet == null ? Long.MAX_VALUE : witnessSet.assignedAt(),
+            proven == null ? 0 : proven.chainHeight())) {
+      return null;
+    }
     UpdateId proof = proven == null ? getStart() : proven.computeId();
     if (witnessedLock != null && witnessedLock.update().height() > proof.height()) {
       proof = witnessedLock.update();
     }
     return BaseSelector.selectBase(
         thresholds, getEpoch(), proof, List.copyOf(reports.listIntactChains(getStart()).values()));
-  }
-
-  /**
-   * Returns whether the newest commit may predate format 4, so that only one honest member holds
-   * its lock. If every member must vote, every honest report lists that update.
-   */
-  private boolean mayHideUnacknowledgedCommit() {
-    if (thresholds.voteThreshold() == thresholds.memberCount()) {
-      return false;
-    }
-    WitnessSet witnessSet = context.chain().findWitnessSet(log.getLedgerId(), getEpoch());
-    Header proven = findProvenHeader();
-    return witnessSet == null
-        || (witnessSet.assignedAt() > rules.getRecord().registeredAt()
-            && (proven == null || proven.chainHeight() < witnessSet.assignedAt()));
   }
 
   /** Returns the header of the highest lock or certificate, which only a witness omits. */

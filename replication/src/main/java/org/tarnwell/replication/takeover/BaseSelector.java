@@ -22,6 +22,19 @@ final class BaseSelector {
   }
 
   /**
+   * Returns whether the newest commit may predate format 4, so that only one honest member holds
+   * its lock. If every member must vote, every honest report lists that update.
+   *
+   * @param witnessesAssignedAt after registeredAt, the height of the first block of format 4
+   * @param proofChainHeight the chain height of the highest proof's header, or 0
+   */
+  static boolean needsEveryReport(
+      Thresholds thresholds, long registeredAt, long witnessesAssignedAt, long proofChainHeight) {
+    return thresholds.voteThreshold() < thresholds.memberCount()
+        && witnessesAssignedAt > Math.max(registeredAt, proofChainHeight);
+  }
+
+  /**
    * Follows the sole candidates from proof. Returns null while two candidates conflict. In the
    * result, an honest member has checked {@link ReportedChain#proven} and its ancestors, and the
    * endorser must check the later updates.

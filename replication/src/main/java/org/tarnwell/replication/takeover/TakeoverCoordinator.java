@@ -8,7 +8,6 @@ import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EndorsedBase;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.EpochRequest;
-import org.tarnwell.protocol.chain.FreezeRule;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.SignedAccusation;
@@ -136,47 +135,9 @@ public final class TakeoverCoordinator {
       context.host().logEvent("freeze", log.getLedgerId(), "epoch=" + rules.getRecord().epoch());
       renewal.restartTimeout(context.getTimeouts().getAbsenceMicros());
       repeatStallAccusations();
-      scheduleReport(new Deadline(peers.getClock(), context.getTimeouts().getProgressMicros()));
+      // The evidence that caused the freeze may still be on its way, and raises the verdict.
+      context.host().scheduleTask(context.getTickMicros() / 2, rules::markReportDue);
     }
-  }
-
-  /** Leaves time to fetch longer heads: half a tick, or until fetchWait if the base needs them. */
-  private void scheduleReport(Deadline fetchWait) {
-    context
-        .host()
-        .scheduleTask(
-            context.getTickMicros() / 2,
-            () -> {
-              // The clock of a closed replica stops.
-              if (!log.isClosed() && !fetchWait.isExpired() && wouldDisputeBase()) {
-                scheduleReport(fetchWait);
-              } else {
-                rules.markReportDue();
-              }
-            });
-  }
-
-  /**
-   * Returns whether a report at this node's head would leave the window open for dispute_blocks: a
-   * member is silent, and too many of the others hold longer logs. Once the window can have
-   * started, the report must not be late, so this is false.
-   */
-  private boolean wouldDisputeBase() {
-    int silentCount = 0;
-    int aheadCount = 0;
-    for (int member : rules.getRecord().listMembers()) {
-      if (member != context.self() && !context.submitter().isConvicted(member)) {
-        PeerMessage.Status status = peers.findRecentStatus(member);
-        silentCount += status == null ? 1 : 0;
-        aheadCount += status != null && status.head().height() > log.getHeight() ? 1 : 0;
-      }
-    }
-    return !FreezeRule.IS_ENDORSED
-        && rules.getRecord().state() == EpochRecord.State.ACTIVE
-        && reports.listReporters().size() < thresholds.majority()
-        && silentCount > 0
-        && aheadCount > 0
-        && thresholds.memberCount() - silentCount - aheadCount < thresholds.agreementThreshold();
   }
 
   private void repeatStallAccusations() {

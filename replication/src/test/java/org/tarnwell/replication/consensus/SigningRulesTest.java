@@ -54,7 +54,7 @@ class SigningRulesTest {
     FREEZE(rules -> rules.freezeEpoch(BLAMELESS)),
     FROZEN_ON_CHAIN(rules -> rules.applyRecord(createRecord(EpochRecord.State.FROZEN), false)),
     CLOSE(SigningRules::closeEpoch),
-    TOO_FEW_ANSWERS(rules -> rules.applyHandshake(new Handshake(3, false, false)));
+    TOO_FEW_ANSWERS(rules -> rules.applyHandshake(new Handshake(3, false)));
 
     @SuppressWarnings("ImmutableEnumChecker") // The lambdas have no state.
     final Consumer<SigningRules> action;
@@ -93,7 +93,7 @@ class SigningRulesTest {
   static SigningRules createRules(MemoryLog log, int self, EpochState stored) {
     SigningRules created =
         new SigningRules(createRecord(EpochRecord.State.ACTIVE), self, SIGNER, log, stored);
-    created.applyHandshake(new Handshake(4, false, false));
+    created.applyHandshake(new Handshake(4, false));
     return created;
   }
 
@@ -212,7 +212,7 @@ class SigningRulesTest {
 
   @Test
   void waitsForNoAnswersInAnEpochThatIsNewerThanItsProcess() {
-    rules.applyHandshake(new Handshake(1, true, false));
+    rules.applyHandshake(new Handshake(1, true));
     log.appendUpdates(1, 0);
     assertThat(takeHeights(PREVOTE)).containsExactly(1L);
   }
@@ -323,18 +323,22 @@ class SigningRulesTest {
   }
 
   @Test
-  void votesForAndReportsItsOwnProposalsOnlyAfterAnotherMember() {
-    rules.enterView(createView(1));
-    rules.startView(rules.createSuffix());
-    for (int count = 0; count < 3; count++) {
-      signProposal(log.createNext(1, 0, 0));
-      log.appendUpdates(1, 0);
-    }
-    assertThat(takeHeights(PREVOTE)).isEmpty();
-    assertThat(rules.applyPeerVote(createForkedHeader(2).computeId())).isFalse();
-    assertThat(rules.applyPeerVote(log.getHeader(2).computeId())).isTrue();
+  void reportsOnlyWhatItHasPrevoted() {
+    log.appendUpdates(2, 0);
     assertThat(takeHeights(PREVOTE)).containsExactly(1L, 2L);
+    log.appendUpdates(1, 0);
     assertThat(requireReport().hashes()).hasSize(2);
+  }
+
+  @Test
+  void reportsNothingAfterALostDisk() {
+    log.appendUpdates(2, 0);
+    assertThat(takeHeights(PREVOTE)).containsExactly(1L, 2L);
+    rules.applyProof(createLock(log.getHeader(1)));
+    rules.markStateLost();
+    Report report = requireReport();
+    assertThat(report.proof()).isNull();
+    assertThat(report.hashes()).isEmpty();
   }
 
   @Test
@@ -410,6 +414,7 @@ class SigningRulesTest {
   @Test
   void reportsOnlyWhenDueWithEverySignatureChecked() {
     log.appendUpdates(2, 0);
+    assertThat(takeHeights(PREVOTE)).hasSize(2);
     rules.freezeEpoch(BLAMELESS);
     assertThat(rules.takeReady().report()).isNull();
     log.checkedHeight = 1;
@@ -421,19 +426,14 @@ class SigningRulesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "3,false,false,false,true",
-    "2,false,false,false,false",
-    "3,true,false,false,false",
-    "3,true,true,false,true",
-    "3,false,false,true,false"
+    "3,false,false,true",
+    "2,false,false,false",
+    "3,true,false,true",
+    "3,false,true,false"
   })
-  void reportsOnlyAfterAMajoritysAnswersAndARecovery(
-      int answerCount,
-      boolean hasLostState,
-      boolean hasRecovered,
-      boolean isOnChain,
-      boolean expected) {
-    rules.applyHandshake(new Handshake(answerCount, true, hasRecovered));
+  void reportsOnlyAfterAMajoritysAnswers(
+      int answerCount, boolean hasLostState, boolean isOnChain, boolean expected) {
+    rules.applyHandshake(new Handshake(answerCount, true));
     rules.applyRecord(rules.getRecord(), isOnChain);
     if (hasLostState) {
       rules.markStateLost();
@@ -482,6 +482,7 @@ class SigningRulesTest {
   @Test
   void reportsNoUpdateThatDoesNotExtendItsProof() {
     log.appendUpdates(3, 0);
+    assertThat(takeHeights(PREVOTE)).hasSize(3);
     rules.applyProof(createLock(createForkedHeader(1)));
     assertThat(requireReport().hashes()).isEmpty();
   }
@@ -490,7 +491,10 @@ class SigningRulesTest {
   void reportsAHandoverAndNothingAfterIt() {
     Header handover = log.createNext(1, 0, 2);
     log.appendHeader(handover);
+    assertThat(takeHeights(PREVOTE)).hasSize(1);
     log.appendHeader(log.createNext(2, 0, 0));
+    // A log of an earlier format counts as prevoted up to its head.
+    rules = createRules(1, EpochState.INITIAL);
     Report report = requireReport();
     assertThat(report.handover()).isEqualTo(handover);
     assertThat(report.hashes()).hasSize(1);

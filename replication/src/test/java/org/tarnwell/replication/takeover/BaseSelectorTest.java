@@ -126,6 +126,17 @@ class BaseSelectorTest {
     assertThat(BaseSelector.hasEnoughReports(thresholds, read - 1, true)).isFalse();
   }
 
+  /** The epoch was registered at height 10. */
+  @ParameterizedTest
+  @CsvSource({"5,10,0,false", "5,20,0,true", "7,20,19,true", "5,20,20,false", "3,20,0,false"})
+  void epochOfAnEarlierFormatNeedsEveryReportUntilItHasANewProof(
+      int memberCount, long witnessesAssignedAt, long proofChainHeight, boolean expected) {
+    assertThat(
+            BaseSelector.needsEveryReport(
+                Thresholds.forMemberCount(memberCount), 10, witnessesAssignedAt, proofChainHeight))
+        .isEqualTo(expected);
+  }
+
   /** Any majority may report, and the honest heads may fork above the commit. */
   @ParameterizedTest
   @ValueSource(ints = {3, 5, 7})

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param apiTls serves the wallet API and the admin listener over TLS
  * @param updatePeriodMs for a machine with far more nodes than cores (docs/configuration.md)
  * @param failoverTimeoutMs how long a leader may be silent before this node suspects it
- * @param lostOperators the ids of operators that are gone for good, for which no recovery waits
+ * @param lostOperators a setting of release 0.3, which is refused with its replacement
  */
 public record NodeConfig(
     int version,
@@ -35,6 +35,11 @@ public record NodeConfig(
     if (version != VERSION) {
       throw new IllegalArgumentException(
           "version=" + version + " is unsupported; expected " + VERSION);
+    }
+    if (lostOperators != null && !lostOperators.isEmpty()) {
+      throw new IllegalArgumentException(
+          "lost_operators=%s has no effect; remove it, and have the chain's administrator run `tarnwell chain declare-lost`"
+              .formatted(lostOperators));
     }
     if (dataDirectory.isBlank()) {
       throw new IllegalArgumentException("data_directory must not be empty");

@@ -18,19 +18,17 @@ import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
-import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
-import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
- * Applies faults, and undoes each after its duration or as soon as the fault model requires. Call
- * it from a task of the event loop, never from within a node's event.
+ * Applies faults, and undoes each after its duration. Call it from a task of the event loop, never
+ * from within a node's event.
  */
-public final class FaultInjector implements SimulationObserver {
+public final class FaultInjector {
   /** A disk's content at timeMicros, and the height of each ledger's log on it. */
   public record DiskImage(
       int node, long timeMicros, SimulatedDisk disk, Map<Integer, Long> headHeights) {}
@@ -93,7 +91,7 @@ public final class FaultInjector implements SimulationObserver {
 
   /** As {@link #crashNode}, but the machine stays up, so the peers see their connections close. */
   public void killNode(int node, double blocks) {
-    if (isOpen()) {
+    if (!stopped) {
       world.getNode(node).killNode();
       crashNode(node, blocks);
     }
@@ -101,7 +99,7 @@ public final class FaultInjector implements SimulationObserver {
 
   /** Stops node as its administrator would, and starts it again after blocks. */
   public void stopNode(int node, double blocks) {
-    if (isOpen()) {
+    if (!stopped) {
       world.logEvent("fault", "stop node=" + node);
       model.markImpaired(node);
       world
@@ -117,7 +115,7 @@ public final class FaultInjector implements SimulationObserver {
 
   /** Ends node for good. Returns false if the fault model forbids that. */
   public boolean terminateNode(int node) {
-    if (!isOpen() || !model.canTerminate(node)) {
+    if (stopped || !model.canTerminate(node)) {
       return false;
     }
     world.logEvent("fault", "terminate node=" + node);
@@ -353,17 +351,6 @@ public final class FaultInjector implements SimulationObserver {
         .toList();
   }
 
-  @Override
-  public void onBlock(Block block) {
-    if (!activeUndos.isEmpty() && model.isReportWindowAtRisk()) {
-      world.getLoop().scheduleAfterBlocks(world.getRandom().nextDouble(0.3), this::healAll);
-    }
-  }
-
-  private boolean isOpen() {
-    return !stopped && !model.isReportWindowAtRisk();
-  }
-
   private void injectLinkFault(String description, double blocks, IntConsumer change) {
     injectFault(
         description,
@@ -377,7 +364,7 @@ public final class FaultInjector implements SimulationObserver {
 
   /** Calls change with 1 now and with -1 when the fault ends. */
   private void injectFault(String description, double blocks, IntConsumer change) {
-    if (!isOpen()) {
+    if (stopped) {
       return;
     }
     world.logEvent("fault", "%s blocks=%.2f".formatted(description, blocks));
@@ -399,7 +386,7 @@ public final class FaultInjector implements SimulationObserver {
   }
 
   private boolean replaceDisk(int node, SimulatedDisk disk, boolean announced, double blocks) {
-    if (!isOpen()) {
+    if (stopped) {
       return false;
     }
     world.logEvent("fault", "replace_disk node=" + node + " announced=" + announced);
@@ -419,7 +406,7 @@ public final class FaultInjector implements SimulationObserver {
     }
   }
 
-  /** Restarts node after blocks, or after minDelayMicros if the fault model allows no downtime. */
+  /** Restarts node after blocks, or after minDelayMicros once the faults have stopped. */
   private void restartAfterExit(int node, double blocks, long minDelayMicros) {
     world.logEvent("exit", "node=" + node);
     crashNode(node, blocks);

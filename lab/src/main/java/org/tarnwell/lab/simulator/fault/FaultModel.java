@@ -15,7 +15,6 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
-import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.update.UpdateId;
 
 /**
@@ -60,9 +59,13 @@ public final class FaultModel implements SimulationObserver {
   private final List<Rollback> rollbacks = new ArrayList<>();
   private final long[] diskLostUntilMicros;
 
+  /** The last chain height at which each node may not have run on its replacement disk. */
+  private final long[] diskLostUntilHeights;
+
   public FaultModel(World world) {
     this.world = world;
     diskLostUntilMicros = new long[world.getNodes().size()];
+    diskLostUntilHeights = new long[world.getNodes().size()];
   }
 
   public boolean isByzantine(int node) {
@@ -94,7 +97,7 @@ public final class FaultModel implements SimulationObserver {
 
   /**
    * Returns false once ledger is captured, or a terminated member and other faulty ones have formed
-   * a majority. Its freeze may then wait until lost_operators lists that member.
+   * a majority. Its freeze may then wait for a declaration that risks commits.
    */
   public boolean hasIntactMajority(int ledger) {
     return !isCaptured(ledger) && !ledgersWithoutMajority.get(ledger);
@@ -158,6 +161,17 @@ public final class FaultModel implements SimulationObserver {
 
   public boolean hasLostDisk(int node) {
     return diskLostUntilMicros[node] > 0;
+  }
+
+  /** Returns whether node's disk may be newer than the block at chainHeight. */
+  boolean hasLostDiskSince(int node, long chainHeight) {
+    return diskLostUntilHeights[node] >= chainHeight;
+  }
+
+  /** Stops waiting for a frozen ledger that only a declaration which risks commits would resume. */
+  void recordUnsafeDeclaration(int ledger) {
+    ledgersWithoutMajority.set(ledger);
+    world.logEvent("ledger_stalled", "ledger=" + ledger);
   }
 
   public boolean hasRollback(int node) {
@@ -234,35 +248,13 @@ public final class FaultModel implements SimulationObserver {
     listSeats(node).forEach(epoch -> chargeFault(node, epoch));
   }
 
-  /**
-   * Returns whether a report window has been open for a block while its faulty members, of which
-   * one is Byzantine, and the honest ones yet to report form a majority. The honest ones must then
-   * be able to report, because of journal/bug-liars-with-late-members.md.
-   */
-  boolean isReportWindowAtRisk() {
-    for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
-      Takeover takeover = world.getChain().getLedger(ledger).takeover();
-      if (takeover != null && isPastFirstBlock(takeover) && !isCaptured(ledger)) {
-        EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
-        EpochFaults faults = getFaults(epoch);
-        long unreliableCount =
-            epoch.members().stream()
-                .filter(
-                    seat ->
-                        faults.faulty.get(seat.operator())
-                            || !takeover.reporters().contains(seat.operator()))
-                .count();
-        if (faults.faulty.stream().anyMatch(this::isByzantine)
-            && unreliableCount >= epoch.getThresholds().majority()) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
   @Override
   public void onBlock(Block block) {
+    for (int node = 0; node < diskLostUntilMicros.length; node++) {
+      if (world.getLoop().getTimeMicros() < diskLostUntilMicros[node]) {
+        diskLostUntilHeights[node] = block.height();
+      }
+    }
     for (EpochRecord epoch : block.epochs()) {
       for (Seat seat : epoch.members()) {
         boolean diskLost = world.getLoop().getTimeMicros() < diskLostUntilMicros[seat.operator()];
@@ -330,15 +322,7 @@ public final class FaultModel implements SimulationObserver {
     return size == 0 ? 1 : Math.max(0, itemCount) * countSubsets(itemCount - 1, size - 1) / size;
   }
 
-  private boolean isPastFirstBlock(Takeover takeover) {
-    return world.getChain().getHeight() > takeover.frozenAt();
-  }
-
   private boolean hasRoom(int node, EpochRecord epoch) {
-    Takeover takeover = world.getChain().getLedger(epoch.ledger()).takeover();
-    if (takeover != null && isPastFirstBlock(takeover)) {
-      return false; // Absent honest members could no longer report in time.
-    }
     BitSet faulty = getFaults(epoch).faulty;
     return faulty.get(node) || faulty.cardinality() + 1 < epoch.getThresholds().majority();
   }

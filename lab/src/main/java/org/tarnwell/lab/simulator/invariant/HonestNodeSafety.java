@@ -22,11 +22,6 @@ import org.tarnwell.replication.message.PeerMessage;
 
 /** An honest node never signs conflicting attestations, is never convicted and loses no stake. */
 public final class HonestNodeSafety implements SimulationObserver {
-  /** How long a report window may wait for its newcomers: one removal of an absent member. */
-  private static final int OUTCOME_TIMEOUT_BLOCKS = 3;
-
-  private record Conviction(int operator, long height) {}
-
   /** Bounds the memory of long runs. No random seed has as many updates on one ledger. */
   private static final int REMEMBERED_HEIGHTS = 4096;
 
@@ -51,8 +46,7 @@ public final class HonestNodeSafety implements SimulationObserver {
   private final Map<SignerEpoch, Long> lastSignedMicros = new HashMap<>();
   private final Map<Stake, Long> escrowedAmounts = new LinkedHashMap<>();
 
-  /** For each captured ledger, the first conviction by its reports that has no outcome yet. */
-  private final Map<Integer, Conviction> pendingConvictions = new LinkedHashMap<>();
+  private final Set<Integer> convictedOperators = new HashSet<>();
 
   public HonestNodeSafety(World world, FaultModel model) {
     this.world = world;
@@ -69,11 +63,6 @@ public final class HonestNodeSafety implements SimulationObserver {
         .mapToInt(Stake::operator)
         .findFirst()
         .orElse(-1);
-  }
-
-  /** Returns whether an honest node's conviction still lacks the outcome that excuses it. */
-  public boolean hasPendingConviction() {
-    return !pendingConvictions.isEmpty();
   }
 
   @Override
@@ -121,14 +110,12 @@ public final class HonestNodeSafety implements SimulationObserver {
   public void onBlock(Block block) {
     for (OperatorRecord operator : block.operators()) {
       if (operator.convicted()
+          && convictedOperators.add(operator.id())
           && !model.isByzantine(operator.id())
           && !(model.isExposed(operator.id()) && hasQuorumEvidence(block))) {
-        pendingConvictions.putIfAbsent(
-            requireCapturedFreeze(block, operator.id()),
-            new Conviction(operator.id(), block.height()));
+        requireCapturedFreeze(block, operator.id());
       }
     }
-    checkPendingConvictions(block);
     for (StakeEvent event : block.stakeEvents()) {
       Stake stake = new Stake(event.operator(), event.ledger());
       boolean mayLoseStake = model.mayLoseStake(event.operator(), event.ledger());
@@ -175,37 +162,18 @@ public final class HonestNodeSafety implements SimulationObserver {
                     || transaction instanceof Transaction.AddCertificate);
   }
 
-  /** Returns the captured ledger for which block holds reports of an epoch of convicted. */
-  private int requireCapturedFreeze(Block block, int convicted) {
+  /** Requires block to hold reports of an epoch of convicted, whose ledger is captured. */
+  private void requireCapturedFreeze(Block block, int convicted) {
     for (Transaction transaction : block.transactions()) {
       if (transaction instanceof Transaction.Freeze freeze && model.isExposed(convicted)) {
         EpochRecord epoch = world.getChain().getEpoch(freeze.getLedger(), freeze.getEpoch());
         if (model.isCaptured(epoch.ledger()) && epoch.listParticipants().contains(convicted)) {
-          return epoch.ledger();
+          return;
         }
       }
     }
     throw new InvariantViolation(
         "HonestNodesAreNeverConvicted", "operator=%d is convicted", convicted);
-  }
-
-  /** Only a captured ledger's outcome excuses a conviction, and only newcomers may delay it. */
-  private void checkPendingConvictions(Block block) {
-    block.outcomes().forEach(outcome -> pendingConvictions.remove(outcome.base().ledger()));
-    pendingConvictions.forEach(
-        (ledger, conviction) -> {
-          EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
-          if (block.height() >= conviction.height() + OUTCOME_TIMEOUT_BLOCKS
-              || world.getChain().getLedger(ledger).removals().stream()
-                  .allMatch(removal -> epoch.findSeat(removal.member()) != null)) {
-            throw new InvariantViolation(
-                "HonestNodesAreNeverConvicted",
-                "operator=%d was convicted at height=%d, and captured ledger=%d has no outcome",
-                conviction.operator(),
-                conviction.height(),
-                ledger);
-          }
-        });
   }
 
   private void checkHandshake(int signer, UpdateId id) {

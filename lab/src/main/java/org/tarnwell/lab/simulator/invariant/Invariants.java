@@ -74,9 +74,6 @@ public final class Invariants {
     if (withdrawal != null) {
       return withdrawal;
     }
-    if (honestNodeSafety.hasPendingConviction()) {
-      return "the outcome of a freeze that convicted an honest operator";
-    }
     int operator = honestNodeSafety.findOperatorAwaitingStake();
     if (operator >= 0) {
       return "the escrowed stake of operator=" + operator;

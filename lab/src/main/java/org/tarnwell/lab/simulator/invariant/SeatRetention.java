@@ -89,8 +89,14 @@ public final class SeatRetention implements SimulationObserver {
       if (block.height() > 1
           && (!node.canReachChain()
               || node.isDiskStalled()
+              || node.isThreadBlocked()
               || node.getDisk().getDiskLevel().pausesSeats())) {
         cutOffHeights[node.getId()] = block.height();
+      }
+    }
+    for (Transaction transaction : block.transactions()) {
+      if (transaction instanceof Transaction.DeclareLost declared) {
+        declared.declaration().operators().forEach(node -> cutOffHeights[node] = block.height());
       }
     }
     block.operators().forEach(operator -> checkAbsence(operator, block.height()));

@@ -65,7 +65,6 @@ public final class SimulatedNode {
   private boolean genesisPresent = true;
   private boolean restoreMarkerPresent;
   private boolean refusesConnections;
-  private Set<Integer> lostOperators = Set.of();
 
   SimulatedNode(World world, int id, Signer signer) {
     this.world = world;
@@ -76,6 +75,8 @@ public final class SimulatedNode {
     disk = new SimulatedDisk(world.getRowPool());
     failoverTimeoutMicros = world.getTopology().failoverTimeoutMicros();
   }
+
+  public void setLostOperators(Set<Integer> ids) {} // STUB
 
   public int getId() {
     return id;
@@ -105,11 +106,6 @@ public final class SimulatedNode {
   /** Sets {@link NodeSettings#failoverTimeoutMicros} for the next start. */
   public void setFailoverTimeout(long timeoutMicros) {
     failoverTimeoutMicros = timeoutMicros;
-  }
-
-  /** Sets {@link NodeSettings#lostOperators} for the next start. */
-  public void setLostOperators(Set<Integer> operators) {
-    lostOperators = operators;
   }
 
   public CpuCosts getCpuCosts() {
@@ -232,6 +228,11 @@ public final class SimulatedNode {
     return process != null
         && Math.max(extraSyncMicros, process.lastSyncMicros - world.getLoop().getTimeMicros())
             > EventLoop.BLOCK_MICROS;
+  }
+
+  /** Returns whether one event blocks the process past the next block, as a pause would. */
+  public boolean isThreadBlocked() {
+    return process != null && process.thread.getBusyMicros() > EventLoop.BLOCK_MICROS;
   }
 
   /** Replaces the disk of a crashed node. restored marks it as {@code operator restore} does. */
@@ -395,8 +396,7 @@ public final class SimulatedNode {
               restoreMarkerPresent,
               world.getTopology().tuning(),
               world.getTopology().getUpdatePeriodMicros(),
-              failoverTimeoutMicros,
-              lostOperators);
+              failoverTimeoutMicros);
       node = new ByzantineNode(settings, disk, this, () -> exitRequested = true);
     }
 

@@ -1,0 +1,49 @@
+# Members select and endorse a freeze's base
+
+## Problem
+
+The chain used to pick the base from whatever reports had arrived when a timer expired. That had two costs.
+
+- Two liars beside two late members [voided a completed payment](bug-liars-with-late-members.md).
+- Reports that disagreed kept a ledger [frozen for 30 blocks](bug-j27-disputed-freeze.md), although nothing was at risk.
+
+The chain cannot execute updates, so it can neither include an update that only one member reports nor rule it out. Members can. Echoes and
+acknowledged locks make their reports sufficient; this entry covers what a frozen member does with them.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Must an endorser hold the base? | Always fetch and execute; or only where no honest member has checked it | The second. A proof, or a majority's reports, includes an honest member that checked the update and holds it. With a minority dead every running member must endorse, so always fetching would put the slowest member's snapshot download into each freeze. The member still starts the fetch at once. |
+| Where does it execute a conflicting selection? | On a copy of the state; or in its log | In its log. A copy costs the same reload, and needs a second path through the checks. The dropped updates go to their own table. |
+| Which dropped updates stay? | Those dropped for a selection; or all uncommitted ones | All. A rollback to a decided base goes down to the last certificate, so it also drops ancestors of that base. If every holder did so with only the first rule, nobody would have them. They are deleted once the log has a certificate at their height, which needs no epoch logic. |
+| How is a selection fetched? | By height, as other updates; or by hash | By hash. A holder may have dropped it, and a witness's lock has no header. The same fetcher gets a decided base. |
+| An invalid delivery signature that a reporter accepted by its tag | Compare the messages with a fresh delivery; or have the source prove the certified header | The header. A fresh delivery can end at another message, and the source drops messages that were acknowledged. |
+| May a frozen member append other updates? | No; or yes | Yes, because a verdict on an invalid update needs that. Not while the selection is missing from its log: each push would displace it and cost a reload. |
+| When is a stall accused if too few members are heard? | After the activity timeout and a new block; or unless a block is overdue | The second. Waiting for a new block makes the reports miss it: by calculation, a fault 0.3 blocks before a block resumes after 3.3 blocks instead of 2.3. A chain that fails within a block of the members leaves the ledger frozen until it returns. |
+
+A hash list carries no parent links, so a dishonest report can list updates that are no chain. A report supports a child only if it lists the parent, and the fetcher
+stops at the first header whose parent differs. The honest majority's reports then exclude it.
+
+Selection stops at nothing but omissions, so a dishonest report can list a child of a committed handover. The fetcher never drops updates of a later epoch for it.
+
+## What went wrong on the way
+
+- **Newcomers accused too early.** A newcomer without a snapshot has no certificate, and used the shortest first-commit timeout. Two of them were a majority of 3, and restarted
+  their own downloads for good. The shorter freeze changed a test's draws, which exposed it. They now take the epoch from the chain's start.
+- **The wait for a non-reporter's removal was too broad.** A restart of all participants beside one dead member paused for over 5 blocks instead of about 2. The chain now waits only
+  after a lock without a certificate, which is what unwritable witnesses leave.
+- **A dishonest majority made honest members reload in every tick,** by certifying one update and selecting another. The fetcher now yields to a certificate.
+- **Members that block their thread for over a block lose their seats,** as paused ones do. A [slow reload](bug-j33-reload-blocks-node.md) can cause that.
+
+## Costs
+
+- A quorum that loses most of its disks used to recover by itself, from every participant and every replaced store, while nobody lied. It now waits for `declare-lost`. A member cannot
+  declare itself: two liars with intact reports, beside three honest members that lost their disks, would choose the base.
+- A member that backfills [cannot endorse](bug-payments-wait-for-backfilling-majority.md) an update whose id it cannot check, unless a majority reports it. Skipping that check would let one dishonest
+  reporter and a dishonest proposer apply an id twice.
+
+## Tests
+
+`BaseSelectorTest` checks the selection against random forks and lies. `SilentMinorityTest`, `SelectionFetchTest` and `ReportSuppressionTest` script the freezes. In random seeds,
+liars send truncated and double reports and a different endorsement to each member, and `Durability` checks every honest endorsement, not only the one that the chain takes.

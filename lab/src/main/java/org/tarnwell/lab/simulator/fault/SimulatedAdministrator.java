@@ -1,0 +1,107 @@
+package org.tarnwell.lab.simulator.fault;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.Takeover;
+import org.tarnwell.protocol.chain.WitnessSet;
+import org.tarnwell.protocol.update.Thresholds;
+import org.tarnwell.replication.message.PeerMessage;
+
+/**
+ * Declares members lost when the protocol must wait for them without end, as the runbook says. It
+ * leaves every other freeze alone, so that the deadlines still catch a wait without a cause.
+ */
+public final class SimulatedAdministrator implements SimulationObserver {
+  private static final int REACTION_BLOCKS = 8;
+
+  private record Seat(int ledger, int epoch, int member) {}
+
+  private final World world;
+  private final FaultModel model;
+  private final BooleanSupplier networkHealthy;
+  private final Set<Seat> seatsWithLostState = new HashSet<>();
+
+  public SimulatedAdministrator(World world, FaultModel model, BooleanSupplier networkHealthy) {
+    this.world = world;
+    this.model = model;
+    this.networkHealthy = networkHealthy;
+  }
+
+  @Override
+  public void onSend(int sender, int recipient, PeerMessage message) {
+    if (message instanceof PeerMessage.Status status && status.hasLostState()) {
+      seatsWithLostState.add(new Seat(status.ledger(), status.epoch(), sender));
+    }
+  }
+
+  @Override
+  public void onBlock(Block block) {
+    for (int ledger = 0; ledger < world.getChainLedgerCount(); ledger++) {
+      Takeover takeover = world.getChain().getLedger(ledger).takeover();
+      if (takeover != null
+          && block.height() > takeover.frozenAt()
+          && (block.height() - takeover.frozenAt()) % REACTION_BLOCKS == 0
+          && model.hasIntactMajority(ledger)
+          && networkHealthy.getAsBoolean()) {
+        EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
+        world.getLoop().scheduleTask(0, () -> endWait(epoch));
+      }
+    }
+  }
+
+  private boolean isFaulty(int member, EpochRecord epoch) {
+    return model.isCorruptSeat(member, epoch)
+        || model.isTerminated(member)
+        || seatsWithLostState.contains(new Seat(epoch.ledger(), epoch.epoch(), member));
+  }
+
+  private boolean hasReadableWitnesses(EpochRecord epoch) {
+    WitnessSet set =
+        Objects.requireNonNull(world.getChain().getState().findWitnessSet(epoch.ledger()));
+    return set.witnesses().stream()
+            .filter(
+                witness ->
+                    !model.isCorruptSeat(witness, epoch)
+                        && !model.isTerminated(witness)
+                        && !model.hasLostDiskSince(witness, epoch.registeredAt()))
+            .count()
+        >= set.readThreshold();
+  }
+
+  private void endWait(EpochRecord epoch) {
+    Thresholds thresholds = epoch.getThresholds();
+    List<Integer> faulty =
+        epoch.listMembers().stream().filter(member -> isFaulty(member, epoch)).toList();
+    int intactCount = thresholds.memberCount() - faulty.size();
+    boolean hasMajority = intactCount >= thresholds.majority();
+    if (intactCount >= thresholds.agreementThreshold()
+        || (hasMajority && hasReadableWitnesses(epoch))) {
+      return;
+    }
+    // Beside a liar, the declaration of a majority can void a commit.
+    boolean isSafe =
+        hasMajority || faulty.stream().noneMatch(member -> model.isCorruptSeat(member, epoch));
+    if (!isSafe || !tryDeclaration(faulty)) {
+      model.recordUnsafeDeclaration(epoch.ledger());
+    }
+  }
+
+  /** Returns false if the chain demands force, because some quorum would keep too few members. */
+  private boolean tryDeclaration(List<Integer> operators) {
+    try {
+      world.getChain().declareLost(false, false, operators.toArray(Integer[]::new));
+    } catch (IllegalArgumentException refusal) {
+      world.logEvent("declaration_refused", String.valueOf(refusal.getMessage()));
+      return false;
+    }
+    world.logEvent("declaration", "operators=" + operators);
+    return true;
+  }
+}
