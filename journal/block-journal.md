@@ -36,6 +36,9 @@ The design exits after any failed append. That makes every election of etcd a re
 and then accepts only a tip with its own hash; the model forks if it compares heights. Raising `max-request-bytes` would only move the limit, and fails on somebody else's etcd, so a record above 1 MiB is split.
 Trimming is a command that verifies a backup first. An automatic trim by age would silently make a replacement depend on a backup that may not exist.
 
+In one run on loopback, with etcd 3.4.23 and the files from `genesis`, pausing each member in turn delayed one block by 3.1 to 3.2 s, which is the timeout of an attempt.
+At a quota of 4 MB the chain exited with code 70; the trim worked under etcd's alarm, and the chain resumed after `compact`, `defrag` and `alarm disarm`.
+
 ## Where the design was changed
 
 - **Every start asks the nodes.** The design skipped that when the tip marker matches. But after a restore on a second host, which seeds a second file journal, the first host's marker still matches, and it would fork at once.
