@@ -1,6 +1,6 @@
 # An old unreadable store stalls the recovery of a later epoch
 
-**Status:** open. Nothing is lost.
+**Status:** fixed. Replaced stores no longer take part in a freeze; `operator salvage` imports them offline.
 
 **Found by** an independent tester of recorded histories, and by one of the core.
 
@@ -17,4 +17,4 @@ They logged `recovery_waiting` for that member until the store was moved out and
 Either mistake voids a payment, whereas the wait ends by the runbook. A row that names the store by a fingerprint of its files might avoid both, and was not tried for lack of time.
 `operator status` now says when the replaced stores can be removed. That is no fix.
 
-**Test.** `QuarantinedStoreRecoveryTest.unreadableStoreOfAnEarlierEpochCausesNoWait`, an expected failure. Its other case passes without that store.
+**Test.** `QuarantinedStoreRecoveryTest.unreadableStoreOfAnEarlierEpochCausesNoWait`.

@@ -1,6 +1,6 @@
 # A ledger stalls if most disks are lost while two uncommitted logs conflict
 
-**Status:** open. It is a cost of the fix of [J7](bug-j7-restored-members-late-operator.md).
+**Status:** superseded. Nobody chooses between logs any more: a ledger whose majority lost its data waits for a [declaration](endorsed-bases.md#declarations), and then follows the intact reports. The choice below remains a risk, which is why that declaration needs `--force`.
 
 ## How it shows
 
@@ -18,4 +18,4 @@ are the same in both runs, so any choice loses a completed payment in one of the
 
 ## Test
 
-`LostStateScenariosTest.ledgerResumesBesideTwoUnprovenLogs` is marked as expected to fail.
+`LostStateScenariosTest.ledgerResumesBesideTwoUnprovenLogs` passes with that declaration.

@@ -109,7 +109,27 @@ class OperatorStatusIT {
           }
         }
       }
-      cluster.runCluster("up").requireSuccess();
+      for (ManagedProcess process : nodes) {
+        process.startProcess();
+      }
+      waitUntilEveryMemberReportsALoss(cluster);
+      waitForProblem(node, "ledger=0");
+      for (ManagedProcess process : areStoresRemoved ? List.<ManagedProcess>of() : nodes) {
+        process.stopProcess();
+        try (DirectoryStream<Path> stores =
+            Files.newDirectoryStream(process.getFiles().getDataDirectory(), "before-restore-*")) {
+          CommandRun.runMain(
+                  "operator",
+                  "salvage",
+                  "--dir",
+                  process.getFiles().directory(),
+                  stores.iterator().next())
+              .requireSuccess();
+        }
+        process.startProcess();
+      }
+      waitUntilEveryMemberReportsALoss(cluster);
+      cluster.runChain("declare-lost", "0,1,2,3", "--force").requireSuccess();
       TestCluster.waitUntil(() -> runOperator(node, "status"), run -> run.exitCode() == 0);
       if (!areStoresRemoved) {
         assertThat(wallet.getBalance().join().getBalance()).isEqualTo(1000);
@@ -129,6 +149,17 @@ class OperatorStatusIT {
                       && getHeight(run, "certified_height") > getHeight(run, "backfill_height"))
           .requireFailure("may hold the last copy of ledger=0");
     }
+  }
+
+  private static void waitUntilEveryMemberReportsALoss(TestCluster cluster) throws Exception {
+    TestCluster.waitUntil(
+        () -> cluster.runChain("status"),
+        run ->
+            run.output()
+                    .lines()
+                    .filter(line -> line.matches("[^;]*; members=\\[., ., .] lost their data"))
+                    .count()
+                == 4);
   }
 
   private static long getHeight(CommandRun status, String field) {

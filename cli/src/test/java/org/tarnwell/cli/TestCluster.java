@@ -68,6 +68,12 @@ final class TestCluster implements AutoCloseable {
         List.of("cluster", command, "--dir", processes.getDirectory(), "--json"), options);
   }
 
+  CommandRun runChain(String command, Object... options) throws Exception {
+    return runJoined(
+        List.of("chain", command, "--config", processes.getChain().getFiles().getConfigFile()),
+        options);
+  }
+
   CommandRun runWallet(String command, Path keyFile, Object... options) throws Exception {
     List<Object> arguments = new ArrayList<>(List.of(("wallet " + command).split(" ")));
     arguments.addAll(List.of("--network", processes.getNetworkFile(), "--key", keyFile, "--json"));

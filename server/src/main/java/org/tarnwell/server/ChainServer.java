@@ -70,6 +70,7 @@ public final class ChainServer {
       Consumer<Throwable> onFailure)
       throws IOException {
     ChainConfig config = ConfigFiles.readJson(ChainConfig.class, configFile);
+    ObsoleteSettings.requireNoLostOperators(config.lostOperators());
     Path dataDirectory = configFile.resolveSibling(config.dataDirectory());
     ResourceLimits limits = Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS);
     try (DirectoryLock _ = new DirectoryLock(dataDirectory);

@@ -63,6 +63,7 @@ public final class NodeServer {
   NodeServer(Path configFile, NodeFactory factory) throws IOException {
     this.configFile = configFile;
     this.config = ConfigFiles.readJson(NodeConfig.class, configFile);
+    ObsoleteSettings.requireNoLostOperators(config.lostOperators());
     this.dataDirectory = configFile.resolveSibling(config.dataDirectory());
     this.network =
         ConfigFiles.readJson(

@@ -115,28 +115,6 @@ final class BaseSelection {
         : Certainty.DISPUTED;
   }
 
-  /**
-   * Returns the unconvicted members without a report, if one of them may hold the last proof of a
-   * saved update. A majority of intact reports rules that out, and the honest members supply one
-   * unless some of them lost their disks or are gone.
-   */
-  List<Integer> listAwaitedMembers(IntPredicate isConvicted) {
-    long intactCount =
-        reports.stream()
-            .filter(report -> !report.recovered() && !isConvicted.test(report.member()))
-            .count();
-    if (intactCount >= epoch.getThresholds().majority()
-        || computeCertainty(isConvicted) == Certainty.DECIDED) {
-      return List.of();
-    }
-    return epoch.listMembers().stream()
-        .filter(
-            member ->
-                !isConvicted.test(member)
-                    && reports.stream().noneMatch(report -> report.member() == member))
-        .toList();
-  }
-
   /** Returns whether report omits the highest proof, or ends between it and the base. */
   private boolean isConsistent(Report report) {
     ReportedChain chain = ReportedChain.createChain(epoch, report);

@@ -38,7 +38,6 @@ public final class Chain {
   private boolean isMempoolLost;
 
   private @Nullable NetworkParameters configuredParameters;
-  private Set<Integer> lostOperators = Set.of();
 
   private Chain(ChainState state, Signer chainSigner, Verifier verifier) {
     ChainState.Parameters parameters = state.parameters;
@@ -96,17 +95,6 @@ public final class Chain {
     configuredParameters = parameters;
   }
 
-  /** Names the operators that are gone for good, whose reports no window waits for. */
-  public void configureLostOperators(Set<Integer> operators) {
-    lostOperators = operators;
-  }
-
-  /** Applies the freeze rule of format 4, whatever {@code FreezeRule.IS_ENDORSED} says. */
-  Chain enableEndorsedRule() {
-    state.isEndorsedRuleEnabled = true;
-    return this;
-  }
-
   /**
    * Moves applied orders, paid withdrawals and past epochs from memory to the archive. Earlier
    * snapshots then no longer restore, so the caller must store a new one atomically with those
@@ -150,11 +138,7 @@ public final class Chain {
     List<Integer> deferredLedgers =
         state.ledgers.stream()
             .filter(
-                ledger ->
-                    ledger.hasDeadline()
-                        && (isMempoolLost
-                            || awaited.contains(ledger.id)
-                            || isAwaitingReports(ledger)))
+                ledger -> ledger.hasDeadline() && (isMempoolLost || awaited.contains(ledger.id)))
             .map(ledger -> ledger.id)
             .toList();
     isMempoolLost = false;
@@ -168,16 +152,6 @@ public final class Chain {
             parameters.equals(state.publishedParameters) ? null : parameters);
     mempool.revalidateEntries();
     return new SignedBlock(block, chainSigner.signDigest(state.getLastBlockHash()));
-  }
-
-  /** Blocks list the ledgers that they defer, so no replay depends on this rule or its override. */
-  private boolean isAwaitingReports(LedgerState ledger) {
-    return !state.requiresEndorsements()
-        && ledger.isWindowOpen()
-        && ledger.timerStartedAt != 0
-        && !lostOperators.containsAll(
-            new BaseSelection(ledger.getCurrentEpoch(), ledger.certified, ledger.reports)
-                .listAwaitedMembers(state::isConvicted));
   }
 
   /**
@@ -203,7 +177,7 @@ public final class Chain {
       return;
     }
     state.blockVersion = block.version();
-    if (state.isBeforeFormatFour()) {
+    if (!state.requiresEndorsements()) {
       state.replayedOutcomeLedgers =
           block.outcomes().stream().map(outcome -> outcome.base().ledger()).toList();
     }

@@ -15,7 +15,6 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.chain.FreezeRule;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.LostMembers;
 import org.tarnwell.protocol.chain.NetworkParameters;
@@ -86,8 +85,6 @@ final class ChainState implements ChainRecords {
 
   /** The operators that are declared lost, and convicted or without a presence since. */
   final Set<Integer> lostOperators = new TreeSet<>();
-
-  boolean isEndorsedRuleEnabled = FreezeRule.IS_ENDORSED;
 
   final SlotFees.Meter orderMeter = new SlotFees.Meter();
 
@@ -193,12 +190,9 @@ final class ChainState implements ChainRecords {
     return blockVersion == 0;
   }
 
-  boolean isBeforeFormatFour() {
-    return blockVersion < 4;
-  }
-
+  /** Returns whether the block in progress runs under the freeze rule of format 4. */
   boolean requiresEndorsements() {
-    return isEndorsedRuleEnabled && !isBeforeFormatFour();
+    return blockVersion >= 4;
   }
 
   NetworkParameters getNetworkParameters() {

@@ -37,10 +37,6 @@ final class Declarations {
   }
 
   @Nullable Effect prepareDeclaration(Transaction.DeclareLost transaction) {
-    if (!state.requiresEndorsements()) {
-      throw new RefusedException(
-          ProblemCode.UNAVAILABLE, "the chain's freeze rule takes no declarations");
-    }
     LossDeclaration declaration = transaction.declaration();
     signatures.requireValid(state.parameters.chainKey(), declaration, transaction.signature());
     if (declaration.operators().isEmpty() && declaration.recoveredOperators().isEmpty()) {

@@ -85,9 +85,7 @@ class ChainPropertyTest {
       List<Transaction> submitted = new ArrayList<>();
       for (int blockIndex = 0; blockIndex < 60; blockIndex++) {
         network.chain = network.restoreChain();
-        Chain archiving =
-            Chain.restoreChain(snapshot, archive, network.chainSigner, verifier)
-                .enableEndorsedRule();
+        Chain archiving = Chain.restoreChain(snapshot, archive, network.chainSigner, verifier);
         for (int index = 0; index < 8; index++) {
           submitted.add(createTransaction(network, random));
           for (Transaction transaction :

@@ -49,10 +49,7 @@ class Format1MigrationTest {
 
   static Chain restoreChain(TestNetwork network, Bytes snapshot) {
     return Chain.restoreChain(
-            snapshot.getArray(),
-            network.chainSigner,
-            new Verifier(network.scheme, network.networkId))
-        .enableEndorsedRule();
+        snapshot.getArray(), network.chainSigner, new Verifier(network.scheme, network.networkId));
   }
 
   /**

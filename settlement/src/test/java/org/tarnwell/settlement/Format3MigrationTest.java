@@ -25,10 +25,7 @@ class Format3MigrationTest {
     TestNetwork network = Format1MigrationTest.createNetwork(fixture);
     network.chain =
         Chain.createChain(
-                network.genesis,
-                network.chainSigner,
-                new Verifier(network.scheme, network.networkId))
-            .enableEndorsedRule();
+            network.genesis, network.chainSigner, new Verifier(network.scheme, network.networkId));
     for (Bytes snapshot : fixture.snapshots()) {
       Chain restored = Format1MigrationTest.restoreChain(network, snapshot);
       fixture

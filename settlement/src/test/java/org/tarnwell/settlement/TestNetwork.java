@@ -109,9 +109,7 @@ final class TestNetwork {
     genesis =
         new Genesis(
             Genesis.VERSION, networkId, 1000, blockCapacity, STAKE, operators, accounts, ledgers);
-    chain =
-        Chain.createChain(genesis, chainSigner, new Verifier(scheme, networkId))
-            .enableEndorsedRule();
+    chain = Chain.createChain(genesis, chainSigner, new Verifier(scheme, networkId));
     createBlock();
   }
 
@@ -130,8 +128,7 @@ final class TestNetwork {
 
   Chain restoreChain() {
     return Chain.restoreChain(
-            chain.createSnapshot(), chainSigner, new Verifier(new HashSignatureScheme(), networkId))
-        .enableEndorsedRule();
+        chain.createSnapshot(), chainSigner, new Verifier(new HashSignatureScheme(), networkId));
   }
 
   Block createBlock() {

@@ -50,14 +50,14 @@ final class SalvageCommand extends OperatorSubcommand {
     printResult(new Salvaged(results), table.toString());
     List<Integer> incompleteLedgers =
         results.stream()
-            .filter(row -> row.salvagedHeight() < row.sourceHeight())
+            .filter(row -> !row.isComplete())
             .map(LedgerSalvage.Result::ledger)
             .toList();
     if (results.isEmpty()) {
       printDiagnostic("tarnwell: " + source + " has no readable update");
     } else if (!incompleteLedgers.isEmpty()) {
       printDiagnostic(
-          "tarnwell: the later updates of ledgers=%s are damaged, void, in conflict with this node's log, or newer than its last block. Let the node read the chain, salvage another operator's store, and repeat the command."
+          "tarnwell: the later updates of ledgers=%s may be damaged, void, in conflict with this node's log, or newer than its last block. Let the node read the chain, salvage another operator's store, and repeat the command."
               .formatted(incompleteLedgers));
     }
     return results.isEmpty() || !incompleteLedgers.isEmpty() ? EXIT_FAILURE : EXIT_SUCCESS;

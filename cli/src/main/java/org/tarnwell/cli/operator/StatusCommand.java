@@ -84,8 +84,7 @@ final class StatusCommand extends NetworkSubcommand {
     problems.forEach(problem -> printDiagnostic("tarnwell: " + problem));
     if (problems.isEmpty() && hasQuarantinedStore(operator)) {
       printDiagnostic(
-          "The node no longer needs store-corrupt-* and before-restore-*. Move them out of its data"
-              + " directory: an unreadable one makes a ledger's recovery or a rebooted chain wait.");
+          "The node no longer needs store-corrupt-* and before-restore-*. You may delete them.");
     }
     return problems.isEmpty() ? EXIT_SUCCESS : EXIT_FAILURE;
   }

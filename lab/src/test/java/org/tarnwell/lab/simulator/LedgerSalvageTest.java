@@ -7,6 +7,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
@@ -79,17 +80,34 @@ class LedgerSalvageTest {
       assertThat(salvageInto(disk).salvagedHeight()).isEqualTo(certifiedHeight);
       assertThat(salvageInto(disk))
           .isEqualTo(
-              new LedgerSalvage.Result(0, certifiedHeight, certifiedHeight, certifiedHeight));
+              new LedgerSalvage.Result(
+                  0, certifiedHeight, certifiedHeight, certifiedHeight, false));
       assertHoldsTheSourcesLog(disk, 1);
     }
   }
 
   @Test
-  void stopsBeforeAnUnreadableUpdate() {
+  void stopsBeforeAnUnreadableUpdateUntilAnotherStoreHasIt() {
     source.deleteKey(Table.BODY.createKey(0, certifiedHeight - 1));
 
     assertThat(salvageInto(backup).salvagedHeight()).isLessThan(certifiedHeight - 1);
-    assertThat(readState(backup).headHeight()).isLessThan(certifiedHeight - 1);
+    assertThat(readState(backup).headHeight()).isEqualTo(certifiedHeight - 2);
+
+    captureSource();
+    source.deleteKey(Table.BODY.createKey(0, certifiedHeight - 2));
+    assertThat(salvageInto(backup).salvagedHeight()).isEqualTo(certifiedHeight);
+  }
+
+  @Test
+  void importsWhatItCanAndSaysSoIfDamageHidesTheEndOfTheLog() {
+    byte[] stateKey = Table.LOG_STATE.createKey(0);
+    source.deleteKey(stateKey);
+    source.getDamagedKeys().add(Bytes.wrapArray(stateKey));
+
+    LedgerSalvage.Result result = salvageInto(backup);
+
+    assertThat(result.salvagedHeight()).isEqualTo(certifiedHeight);
+    assertThat(result.isComplete()).isFalse();
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +38,8 @@ class LostStateScenariosTest {
 
   /** The invariants check that the base descends from every committed update. */
   private static void assertResumesWith(Scenario scenario, UpdateId committed) {
+    Runbook.waitForNodes(scenario);
+    Runbook.declareRecoveredMembers(scenario);
     assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(committed.height());
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 25)).isEqualTo(State.COMPLETED);
     scenario.finishScenario();
@@ -69,7 +70,9 @@ class LostStateScenariosTest {
     scenario.simulation.runBlocks(absentBlocks - 1);
 
     assertThat(scenario.listOutcomes()).isEmpty();
-    assertThat(events).contains("recovery_waiting");
+    assertThat(events).contains("freeze_waiting");
+    Runbook.waitForNodes(scenario);
+    Runbook.declareAtOnce(scenario);
     assertResumesWith(scenario, committed);
   }
 
@@ -98,7 +101,6 @@ class LostStateScenariosTest {
             message instanceof PeerMessage.Updates || message instanceof PeerMessage.Certified);
     scenario.simulation.runBlocks(11);
 
-    assertThat(scenario.findTakeover()).isNull();
     assertThat(scenario.listOutcomes()).isEmpty();
     scenario.world.getNetwork().getDropFilters().clear();
     assertResumesWith(scenario, committed);
@@ -162,7 +164,6 @@ class LostStateScenariosTest {
     List<DiskImage> images = captureDisks(scenario, List.of(0, 1, 2, 3, 4));
     UpdateId committed = loseCommitBesideFork(scenario, 3);
     scenario.simulation.runBlocks(10);
-    assertThat(scenario.findTakeover()).isNull();
     assertThat(scenario.listOutcomes()).isEmpty();
 
     // The administrators discard the fork.
@@ -173,17 +174,17 @@ class LostStateScenariosTest {
     assertResumesWith(scenario, committed);
   }
 
+  /** The intact member's report decides, once the others are declared. */
   @Test
   void ledgerResumesBesideTwoUnprovenLogs() {
     Scenario scenario = new Scenario(5, 1);
-    loseCommitBesideFork(scenario, 3);
-    // Longer than a disputed report window.
-    scenario.simulation.runBlocks(40);
-
-    expectFailure("two-unproven-logs", () -> assertThat(scenario.listOutcomes()).isNotEmpty());
+    assertResumesWith(scenario, loseCommitBesideFork(scenario, 3));
   }
 
-  /** Member 1 gets no more updates, so none commits. The others' reports put them in the base. */
+  /**
+   * Member 1 gets no more updates, so none commits. Without its report, the others put them in the
+   * base.
+   */
   @Test
   void ledgerResumesAfterTheLossOfItsUncommittedBase() {
     Scenario scenario = new Scenario(3, 1);
@@ -192,6 +193,8 @@ class LostStateScenariosTest {
             recipient == 1
                 && (message instanceof PeerMessage.Propose
                     || message instanceof PeerMessage.Updates));
+    scenario.dropMessages(
+        (sender, _, message) -> sender == 1 && message instanceof PeerMessage.Reports);
     scenario.simulation.runBlocks(0.05);
     List<DiskImage> images = captureDisks(scenario, List.of(0, 2, 3));
     UpdateId committed = scenario.getCommittedHead();
@@ -219,10 +222,10 @@ class LostStateScenariosTest {
     long backupHeight = scenario.getReplica(0).headHeight();
     assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 4, 5), 2)).isEqualTo(State.COMPLETED);
     stopNode(scenario, 0, 1000);
-    declareLost(scenario, 0, scenario.listMembers());
-    scenario.world.getChain().getState().configureLostOperators(Set.of(0));
+    scenario.listMembers().forEach(member -> stopNode(scenario, member, 0.1));
     images.forEach(
         image -> scenario.world.getNode(image.node()).replaceDisk(image.disk().createCopy(), true));
+    Runbook.declareRecoveredMembers(scenario);
     assertThat(scenario.awaitOutcome().base().height()).isGreaterThan(backupHeight);
     scenario.simulation.runBlocks(25);
 
@@ -261,17 +264,10 @@ class LostStateScenariosTest {
     scenario.simulation.runBlocks(12);
     assertThat(scenario.listOutcomes()).isEmpty();
 
-    declareLost(scenario, 0, List.of(1, 2));
+    scenario.world.getChain().declareLost(false, false, 1, 2);
     scenario.awaitOutcome();
     assertThat(scenario.world.getNode(0).isRunning()).isFalse();
     assertResumesWith(scenario, committed);
-  }
-
-  private static void declareLost(Scenario scenario, int operator, List<Integer> nodes) {
-    for (int node : nodes) {
-      scenario.world.getNode(node).setLostOperators(Set.of(operator));
-      stopNode(scenario, node, 0.1);
-    }
   }
 
   @ParameterizedTest
@@ -299,7 +295,7 @@ class LostStateScenariosTest {
     stopNode(scenario, 0, 15);
     scenario.faults.restoreDisks(images, 0.1);
     scenario.simulation.runBlocks(1);
-    declareLost(scenario, 0, scenario.listMembers());
+    Runbook.declareRecoveredMembers(scenario);
     assertThat(scenario.awaitOutcome().base().height()).isLessThan(committed.height());
     scenario.simulation.runBlocks(15);
 

@@ -2,8 +2,8 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -29,6 +29,9 @@ import org.tarnwell.replication.storage.Table;
 
 /** Recoveries in which only stores that were moved aside hold the newest committed updates. */
 class QuarantinedStoreRecoveryTest {
+  /** With the runbook's steps, it stays below the deadline of the invariant FreezesEnd. */
+  private static final int WAIT_BLOCKS = 24;
+
   private static List<DiskImage> captureBackups(Scenario scenario) {
     return scenario.world.getNodes().stream()
         .map(node -> scenario.faults.captureDisk(node.getId()))
@@ -101,6 +104,7 @@ class QuarantinedStoreRecoveryTest {
   /** The invariants check that no base or cancellation drops a committed update. */
   private static void assertResumes(Scenario scenario) {
     UpdateId committed = scenario.getCommittedHead();
+    Runbook.recoverLedgers(scenario);
     scenario.simulation.runUntil(
         "a commit after " + committed,
         45,
@@ -164,19 +168,15 @@ class QuarantinedStoreRecoveryTest {
     assertResumes(scenario);
   }
 
+  /** The second restore replaces the salvaged stores too. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void recoverySurvivesAnInterruption(boolean isRestoredAgain) {
     Scenario scenario = new Scenario(3, 1);
     List<DiskImage> backups = captureBackups(scenario);
-    UpdateId committed = completePayments(scenario, 200);
+    completePayments(scenario, 200);
     restoreNodes(scenario, backups);
-    scenario.dropMessages(
-        (_, _, message) ->
-            message instanceof PeerMessage.FetchUpdates fetch && fetch.fromHeight() > 50);
-    scenario.simulation.runUntil(
-        "a partly copied log", 10, () -> getCertifiedHeight(scenario, 1) > 50);
-    assertThat(getCertifiedHeight(scenario, 1)).isLessThan(committed.height());
+    Runbook.salvageStores(scenario);
     restoreNodes(scenario, isRestoredAgain ? backups : List.of());
     assertResumes(scenario);
   }
@@ -185,8 +185,9 @@ class QuarantinedStoreRecoveryTest {
   @ValueSource(ints = {2, 3, 4})
   void replayedCertificatesDoNotHideTheStall(int runningCount) {
     Scenario scenario = new Scenario(3, 1);
-    List<DiskImage> backups = captureBackups(scenario);
+    List<DiskImage> backups = new ArrayList<>(captureBackups(scenario));
     UpdateId committed = completePayments(scenario, 200);
+    backups.set(0, scenario.faults.captureDisk(0));
     restoreNodes(scenario, backups);
     scenario.world.getNodes().stream().skip(runningCount).forEach(SimulatedNode::killNode);
     scenario.dropMessages(
@@ -241,12 +242,13 @@ class QuarantinedStoreRecoveryTest {
     damageUpdate(scenario, 0, damagedHeight);
     damageOtherLogs(scenario, 0);
     restoreNodes(scenario, backups);
+    Runbook.recoverLedgers(scenario);
 
     assertThat(scenario.awaitOutcome().base()).isEqualTo(committed);
   }
 
   @Test
-  void ledgerWaitsForADamagedUpdateUntilTheStoresAreRemoved() {
+  void ledgerWaitsForADamagedUpdateUntilItsLossIsForced() {
     Scenario scenario = new Scenario(3, 1);
     List<String> events = scenario.recordEvents(ledger -> ledger == 0);
     List<DiskImage> backups = captureBackups(scenario);
@@ -255,16 +257,17 @@ class QuarantinedStoreRecoveryTest {
     killNodes(scenario);
     backups.forEach(backup -> damageUpdate(scenario, backup.node(), damagedHeight));
     restoreNodes(scenario, backups);
-    scenario.simulation.runBlocks(30);
+    scenario.simulation.runBlocks(WAIT_BLOCKS);
     assertThat(scenario.listOutcomes()).isEmpty();
-    assertThat(events).contains("recovery_waiting");
+    assertThat(events).contains("freeze_waiting");
 
-    killNodes(scenario);
-    scenario.world.getNodes().forEach(node -> node.replaceDisk(node.getDisk().createCopy(), false));
-    startNodes(scenario);
+    Runbook.salvageStores(scenario);
+    assertThatThrownBy(() -> scenario.world.getChain().declareLost(false, false, 1, 2, 3))
+        .hasMessageContaining("can lose completed payments");
+    Runbook.declareRecoveredMembers(scenario);
     assertThatThrownBy(scenario::awaitOutcome).hasMessageContaining("drops committed update");
     assertThat(Objects.requireNonNull(scenario.getEpoch().start()).height())
-        .isEqualTo(damagedHeight - 1);
+        .isLessThan(damagedHeight);
   }
 
   /** Makes key unreadable on the disk of a stopped node, and returns the action that repairs it. */
@@ -278,21 +281,17 @@ class QuarantinedStoreRecoveryTest {
 
   private static void assertWaitsForRepair(Scenario scenario, int holder, Runnable repair) {
     List<String> events = scenario.recordEvents(ledger -> ledger == 0);
-    scenario.simulation.runBlocks(30);
+    scenario.simulation.runBlocks(WAIT_BLOCKS);
     assertThat(scenario.listOutcomes()).isEmpty();
-    assertThat(events).contains("recovery_waiting");
+    assertThat(events).contains("freeze_waiting");
     NodeStatus status = Objects.requireNonNull(scenario.world.getNode(holder).findStatus());
     assertThat(Stream.concat(status.replicas().stream(), status.formerReplicas().stream()))
         .anyMatch(replica -> replica.ledger() == 0 && replica.backfillHeight() > 0);
-    // The runbook repairs the store before the restart. The invariants reject any lower base.
     repair.run();
-    scenario.simulation.runBlocks(15);
-    killNodes(scenario);
-    startNodes(scenario);
   }
 
   @ParameterizedTest
-  @CsvSource({"0,LOG_STATE", "1,LOG_STATE", "1,HEADER", "0,CERTIFICATE", "1,EPOCH_STATE"})
+  @CsvSource({"0,LOG_STATE", "1,LOG_STATE", "1,HEADER", "0,RECENT_CERTIFICATE", "1,EPOCH_STATE"})
   void ledgerWaitsForAStoreWithAnUnknownHead(int holder, Table table) {
     Scenario scenario = new Scenario(3, 1);
     List<DiskImage> backups = captureBackups(scenario);
@@ -305,7 +304,7 @@ class QuarantinedStoreRecoveryTest {
     byte[] key =
         switch (table) {
           case HEADER -> table.createKey(0, state.headHeight());
-          case CERTIFICATE -> table.createKey(0, state.certifiedHeight());
+          case RECENT_CERTIFICATE -> table.createKey(0, state.certifiedHeight());
           case EPOCH_STATE -> table.createKey(0, scenario.getEpoch().epoch());
           default -> table.createKey(0);
         };
@@ -315,10 +314,7 @@ class QuarantinedStoreRecoveryTest {
     assertResumes(scenario);
   }
 
-  /**
-   * The newcomer that replaces dead member 3 moved its store aside before it was drawn. After a
-   * restart it cannot know that, and the wait ends with the damage.
-   */
+  /** The newcomer that replaces dead member 3 moved its store aside before it was drawn. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void unreadableStoreFromBeforeANewcomersEpochCausesNoWait(boolean isRestarted) {
@@ -340,27 +336,16 @@ class QuarantinedStoreRecoveryTest {
     scenario.world.getNode(2).replaceDisk(new SimulatedDisk(), true);
     scenario.simulation.runBlocks(0.1);
     scenario.world.getNode(2).startNode();
-    scenario.simulation.runUntil(
-        "a pending epoch with node=4",
-        30,
-        () -> {
-          int pendingEpoch = scenario.world.getChain().getLedger(0).pendingEpoch();
-          return pendingEpoch != 0
-              && scenario.world.getChain().getEpoch(0, pendingEpoch).listMembers().contains(4);
-        });
-    scenario.world.getChain().getState().configureLostOperators(Set.of(3));
+    scenario.simulation.runBlocks(10);
+    assertThat(scenario.listOutcomes()).isEmpty();
     scenario.world.getNode(2).killNode();
     if (isRestarted) {
       scenario.world.getNode(4).killNode();
     }
-    scenario.world.getNode(2).setLostOperators(Set.of(3));
     scenario.simulation.runBlocks(0.1);
     scenario.world.getNode(2).startNode();
-    if (isRestarted) {
-      scenario.world.getNode(4).startNode();
-      scenario.simulation.runBlocks(2);
-      damagedKeys.clear();
-    }
+    scenario.world.getNode(4).startNode();
+    scenario.world.getChain().declareLost(false, false, 2, 3);
 
     scenario.simulation.runUntil(
         "a commit of a new epoch", 60, () -> scenario.getCommittedHead().epoch() > 1);
@@ -385,15 +370,10 @@ class QuarantinedStoreRecoveryTest {
       getDisk(scenario, 1).moveQuarantinedStores(new SimulatedDisk());
     }
     restoreNodes(scenario, captureBackups(scenario).subList(1, 4));
-    scenario.simulation.runBlocks(20);
+    Runbook.declareRecoveredMembers(scenario);
+    scenario.simulation.runBlocks(16);
 
-    int finalEpoch = scenario.getCommittedHead().epoch();
-    if (isStoreKept) {
-      expectFailure(
-          "old-damaged-store-stalls-recovery", () -> assertThat(finalEpoch).isGreaterThan(epoch));
-    } else {
-      assertThat(finalEpoch).isGreaterThan(epoch);
-    }
+    assertThat(scenario.getCommittedHead().epoch()).isGreaterThan(epoch);
   }
 
   /** Every vote threshold includes one of the members that stay intact. */
@@ -458,9 +438,7 @@ class QuarantinedStoreRecoveryTest {
     scenario.simulation.runBlocks(gapBlocks);
     repair.run();
     otherDisk.moveQuarantinedStores(getDisk(scenario, holder));
-    scenario.simulation.runBlocks(42 - gapBlocks);
-    killNodes(scenario);
-    startNodes(scenario);
+    scenario.simulation.runBlocks(18 - gapBlocks);
 
     assertResumes(scenario);
   }

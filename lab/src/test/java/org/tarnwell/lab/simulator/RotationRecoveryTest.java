@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +87,8 @@ class RotationRecoveryTest {
 
   /** The invariants check that no base or cancellation drops a committed update. */
   private static void assertResumesWith(Scenario scenario, UpdateId committed) {
+    Runbook.waitForNodes(scenario);
+    Runbook.declareRecoveredMembers(scenario);
     scenario.simulation.runUntil(
         "a commit after " + committed,
         45,
@@ -207,6 +208,7 @@ class RotationRecoveryTest {
     scenario.simulation.runBlocks(2);
     UpdateId committed = completePayment(scenario, rotation.newcomer());
     rotation.loseDisks(false);
+    Runbook.declareRecoveredMembers(scenario);
     assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(committed.height());
     scenario.world.getNode(rotation.leaver()).startNode();
     assertResumesWith(scenario, committed);
@@ -234,10 +236,7 @@ class RotationRecoveryTest {
     scenario.simulation.runBlocks(15);
     assertThat(scenario.listOutcomes()).isEmpty();
 
-    for (int member : List.of(1, 2, 3, 4)) {
-      scenario.world.getNode(member).setLostOperators(Set.of(rotation.newcomer()));
-      stopNode(scenario, member, 0.1);
-    }
+    Runbook.declareRecoveredMembers(scenario);
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 25)).isEqualTo(State.COMPLETED);
   }
 
@@ -258,6 +257,7 @@ class RotationRecoveryTest {
     scenario.world.getNode(rotation.newcomer()).startNode();
     scenario.world.getNode(rotation.leaver()).startNode();
     scenario.world.getChain().startChain();
+    Runbook.declareRecoveredMembers(scenario);
 
     scenario.simulation.runUntil(
         "a commit after " + committed,

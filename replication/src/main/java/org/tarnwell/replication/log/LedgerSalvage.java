@@ -23,6 +23,7 @@ import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.SnapshotStore;
+import org.tarnwell.replication.storage.Table;
 
 /**
  * Extends one ledger of a stopped node by the committed updates of another store, which may be
@@ -35,8 +36,18 @@ public final class LedgerSalvage {
    * The committed heights of a ledger.
    *
    * @param sourceHeight what the other store claims; above salvagedHeight if a part is unusable
+   * @param isEndHidden whether damage may hide later updates of the other store
    */
-  public record Result(int ledger, long previousHeight, long salvagedHeight, long sourceHeight) {}
+  public record Result(
+      int ledger,
+      long previousHeight,
+      long salvagedHeight,
+      long sourceHeight,
+      boolean isEndHidden) {
+    public boolean isComplete() {
+      return salvagedHeight >= sourceHeight && !isEndHidden;
+    }
+  }
 
   /** The stopped node's side. syncStore makes the writes so far durable, as one batch. */
   public record Target(
@@ -82,29 +93,31 @@ public final class LedgerSalvage {
         ledgerId,
         previousHeight,
         salvage.finalHeight,
-        salvage.sourceLog.getState().certifiedHeight());
+        salvage.sourceLog.getState().certifiedHeight(),
+        source.mayHaveLostWrite(Table.LOG_STATE.createKey(ledgerId)));
   }
 
-  /** Follows the source's hash chain from finalHeight, and imports it up to its last proof. */
+  /**
+   * Follows the source's headers from finalHeight, and imports the updates up to its last proof.
+   */
   private void importUpdates() {
-    List<Update> unproven = new ArrayList<>();
     UpdateId parent = findOwnId(finalHeight);
     long syncedHeight = finalHeight;
     while (parent != null) {
-      Update update = sourceLog.findUpdate(parent.height() + 1);
-      if (update == null || !canFollow(update, parent)) {
+      LedgerLog.SignedHeader signed = sourceLog.findHeader(parent.height() + 1);
+      if (signed == null || !canFollow(signed.header(), parent)) {
         return;
       }
-      parent = update.header().computeId();
-      unproven.add(update);
-      Certificate certificate = sourceLog.findCertificate(parent.height());
+      Header header = signed.header();
+      parent = header.computeId();
+      Certificate certificate = sourceLog.findCertificate(header.height());
       boolean isCertified =
-          certificate != null
-              && certificate.header().equals(update.header())
-              && isValid(certificate);
+          certificate != null && certificate.header().equals(header) && isValid(certificate);
       if (isCertified || isRecordedOnChain(parent)) {
-        appendUpdates(unproven, isCertified ? certificate : null);
-        unproven.clear();
+        if (!appendUpdates(header)) {
+          return;
+        }
+        recordProof(header, isCertified ? certificate : null);
         if (finalHeight - syncedHeight >= SYNC_INTERVAL_UPDATES) {
           syncedHeight = finalHeight;
           target.syncStore().run();
@@ -114,14 +127,12 @@ public final class LedgerSalvage {
   }
 
   /** An uncommitted update of the log stays, because the node may have signed it. */
-  private boolean canFollow(Update update, UpdateId parent) {
-    Header header = update.header();
+  private boolean canFollow(Header header, UpdateId parent) {
     UpdateId own = findOwnId(header.height());
     return header.ledger() == ledgerId
         && header.height() == parent.height() + 1
         && header.parent().equals(parent.hash())
         && header.chainHeight() <= target.chain().getHeight()
-        && update.hasMatchingCore()
         && (own == null || own.equals(header.computeId()));
   }
 
@@ -134,14 +145,31 @@ public final class LedgerSalvage {
     return signed == null ? null : signed.header().computeId();
   }
 
-  private void appendUpdates(List<Update> updates, @Nullable Certificate certificate) {
-    for (Update update : updates) {
-      if (update.header().height() > log.getState().headHeight()) {
+  /**
+   * Appends the updates through proven, and returns whether all are readable. Those before an
+   * unreadable one stay without a certificate, so that another store can continue from them.
+   */
+  private boolean appendUpdates(Header proven) {
+    List<Update> updates = new ArrayList<>();
+    for (long height = log.getState().headHeight() + 1; height <= proven.height(); height++) {
+      Update update = sourceLog.findUpdate(height);
+      if (update == null || !update.hasMatchingCore()) {
+        break;
+      }
+      updates.add(update);
+    }
+    boolean isComplete = log.getState().headHeight() + updates.size() >= proven.height();
+    // A replica cannot start from a part of the genesis.
+    if (isComplete || proven.epoch() > 0) {
+      for (Update update : updates) {
         Execution execution = loadLedger().executeUpdate(update, target.chain());
         log.appendUpdate(new ExecutedUpdate(update, execution.results()), execution.resultsTree());
       }
     }
-    Header last = updates.getLast().header();
+    return isComplete;
+  }
+
+  private void recordProof(Header last, @Nullable Certificate certificate) {
     finalHeight = last.height();
     if (certificate != null) {
       log.addCertificate(certificate);

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeStatus;
@@ -89,6 +90,16 @@ public final class FormerReplicas {
     for (int ledger : holdersByLedger.keySet()) {
       context.broadcastMessage(
           getEpoch(ledger).listMembers(), new PeerMessage.FetchHistory(ledger, 0));
+      submitCertificate(ledger);
+    }
+  }
+
+  /** A member that left in a rotation may hold the last certificate of the next epoch. */
+  private void submitCertificate(int ledger) {
+    LedgerLog log = new LedgerLog(context.store().getTolerantView(), ledger);
+    Certificate certificate = log.findCertificate(log.getState().certifiedHeight());
+    if (certificate != null) {
+      context.submitToReportWindow(certificate);
     }
   }
 

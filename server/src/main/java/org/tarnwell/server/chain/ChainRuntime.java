@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -78,9 +77,6 @@ public final class ChainRuntime {
     this.loop = loop;
     this.store = store;
     this.log = new BlockLog(store, journal, genesis, signer);
-    log.getChain()
-        .configureLostOperators(
-            Set.copyOf(Objects.requireNonNullElse(config.lostOperators(), List.of())));
     HttpConnector connector =
         new HttpConnector(
             loop,

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listen host:port, or a port alone for loopback
  * @param certificateAuthorityFile a PEM certificate, trusted for the nodes' API URLs
- * @param lostOperators the ids of operators that are gone for good, whose reports no freeze awaits
+ * @param lostOperators a setting of release 0.3, which is refused with its replacement
  */
 public record ChainConfig(
     int version,

@@ -36,11 +36,6 @@ public record NodeConfig(
       throw new IllegalArgumentException(
           "version=" + version + " is unsupported; expected " + VERSION);
     }
-    if (lostOperators != null && !lostOperators.isEmpty()) {
-      throw new IllegalArgumentException(
-          "lost_operators=%s has no effect; remove it, and have the chain's administrator run `tarnwell chain declare-lost`"
-              .formatted(lostOperators));
-    }
     if (dataDirectory.isBlank()) {
       throw new IllegalArgumentException("data_directory must not be empty");
     }

@@ -56,12 +56,24 @@ public final class StoreSalvage {
       List<LedgerSalvage.Result> results = new ArrayList<>();
       for (LedgerRecord ledger : chain.listLedgers()) {
         LedgerSalvage.Result result = LedgerSalvage.salvageLedger(target, replaced, ledger.id());
-        if (result.sourceHeight() > 0 || result.salvagedHeight() > result.previousHeight()) {
+        // Damage can hide any ledger, so that counts only for those of the stopped node.
+        if (result.sourceHeight() > 0
+            || (result.isEndHidden() && isParticipant(chain, ledger.id(), settings))
+            || result.salvagedHeight() > result.previousHeight()) {
           results.add(result);
         }
       }
       return results;
     }
+  }
+
+  private static boolean isParticipant(ChainView chain, int ledger, NodeSettings settings) {
+    return chain.listOpenEpochs(ledger).stream()
+        .flatMap(epoch -> epoch.listParticipants().stream())
+        .map(chain::findOperator)
+        .anyMatch(
+            operator ->
+                operator != null && operator.key().equals(settings.signer().getPublicKey()));
   }
 
   /** Returns whether the stopped node in dataDirectory has a store without any damage. */

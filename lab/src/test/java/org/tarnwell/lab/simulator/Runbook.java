@@ -1,0 +1,81 @@
+package org.tarnwell.lab.simulator;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.tarnwell.lab.simulator.runtime.SimulatedNode;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.log.LedgerSalvage;
+import org.tarnwell.settlement.FreezeStatus;
+
+/** The administrators' steps of the runbook TarnwellLedgerStalled. */
+final class Runbook {
+  /** Time for restarted nodes to read the chain, report, and copy each other's updates. */
+  private static final int SETTLE_BLOCKS = 4;
+
+  private Runbook() {}
+
+  /** Salvages every replaced store, and declares the members that have lost their data. */
+  static void recoverLedgers(Scenario scenario) {
+    salvageStores(scenario);
+    declareRecoveredMembers(scenario);
+  }
+
+  /** Gives each running node its own replaced stores, and then the others', for its ledgers. */
+  static void salvageStores(Scenario scenario) {
+    scenario.simulation.runBlocks(SETTLE_BLOCKS);
+    List<SimulatedNode> nodes =
+        scenario.world.getNodes().stream().filter(SimulatedNode::isRunning).toList();
+    nodes.forEach(SimulatedNode::killNode);
+    for (SimulatedNode node : nodes) {
+      scenario.simulation.getModel().markImpaired(node.getId());
+      salvageInto(scenario, node, node);
+      nodes.forEach(source -> salvageInto(scenario, node, source));
+      nodes.forEach(source -> salvageInto(scenario, node, source));
+    }
+    scenario.simulation.runBlocks(0.1);
+    nodes.forEach(SimulatedNode::startNode);
+  }
+
+  private static void salvageInto(Scenario scenario, SimulatedNode node, SimulatedNode source) {
+    LedgerSalvage.Target target =
+        new LedgerSalvage.Target(
+            node.getDisk(), () -> {}, scenario.world.getChain(), scenario.world.getVerifier(), 1);
+    for (Store store : source.getDisk().listQuarantinedStores()) {
+      for (int ledger = 0; ledger < scenario.world.getChainLedgerCount(); ledger++) {
+        if (node == source
+            || scenario.world.getChain().listParticipants(ledger).contains(node.getId())) {
+          var _ = LedgerSalvage.salvageLedger(target, store, ledger);
+        }
+      }
+    }
+  }
+
+  /** Waits for every node that is being restarted, since it may hold the last certificate. */
+  static void waitForNodes(Scenario scenario) {
+    scenario.simulation.runUntil(
+        "every node",
+        25,
+        () -> scenario.world.getNodes().stream().allMatch(SimulatedNode::isRunning));
+  }
+
+  /** Uses --force. The invariants still reject a base that drops a committed update. */
+  static void declareRecoveredMembers(Scenario scenario) {
+    scenario.simulation.runBlocks(SETTLE_BLOCKS);
+    declareAtOnce(scenario);
+  }
+
+  /** As {@link #declareRecoveredMembers}, for freezes that have all their reports. */
+  static void declareAtOnce(Scenario scenario) {
+    Set<Integer> recovered = new TreeSet<>();
+    for (int ledger = 0; ledger < scenario.world.getChainLedgerCount(); ledger++) {
+      FreezeStatus status = scenario.world.getChain().getState().findFreezeStatus(ledger);
+      if (status != null && !status.isEndorsed()) {
+        recovered.addAll(status.recoveredMembers());
+      }
+    }
+    if (!recovered.isEmpty()) {
+      scenario.world.getChain().declareLost(false, true, recovered.toArray(Integer[]::new));
+    }
+  }
+}
