@@ -13,7 +13,7 @@ right child of the state root, which a wallet's path shows only as one sibling. 
 | **A pruned body is an `UpdateBody` with `evidenceHash` set** | Chosen. One type and one executor. The risk is that it passes for a proposal, so `hasMatchingBody` is false for it and its deliveries have no signature checks. |
 
 A pruned replay takes `readsRoot` from the header and extends the channel's head message by message. A body without evidence is never pruned, and so stores no extra hash.
-Hashing the core encodes a body once more than format 3 did; that cost was not measured.
+Hashing the core encodes a body once more than format 3 did; `LedgerBenchmark 5000 100` could not resolve that cost on a loaded machine. In three alternating runs a debit took 4.1 to 7.2 µs before and 4.5 to 5.9 µs after.
 
 **The block hash** is in every core, not only in those that raise the chain height: it also marks the format of a body, and consecutive bodies repeat it.
 A mismatch first meant no verdict in every case. That spared a leader that rewinds the chain height, which `newEpochCannotRewindTheChainHeight` caught; such an update is invalid on every chain, and is still executed and convicted.

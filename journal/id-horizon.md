@@ -26,7 +26,10 @@ bounds is in the window or unused. The same argument with the end of a replica's
 | option | verdict |
 | --- | --- |
 | Keep a fingerprint for fewer blocks | Released SDKs sign an id again on the strength of the 63 blocks. |
-| **2^26 fingerprints** | Chosen: 104,857 a second. By calculation a full window takes 1.5 to 2 GB of heap and 1 GiB of snapshot; no run has filled it. |
+| **2^26 fingerprints** | Chosen: 104,857 a second. A full window takes 1 GiB of snapshot, by calculation. |
+
+The window alone was run once with a million random fingerprints per block for 70 blocks, on a shared machine. It held 64 million in 1,983 MB of heap, at 1.3 µs per id for lookup, insertion and removal.
+The slowest expiry of a bucket took 242 ms within one update, so a ledger at that rate needs a lazy removal. No node has run with such a window, and one with a smaller heap runs out of memory before the limit.
 
 The index has 25 bits for a row, so one chain height holds at most 2^25. Only an outage of the chain reaches that.
 
