@@ -76,8 +76,6 @@ public final class SimulatedNode {
     failoverTimeoutMicros = world.getTopology().failoverTimeoutMicros();
   }
 
-  public void setLostOperators(Set<Integer> ids) {} // STUB
-
   public int getId() {
     return id;
   }
