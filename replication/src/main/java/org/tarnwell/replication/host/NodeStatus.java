@@ -76,5 +76,28 @@ public record NodeStatus(
       int votingMemberCount,
       long missingLiquidity,
       @Nullable List<Integer> divergedLedgers,
-      @Nullable FreezeWait freezeWait) {}
+      @Nullable FreezeWait freezeWait) {
+    public ReplicaStatus withBackfillHeight(long height) {
+      return new ReplicaStatus(
+          ledger,
+          epoch,
+          role,
+          phase,
+          headHeight,
+          certifiedHeight,
+          lagUpdates,
+          walletCount,
+          totals,
+          channelBacklog,
+          accusationCount,
+          height,
+          health,
+          leader,
+          view,
+          votingMemberCount,
+          missingLiquidity,
+          divergedLedgers,
+          freezeWait);
+    }
+  }
 }

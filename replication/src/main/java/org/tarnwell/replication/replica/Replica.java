@@ -42,6 +42,7 @@ public final class Replica {
   final ReplicaParts parts;
   final HistoryScrubber scrubber;
   private final EvidenceTrimmer trimmer;
+  private final ReplacedStoreCheck replacedStores;
   private final NodeContext context;
   private final StoppableHost host;
   private final LedgerHead log;
@@ -61,6 +62,7 @@ public final class Replica {
     sessions = parts.sessions;
     scrubber = new HistoryScrubber(context.withHost(host), log);
     trimmer = new EvidenceTrimmer(context, log);
+    replacedStores = new ReplacedStoreCheck(context.store(), id);
     router = new MessageRouter(parts);
     payouts =
         new PayoutSubmitter(
@@ -295,13 +297,14 @@ public final class Replica {
   }
 
   public NodeStatus.ReplicaStatus getStatus() {
-    return StatusReader.createStatus(
-        context,
-        log,
-        getLiveSession(),
-        sessions.getLeader(),
-        liquidity.getMissingLiquidity(),
-        parts.divergedChannels.listDivergedLedgers());
+    return replacedStores.addMissingHeight(
+        StatusReader.createStatus(
+            context,
+            log,
+            getLiveSession(),
+            sessions.getLeader(),
+            liquidity.getMissingLiquidity(),
+            parts.divergedChannels.listDivergedLedgers()));
   }
 
   public Credential.@Nullable Payment findRefusedPayment(Header header, Result.Refusal refusal) {
