@@ -36,3 +36,20 @@ A repeat started 4,096 lookups under one deadline, so [on a slow link](bug-batch
 The credit's latency is left out of that signal, or one stalled destination would shrink the window for all.
 
 A JVM without memory exits with 3, which the command line uses for a final outcome. That code cannot be configured, so commands now abort without a dump, which exits with 1.
+
+## Results
+
+`benchmarks/commands.sh` on an idle machine with 32 cores, shortened to two batches per run. The versions alternated three times.
+
+| seconds | claims (`0d0bfe35`) | parts |
+| --- | --- | --- |
+| 20,000 rows | 7.5 to 8.6, median 7.9 | 6.7 to 8.0, median 7.4 |
+| Their repeat | 4.5 to 5.2 | 4.1 to 4.8 |
+| 10 rows after 40,000 entries | 1.7 to 2.2 | 1.7 to 2.2 |
+
+With `-XX:MaxRAM=512m`, 200,000 rows, their repeat and their dry run each peaked at 441 to 450 MiB of resident memory. They took 152, 197 and 76 s on three busy cores that also ran the cluster.
+
+On real processes, releases 0.2 and `0d0bfe35` each paid one batch and were killed during another, after 4,096 and 1,020 of 6,000 rows. After the upgrade this release paid exactly the rest.
+`0d0bfe35` also finished a batch that this release had begun. Release 0.2 refuses such a batch if a recipient has several rows, and pays nothing.
+
+The estimate was 500 lines of Java for the 1,685 of the claims, the row log, the trees and the review. They became about 1,300. Parts themselves are small; the rest is the review, the read of older rows and the bounds on memory and lookups.
