@@ -77,7 +77,7 @@ test("a repeat of setRecoveryKey completes only if its key is the recovery key",
   });
 });
 
-test("a review shows the similar payment of a row that an unknown row blocks", async () => {
+test("a review shows the similar payment of an unpaid row beside an unknown one", async () => {
   const { payer, payee } = await createPaidWallets();
   const rows = [500n, 900n].map((amount) => ({ to: payee.wallet.address, amount }));
   await payer.wallet.sendBatch({ id: "payroll", rows: rows.slice(0, 1) });
@@ -87,14 +87,10 @@ test("a review shows the similar payment of a row that an unknown row blocks", a
     review.rows.map(({ status, similarPayment }) => [status, similarPayment?.needsConfirmation]),
     [
       ["unknown", undefined],
-      ["unknown", true],
+      ["unpaid", true],
     ],
   );
-  const results = await wallet.sendBatch({ id: "payroll", rows });
-  assert.deepEqual(
-    results.map(({ status }) => status),
-    ["unknown", "unknown"],
-  );
+  await assert.rejects(wallet.sendBatch({ id: "payroll", rows }), /rowIndex=1.*outside this batch/);
 });
 
 test("a review shows the similar payment of an unknown row if no row is unpaid", async () => {

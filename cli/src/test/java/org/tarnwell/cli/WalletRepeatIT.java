@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -404,7 +405,7 @@ class WalletRepeatIT {
     cluster.runWallet("pay-batch", payer, file, "--id", "formula").requireSuccess();
     assertThat(directory.resolve("rows.results.csv"))
         .content()
-        .contains(",5,\"order 17;=1234*2;\",completed,");
+        .contains(",5,\"order 17;'=1234*2;\",completed,");
   }
 
   @Test
@@ -743,7 +744,7 @@ class WalletRepeatIT {
                   client,
                   "--network=" + cluster.processes.getNetworkFile(),
                   "--key=" + payer,
-                  "--from=2999-01-01"))
+                  "--from=" + Instant.now().plusSeconds(1)))
           .isZero();
     }
   }
