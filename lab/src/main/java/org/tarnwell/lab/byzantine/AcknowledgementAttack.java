@@ -34,7 +34,7 @@ final class AcknowledgementAttack implements Attack {
 
   @Override
   public @Nullable PeerMessage filterInbound(int peer, PeerMessage message) {
-    switch (message) {
+    return switch (message) {
       case PeerMessage.WriteLock write
           when isCorruptWitness(write.ledger(), write.lock().update().epoch()) -> {
         EpochRecord epoch =
@@ -43,18 +43,16 @@ final class AcknowledgementAttack implements Attack {
           context.sendToMembers(
               epoch, new PeerMessage.LockWritten(epoch.ledger(), epoch.epoch(), Long.MAX_VALUE));
         }
-        return null;
+        yield null;
       }
       case PeerMessage.ReadLock read when isCorruptWitness(read.ledger(), read.epoch()) -> {
         if (context.isEnabled(Behavior.LYING_WITNESS)) {
           context.sendMessage(peer, new PeerMessage.LockRead(read.ledger(), read.epoch(), null));
         }
-        return null;
+        yield null;
       }
-      default -> {
-        return message;
-      }
-    }
+      default -> message;
+    };
   }
 
   private boolean isCorruptWitness(int ledger, int epoch) {

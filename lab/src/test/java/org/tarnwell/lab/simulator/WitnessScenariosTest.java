@@ -16,6 +16,7 @@ import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.replication.message.LockAcknowledgement;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.witness.LostWitnesses;
 
 /** How the commits of ledger 0 depend on its echoes, acknowledgements and witnesses. */
 class WitnessScenariosTest {
@@ -126,6 +127,17 @@ class WitnessScenariosTest {
         .map(attest -> attest.attestation().attestation().kind())
         .startsWith(Attestation.Kind.VOTE)
         .endsWith(Attestation.Kind.PREVOTE);
+  }
+
+  @Test
+  void smallNetworkRenewsAnEpochWhoseWitnessLostItsDisk() {
+    Scenario scenario = new Scenario(Topology.createTopology(8, 5).withEncoding(false), 1);
+    assertThat(scenario.faults.wipeDisk(listOutsideWitnesses(scenario).getFirst(), 0.1)).isTrue();
+    scenario.simulation.runBlocks(LostWitnesses.MIN_RENEWAL_AGE_BLOCKS - 5);
+    assertThat(scenario.getEpoch().epoch()).isOne();
+    scenario.simulation.runUntil("a renewal", 15, () -> scenario.getEpoch().epoch() > 1);
+    scenario.faults.killNode(scenario.listMembers().getFirst(), 3);
+    assertPaymentsAreFast(scenario);
   }
 
   /** Among 8 operators, a write tolerates one dead witness. */

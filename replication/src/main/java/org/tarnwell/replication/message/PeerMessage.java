@@ -113,6 +113,10 @@ public sealed interface PeerMessage {
   @Tag(84)
   record ReadLock(int ledger, int epoch, List<SignedReport> reports) implements PeerMessage {}
 
+  /** The sender, a witness of epoch, has lost its state and will answer no request about it. */
+  @Tag(88)
+  record WitnessLost(int ledger, int epoch) implements PeerMessage {}
+
   /** Answers {@link ReadLock}. */
   @Tag(85)
   record LockRead(int ledger, int epoch, @Nullable LockId lock) implements PeerMessage {}

@@ -31,6 +31,7 @@ import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
 import org.tarnwell.replication.takeover.FraudReporter;
 import org.tarnwell.replication.takeover.TakeoverCoordinator;
+import org.tarnwell.replication.witness.LostWitnesses;
 import org.tarnwell.replication.witness.Witness;
 import org.tarnwell.replication.witness.WitnessReader;
 import org.tarnwell.replication.witness.WitnessWriter;
@@ -52,6 +53,7 @@ final class EpochSession {
   final FraudReporter fraud;
   final MemberSession member;
   final WitnessReader witnessReader;
+  final LostWitnesses lostWitnesses;
   private final ReplicaParts parts;
   private final NodeContext context;
   private final LedgerHead log;
@@ -100,6 +102,7 @@ final class EpochSession {
             parts.timers.progress,
             new Deadline(parts.clock, startupMicros));
     witnessReader = new WitnessReader(context, record);
+    lostWitnesses = new LostWitnesses(context.chain(), record);
     witnessWriter = new WitnessWriter(context, rules);
     collector = new SignatureCollector(record.getThresholds(), context::verifyAttestation);
     takeover =
@@ -444,7 +447,9 @@ final class EpochSession {
     takeover.onTick(
         isHeartbeat,
         peers.isConnected()
-            && (!rules.canAttest() || (leadPolicy.isLeadDue() && !parts.download.isFarBehind())));
+            && (!rules.canAttest()
+                || lostWitnesses.isRenewalDue()
+                || (leadPolicy.isLeadDue() && !parts.download.isFarBehind())));
     heartbeats.applyHandshake();
   }
 

@@ -73,6 +73,8 @@ record MessageRouter(ReplicaParts parts) {
           routeFromWitness(
               written.epoch(),
               session -> session.rules.applyWitnessAcknowledgement(peer, written.height()));
+      case PeerMessage.WitnessLost lost ->
+          routeFromWitness(lost.epoch(), session -> session.lostWitnesses.onNotice(peer));
       case PeerMessage.LockRead read ->
           routeFromWitness(
               read.epoch(), session -> session.witnessReader.onAnswer(peer, read.lock()));

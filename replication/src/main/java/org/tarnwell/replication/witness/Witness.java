@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.replication.context.NodeContext;
@@ -73,7 +74,7 @@ public final class Witness {
     return rollback == null ? 0 : rollback.chainHeight();
   }
 
-  /** Once per block, deletes the state of the epochs that are over. */
+  /** Once per block, deletes the state of the epochs that are over, and names those it has lost. */
   public void onTick() {
     if (checkedChainHeight == context.chain().getHeight()) {
       return;
@@ -93,6 +94,29 @@ public final class Witness {
         rows.deleteRow(createKey(epoch));
       }
     }
+    sendLossNotices();
+  }
+
+  private long getLostStateHeight() {
+    return Math.max(context.lostStateHeight(), getRollbackHeight());
+  }
+
+  private void sendLossNotices() {
+    long lostStateHeight = getLostStateHeight();
+    for (LedgerRecord ledger : context.chain().listLedgers()) {
+      EpochRecord epoch = Objects.requireNonNull(context.chain().findCurrentEpoch(ledger.id()));
+      WitnessSet set = epoch.registeredAt() > lostStateHeight ? null : findOwnSet(epoch);
+      if (set != null && set.assignedAt() <= lostStateHeight) {
+        context.broadcastMessage(
+            epoch.listMembers(), new PeerMessage.WitnessLost(epoch.ledger(), epoch.epoch()));
+      }
+    }
+  }
+
+  /** Returns the witnesses of epoch if this node is one. */
+  private @Nullable WitnessSet findOwnSet(EpochRecord epoch) {
+    WitnessSet set = context.chain().findWitnessSet(epoch.ledger(), epoch.epoch());
+    return set != null && set.witnesses().contains(context.self()) ? set : null;
   }
 
   private static boolean isOpen(EpochRecord epoch) {
@@ -175,10 +199,8 @@ public final class Witness {
     if (epoch == null || !isOpen(epoch) || !LedgerEpochs.isParticipant(epoch, peer)) {
       return null;
     }
-    WitnessSet set = context.chain().findWitnessSet(ledger, epochNumber);
-    if (set == null
-        || !set.witnesses().contains(context.self())
-        || set.assignedAt() <= Math.max(context.lostStateHeight(), getRollbackHeight())) {
+    WitnessSet set = findOwnSet(epoch);
+    if (set == null || set.assignedAt() <= getLostStateHeight()) {
       return null;
     }
     long second = Math.floorDiv(context.getTimeMicros(), SECOND_MICROS);
