@@ -156,6 +156,10 @@ test("without a connection or a chain, no figure is shown as current", async () 
   await waitForThroughput(/^–$/);
   await explorer.locator("#ledger-details").getByText("may be out of date").waitFor();
   await explorer.context().setOffline(false);
+  // On a host with only a loopback interface, navigator.onLine is false unless it is emulated.
+  const session = await explorer.context().newCDPSession(explorer);
+  const conditions = { offline: false, latency: 1, downloadThroughput: -1, uploadThroughput: -1 };
+  await session.send("Network.emulateNetworkConditions", conditions);
   await explorer.locator("#connection").waitFor({ state: "detached" });
   cluster.signalChain("SIGKILL");
   await explorer
