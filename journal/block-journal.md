@@ -56,6 +56,13 @@ A node that the chain cannot dial no longer sends its blocks by itself; with a l
 
 After a fork, a node that holds the other branch stops, and an update that names another block is neither executed nor convicted. Nothing repairs it.
 
+### Independent check
+
+**Accepted, as outside the brief**, in which the chain stands in for a base layer that keeps its blocks. With a lost journal and a false skip, a fix is also impossible.
+
+A duplicated or rolled-back *file* journal is different: a fix exists, and has a price. Fencing tokens covered the first, and a wait for every participant after each reboot would cover both, but one dead operator would then stop the chain.
+The etcd journal covers both without that wait, and the fork also needs blocks that reached no node of the answering majority. The README did not say that the chain can fork; it does now.
+
 ## Tests
 
 `ChainFinalityContract` runs the triggers of the fork bugs on both journals. `ChainRecoveryTest` covers a lost or rolled-back file journal, and `ChainJournalIT` and `EtcdJournalIT` use real processes.

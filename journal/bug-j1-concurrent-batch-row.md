@@ -66,3 +66,10 @@ A condition on the wallet's sequence would only turn the race into a second revi
 [Parts](batch-parts.md) removed the check before each signature too, which stopped intended payments and could not close the window.
 
 **Tests.** `BatchOverlapTest.paymentByHandBesideARowInFlightIsItsOwnPayment`, `batchesWithOtherIdsDoNotWaitForAPartInFlight` and `refusalOfASimilarRowDoesNotLapse`.
+
+## Independent check
+
+**Accepted.** Two requests with different ids are two instructions, and the brief promises nothing about a user who gives one debt two ids. No guard is complete, since the same payment just after the row is applied.
+
+The limit is wider than a signature in flight. The removed check also stopped a row whose equal payment committed between the review and that row's signature, which can be minutes in a large batch.
+That check was possible, and was given up because it stopped intended payments. The README now names the whole window.

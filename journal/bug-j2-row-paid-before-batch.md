@@ -31,3 +31,7 @@ Any other number of days moves the boundary and keeps both cases.
 **What is guaranteed.** The review names the newest equal debit of any age before a row is sent, and refuses one from 5 days before the first run onwards. A refused run now dates the batch with an empty [part](batch-parts.md).
 
 **Tests.** `BatchOverlapTest.equalPaymentOfAnyAgeIsNamedBeforeTheRowIsPaid` replaces the expected failure. `BatchEditTest.paymentBeforeTheFirstRunNeedsConfirmationForFiveDays` has the boundary.
+
+## Independent check
+
+**Accepted.** The two cases have equal inputs and need opposite results. The one other signal, whether the earlier debit belonged to a batch, was tried above and refuses a correct payroll.

@@ -28,3 +28,7 @@ The same goes for an earlier release that runs with other rows while a part is i
 The claims of 0.3.0 and later still refuse an edit until they expire.
 
 **Tests.** `LegacyBatchTest.signatureInFlightCannotApplyOnceAPartHasPaidItsRecipient` replaces the expected failure. The other tests of that class and `BatchPlanTest` cover the rest.
+
+## Independent check
+
+**Accepted.** The old signature is a valid transfer that names no batch. Format 4 could refuse it only by refusing every transfer of a released client. It expires within 30 blocks, and the upgrade steps name that wait.

@@ -4,7 +4,7 @@
 
 **Found by** an independent tester of the operator's tools.
 
-**How it shows.** A cross-ledger payment completes. The source's members restore older backups on empty disks, and its operator is gone and listed in `lost_operators`. There are two outcomes:
+**How it shows.** A cross-ledger payment completes. The source's members restore older backups on empty disks, and its operator is gone, and the administrator forces a declaration. There are two outcomes:
 
 | The destination's nodes | Result |
 | --- | --- |
@@ -30,3 +30,13 @@ Holding all spending until every ledger has answered would close the second case
 It was reverted although it fixes the first case, because it adds a validity rule: by their code, members of 0.3.0 would call that update invalid and convict an honest leader. It needs a new ledger format.
 
 **Test.** `LostStateScenariosTest.ledgerResumesAfterTheLossOfACreditedDebit` is marked as expected to fail. It shows the first outcome.
+
+## Independent check
+
+**Rejected as a limit.** The argument shows that the lost entries cannot be restored. It does not show that the ledger must stall for good, or that money must exist twice.
+
+- The stall locks every balance of the ledger, although the backups hold all but the last updates. A forced declaration already accepts the loss of payments. It could also name a base below one that nobody can serve.
+- The reverted attempt fixed the first case, and was dropped only because it needed a new ledger format. Format 4 removed that objection.
+- The other two cases must charge somebody, and the operator's stake and liquidity exist for that. The destination's certified delivery proves the amount, so the source can book it against them, or record a deficit.
+
+None of this was built. The issue stays open.

@@ -15,3 +15,7 @@ The id is a hash, so it shows neither the batch nor the request that it may deri
 **What is guaranteed.** The lookup fails with a conflict that carries the debit's proof, and never gives a wrong status. The batch's review reports the row as paid, and a repeat does not pay it again.
 
 **Test.** `ReservedIdTest.rowOfAnEarlierReleaseWhoseIdHasTheFormOfARequestsIdIsReportedByItsBatch`.
+
+## Independent check
+
+**Accepted.** The answer is an error with the debit's proof, not a wrong status. Only the batch's id tells the row from a plain payment, and the lookup by id does not get it. New rows have a marker.

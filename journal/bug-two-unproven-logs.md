@@ -19,3 +19,7 @@ are the same in both runs, so any choice loses a completed payment in one of the
 ## Test
 
 `LostStateScenariosTest.ledgerResumesBesideTwoUnprovenLogs` passes with that declaration.
+
+## Independent check
+
+**Accepted as a limit, not as a fix.** The surviving disks do not show which log was committed, so no automatic choice is safe. The ledger still waits for an administrator, and a forced declaration can void a completed payment. The README says both.

@@ -2,6 +2,7 @@ package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tarnwell.cli.ChainJournalIT.waitUntil;
 import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.io.File;
@@ -369,19 +370,45 @@ class WalletRepeatIT {
   }
 
   @Test
-  void signedRequestPaysNoKeyThatNobodyHolds() throws Exception {
-    Action withdrawal = new Action.Withdraw(KeyFile.generateKey(null).getPublicKey(), 5);
+  void signedWithdrawalPaysExactlyTheKeyThatItNames() throws Exception {
+    PublicKey account = KeyFile.generateKey(null).getPublicKey();
     try (NetworkClient client = cluster.openClient()) {
-      client.loadWallet(payer).submitAction(RequestIds.createId(), withdrawal).join();
+      client
+          .loadWallet(payer)
+          .submitAction(RequestIds.createId(), new Action.Withdraw(account, 5))
+          .join();
+      waitUntil("the payout", () -> client.getChain().getAccount(account).join().balance() == 5);
     }
-    String balance = cluster.getBalance(payer);
-    expectFailure("j13-raw-account-key", () -> assertThat(balance).isEqualTo("" + OPENING_BALANCE));
+    assertThat(cluster.getBalance(payer)).isEqualTo("" + (OPENING_BALANCE - 5));
   }
 
   @Test
-  void newWalletLeavesNoRecoveryKeyBesideItsSigningKey() {
-    assertThat(payer).exists();
-    expectFailure("j12-key-files", () -> assertThat(recovery).doesNotExist());
+  void recoveryKeyThatIsKeptApartDefeatsAThiefOfTheWalletsDirectory() throws Exception {
+    Path walletDirectory = Files.createDirectory(directory.resolve("wallet"));
+    Path stolen = walletDirectory.resolve("owner.key");
+    Path offline = directory.resolve("offline.recovery");
+    String address =
+        cluster
+            .runWallet("create", stolen, "--ledger", 0, "--recovery-key", offline)
+            .requireSuccess()
+            .getString("address");
+    try (Stream<Path> files = Files.list(walletDirectory)) {
+      assertThat(files).containsExactly(stolen);
+    }
+    cluster.runCluster("fund", "--to", address, "--amount", 100).requireSuccess();
+    Path thief = directory.resolve("thief.key");
+    String recoveryKey = KeyFiles.readPublicPart(offline).publicKey().toString();
+    cluster
+        .runWallet("rotate-key", stolen, "--output", thief, "--recovery-public-key", recoveryKey)
+        .requireSuccess();
+
+    Path recovered = directory.resolve("recovered.key");
+    cluster.runWallet("recover", offline, "--output", recovered).requireSuccess();
+
+    assertThat(cluster.runWallet("pay", thief, "--to", payeeAddress, "--amount", 5).exitCode())
+        .isNotZero();
+    assertThat(cluster.getBalance(recovered)).isEqualTo("100");
+    cluster.runWallet("pay", recovered, "--to", payeeAddress, "--amount", 5).requireSuccess();
   }
 
   @Test
