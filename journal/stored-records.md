@@ -31,10 +31,13 @@ One run each, of six nodes on three shared cores, in bytes per transfer and repl
 | --- | --- | --- | --- | --- |
 | Format 3 | 683 | 617 | 2,427 | 1,838 |
 | Format 4, with LZ4 in RocksDB | 424 | 348 | 1,128 | 678 |
+| With Zstandard in RocksDB | 418 | 347 | 1,084 | 682 |
+| And no flush of RocksDB at a start | 409 | 348 | 965 | 675 |
 
-The quiet run lasts 45 s, so its figure includes the snapshots of 3,000 wallets about twice, and their opening balances.
+The quiet run lasts 45 s, so its figure includes the snapshots of 3,000 wallets and their opening balances. The last row saves nothing per transfer: the method restarts
+the nodes, and the flush had kept a superseded snapshot of each ledger. With other tests on the same cores, updates were fewer, and the third row's code took 393 and 816.
 An idle update took 71 bytes in the archive and 28 in RocksDB, over 3,191 updates with quorums of 3 and blocks of 500 ms.
-The changes were not measured one by one.
+The other changes were not measured one by one.
 
 ## Options that were not built
 

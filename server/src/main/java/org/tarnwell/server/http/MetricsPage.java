@@ -63,11 +63,15 @@ public final class MetricsPage {
   }
 
   public void addGauge(String name, String help, long value, String... labels) {
+    addFloatGauge(name, help, (double) value, labels);
+  }
+
+  public void addFloatGauge(String name, String help, double value, String... labels) {
     gauges
         .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(PREFIX + name).help(help))
         .dataPoint(
             GaugeSnapshot.GaugeDataPointSnapshot.builder()
-                .value((double) value)
+                .value(value)
                 .labels(Labels.of(labels))
                 .build());
   }

@@ -94,12 +94,12 @@ final class NodeMetrics {
         "disk_reserve_bytes",
         "Free space below which the node pauses its seats",
         usage.reserveBytes());
-    if (usage.secondsUntilFull() != null) {
-      page.addGauge(
-          "disk_until_full_seconds",
-          "Time until the disk is full, at the store's growth of the last day",
-          usage.secondsUntilFull());
-    }
+    page.addFloatGauge(
+        "disk_until_full_seconds",
+        "Time until the disk is full, at the store's growth of the last day",
+        usage.secondsUntilFull() == null
+            ? Double.POSITIVE_INFINITY
+            : usage.secondsUntilFull().doubleValue());
     for (DiskUsage.LedgerUsage ledger : usage.ledgers()) {
       page.addGauge(
           "ledger_disk_bytes",

@@ -50,6 +50,8 @@ final class RocksOptions implements AutoCloseable {
         .setCreateIfMissing(true)
         .setCreateMissingColumnFamilies(true)
         .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+        // A start then needs no space for a table file, whose rows the log soon supersedes.
+        .setAvoidFlushDuringRecovery(true)
         // Overwriting an old log file needs no metadata sync.
         .setRecycleLogFileNum(MAX_LOG_FILES)
         .setMaxTotalWalSize(MAX_LOG_FILES * memtableBytes)

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -110,6 +111,39 @@ class StoreDamageTest {
     }
     assertThat(failures).isEmpty();
     assertThat(readRows(original).equals(expectedRows)).as("the intact store opens").isTrue();
+  }
+
+  /** A start keeps RocksDB's logs, recycled ones too, so a later start reads them again. */
+  @Test
+  void manyRestartsBetweenFlushesLoseNoRow() throws IOException {
+    Path directory = root.resolve("store");
+    for (int start = 0; start < 25; start++) {
+      try (StorageEngine engine = openEngine(directory)) {
+        for (int count = random.nextInt(start % 5 == 0 ? 16 : 3); count > 0; count--) {
+          writeBatch(engine, Table.INDEX_PAGE, 1 + random.nextInt(50), 10_000);
+          writeBatch(engine, Table.BODY, random.nextInt(500), 100);
+        }
+      }
+      if (random.nextBoolean()) {
+        appendTornRecord(directory);
+      }
+    }
+    assertThat(findFailure(directory)).isNull();
+    assertThat(readRows(directory)).hasSameSizeAs(expectedRows);
+  }
+
+  /** Repeats the start of the newest log's first record, as if a crash had cut a write short. A whole record has at least 23 bytes. */
+  private void appendTornRecord(Path directory) throws IOException {
+    Path newest =
+        listFiles(directory).stream()
+            .filter(file -> file.toString().endsWith(".log"))
+            .toList()
+            .getLast();
+    byte[] content = Files.readAllBytes(newest);
+    Files.write(
+        newest,
+        Arrays.copyOf(content, Math.min(content.length, random.nextInt(1, 20))),
+        StandardOpenOption.APPEND);
   }
 
   /** RocksDB acts on a record's type before its checksum. */
