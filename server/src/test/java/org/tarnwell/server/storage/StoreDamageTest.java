@@ -132,7 +132,10 @@ class StoreDamageTest {
     assertThat(readRows(directory)).hasSameSizeAs(expectedRows);
   }
 
-  /** Repeats the start of the newest log's first record, as if a crash had cut a write short. A whole record has at least 23 bytes. */
+  /**
+   * Repeats the start of the newest log's first record, as if a crash had cut a write short. A
+   * whole record has at least 23 bytes.
+   */
   private void appendTornRecord(Path directory) throws IOException {
     Path newest =
         listFiles(directory).stream()
