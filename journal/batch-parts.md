@@ -48,6 +48,7 @@ A JVM without memory exits with 3, which the command line uses for a final outco
 | 10 rows after 40,000 entries | 1.7 to 2.2 | 1.7 to 2.2 |
 
 With `-XX:MaxRAM=512m`, 200,000 rows, their repeat and their dry run each peaked at 441 to 450 MiB of resident memory. They took 152, 197 and 76 s on three busy cores that also ran the cluster.
+A second batch whose 200,000 rows all equal earlier payments peaked at 461 MiB.
 
 On real processes, releases 0.2 and `0d0bfe35` each paid one batch and were killed during another, after 4,096 and 1,020 of 6,000 rows. After the upgrade this release paid exactly the rest.
 `0d0bfe35` also finished a batch that this release had begun. Release 0.2 refuses such a batch if a recipient has several rows, and pays nothing.
