@@ -33,6 +33,8 @@ Selection stops at nothing but omissions, so a dishonest report can list a child
   their own downloads for good. The shorter freeze changed a test's draws, which exposed it. They now take the epoch from the chain's start.
 - **The wait for a non-reporter's removal was too broad.** A restart of all participants beside one dead member paused for over 5 blocks instead of about 2. The chain now waits only
   after a lock without a certificate, which is what unwritable witnesses leave.
+- **The first version missed the limit of 3 blocks,** with 3.1 on real processes. It timed 7 ticks from the last certificate, which can arrive a tick after the fault, and checked once a tick.
+  It now counts 6 ticks from that certificate and checks at each poll, so the 7 ticks of missing heartbeats decide.
 - **A dishonest majority made honest members reload in every tick,** by certifying one update and selecting another. The fetcher now yields to a certificate.
 - **Members that block their thread for over a block lose their seats,** as paused ones do. A [slow reload](bug-j33-reload-blocks-node.md) can cause that.
 

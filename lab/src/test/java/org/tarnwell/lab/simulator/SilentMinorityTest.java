@@ -37,7 +37,18 @@ class SilentMinorityTest {
 
   /** The members crash at several offsets within a block interval. */
   @ParameterizedTest
-  @CsvSource({"3,1,0", "3,1,0.6", "5,2,0", "5,2,0.3", "5,2,0.6", "5,2,0.8", "7,2,0.2", "7,3,0.7"})
+  @CsvSource({
+    "3,1,0",
+    "3,1,0.6",
+    "5,2,0",
+    "5,2,0.3",
+    "5,2,0.6",
+    "5,2,0.7",
+    "5,2,0.75",
+    "5,2,0.8",
+    "7,2,0.2",
+    "7,3,0.7"
+  })
   void crashedMinorityPausesALedgerForUnderThreeBlocks(
       int quorumSize, int crashedCount, double offsetBlocks) {
     Scenario scenario = startScenario(quorumSize);
@@ -45,7 +56,7 @@ class SilentMinorityTest {
     crashNodes(scenario, scenario.listMembers().subList(0, crashedCount));
     SimulatedRequest payment = scenario.payLocally();
 
-    assertResumesWithin(scenario, 2.9);
+    assertResumesWithin(scenario, 2.8);
 
     assertThat(scenario.awaitOutcome(payment, 0.5)).isEqualTo(SimulatedRequest.State.COMPLETED);
   }

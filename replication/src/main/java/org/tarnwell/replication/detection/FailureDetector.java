@@ -196,9 +196,14 @@ public final class FailureDetector {
 
   /** Returns whether the epoch should be frozen. */
   public boolean isStalled() {
+    return progress.isTiming(epoch) && progress.isStalled() && !areMembersStarting();
+  }
+
+  /** Returns whether the epoch should be frozen before its stall timeout, for lack of members. */
+  public boolean lacksVoteThreshold() {
     return progress.isTiming(epoch)
-        && (progress.isStalled()
-            || (progress.hasStoppedCommitting() && !peers.isVoteThresholdHeard()))
+        && progress.hasStoppedCommitting()
+        && !peers.isVoteThresholdHeard()
         && !areMembersStarting();
   }
 

@@ -159,15 +159,17 @@ public final class ProgressTimer {
   }
 
   /**
-   * Returns whether commits have stopped for the activity timeout while no block is overdue. A wait
-   * for the next block, as in {@link #isStalled}, would make the freeze miss that block.
+   * Returns whether commits have stopped while no block is overdue. A wait for the next block, as
+   * in {@link #isStalled}, would make the freeze miss that block. The last certificate can arrive a
+   * tick after a fault, so this must not take the whole activity timeout.
    */
   boolean hasStoppedCommitting() {
+    long now = clock.getTimeMicros();
     return hasCommitted(observed.epoch())
         && observed.chainHeight() > 0
-        && observedAtMicros - Math.max(committedAtMicros, runningSinceMicros)
-            >= timeouts.getActivityMicros()
-        && observedAtMicros - blockAtMicros <= timeouts.blockMicros() + timeouts.getTickMicros();
+        && observedAtMicros - runningSinceMicros >= timeouts.getActivityMicros()
+        && now - committedAtMicros >= timeouts.getActivityMicros() - timeouts.getTickMicros()
+        && now - blockAtMicros <= timeouts.blockMicros() + 2 * timeouts.getTickMicros();
   }
 
   /** Returns whether an update of the epoch has committed lately. */

@@ -147,6 +147,11 @@ public final class Replica {
             && context.host().getLoadPercent() >= MIN_LIMITING_LOAD_PERCENT;
     parts.meter.onPoll(context.getTimeMicros(), isRefusing ? Long.MAX_VALUE : hostDelayMicros);
     sessions.listSessions().forEach(EpochSession::onPoll);
+    // A wait for the tick could make the freeze miss a block.
+    EpochSession live = sessions.findLiveSession();
+    if (live != null && live.detector.lacksVoteThreshold()) {
+      live.takeover.accuseParticipant(live.rules.getRecord().operator(), Accusation.Kind.STALL);
+    }
     parts.inbound.onPoll();
     parts.calls.onPoll();
     finishEvent();
