@@ -15,6 +15,7 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.update.UpdateId;
 
 /**
@@ -46,6 +47,7 @@ public final class FaultModel implements SimulationObserver {
 
   private final World world;
   private final Map<EpochKey, EpochFaults> faultsByEpoch = new HashMap<>();
+  private final Map<EpochKey, WitnessSet> witnessSets = new HashMap<>();
   private final BitSet byzantineNodes = new BitSet();
   private final Map<Integer, IntPredicate> targetsByNode = new HashMap<>();
   private final Map<Integer, Integer> blockedRedrawCounts = new HashMap<>();
@@ -250,6 +252,9 @@ public final class FaultModel implements SimulationObserver {
 
   @Override
   public void onBlock(Block block) {
+    block
+        .witnessSets()
+        .forEach(set -> witnessSets.put(new EpochKey(set.ledger(), set.epoch()), set));
     for (int node = 0; node < diskLostUntilMicros.length; node++) {
       if (world.getLoop().getTimeMicros() < diskLostUntilMicros[node]) {
         diskLostUntilHeights[node] = block.height();
@@ -292,10 +297,22 @@ public final class FaultModel implements SimulationObserver {
     return epoch.listMembers().stream()
             .filter(member -> !isCorruptSeat(member, epoch) && !isTerminated(member))
             .count()
-        < epoch.getThresholds().voteThreshold();
+        < getRequiredMemberCount(epoch);
   }
 
-  /** Returns the probability that a redraw for epoch seats a vote threshold of honest members. */
+  /** Returns the honest members that a commit needs: all, unless the witnesses can be written. */
+  private int getRequiredMemberCount(EpochRecord epoch) {
+    WitnessSet set = witnessSets.get(new EpochKey(epoch.ledger(), epoch.epoch()));
+    boolean isWritable =
+        set == null
+            || set.witnesses().stream()
+                    .filter(witness -> !isCorruptSeat(witness, epoch) && !isTerminated(witness))
+                    .count()
+                >= set.writeThreshold();
+    return isWritable ? epoch.getThresholds().voteThreshold() : epoch.members().size();
+  }
+
+  /** Returns the probability that a redraw for epoch seats enough honest members to commit. */
   private double computeLiveDrawProbability(EpochRecord epoch) {
     List<Integer> candidates =
         IntStream.range(0, world.getLedgerCount())
@@ -309,7 +326,7 @@ public final class FaultModel implements SimulationObserver {
                 .filter(node -> !isCorruptSeat(node, epoch) && !isTerminated(node))
                 .count();
     int size = Math.min(epoch.members().size(), candidates.size());
-    return IntStream.rangeClosed(epoch.getThresholds().voteThreshold(), size)
+    return IntStream.rangeClosed(getRequiredMemberCount(epoch), size)
             .mapToDouble(
                 count ->
                     countSubsets(honestCount, count)
