@@ -33,6 +33,10 @@ class HistoryRetentionIT {
       Wallet payer = cluster.openWallet(client, 1, 10_000);
       Wallet payee = cluster.openWallet(client, 0, 0);
       RequestResult payment = payer.sendPayment(payee.getAddress(), 7, "").join();
+      // A node reads the start of its epoch, so only its pass finds damage in an earlier group.
+      for (int count = 0; count < 100; count++) {
+        payer.sendPayment(payee.getAddress(), 1, "").join();
+      }
       Supplier<List<Integer>> members =
           () -> client.getChain().getRoute(0).join().epochs().getFirst().listMembers();
       int leavingId = members.get().getFirst();
@@ -64,7 +68,7 @@ class HistoryRetentionIT {
 
       assertThat(payer.getStatus(payment.id()).join().status())
           .isEqualTo(RequestResult.Status.COMPLETED);
-      assertThat(payee.getHistory(0, 10).join().entries().getLast().balance()).isEqualTo(7);
+      assertThat(payee.getHistory(0, 200).join().entries().getLast().balance()).isEqualTo(107);
       cluster.requireCleanAudit();
     }
   }
