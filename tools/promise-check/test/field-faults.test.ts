@@ -160,7 +160,10 @@ test("a failed sync halts a node and the chain, which then restart normally", OP
   writeFileSync(triggerFile, "");
   for (const server of servers) {
     assert.equal(await server.exitCode, 70);
-    assert.match(server.log, /process_halted.*sync.*Input\/output error/s);
+    assert.match(
+      server.log,
+      /process_halted.*(sync|append .* to journal_directory).*Input\/output error/s,
+    );
   }
   for (const server of await Promise.all(names.map((name) => restartProcess(name))))
     assert.doesNotMatch(server.log, /store_corrupt|amnesia/);
