@@ -12,6 +12,8 @@ The commit rule caused that in two ways.
 
 ## Options
 
+The model is an exhaustive one of the design, for one epoch of 3, 5 or 7 members. It is not in this repository.
+
 | Option | Outcome |
 | --- | --- |
 | Keep the timeouts | Loses a commit when liars and late members are together a majority. |
@@ -53,10 +55,16 @@ administrator. The pause is the lesser cost.
 
 ## Measurements
 
-Real processes on 4 cores, a 40 ms round trip, 60 transfers/s, one run each. The killed operator led one ledger and held seats on
+Real processes on 4 cores, a 40 ms round trip, 60 transfers/s, two runs each, before and after
+freezes became endorsed. The killed operator led one ledger and held seats on
 most others. Latencies in ms:
 
 | Members, operators | No fault: median, longest | Killed for 8 s | Paused member |
 | --- | --- | --- | --- |
-| 5, 8 | 223, 288 | 260, 510 | 280, 732 |
-| 7, 10 | 238, 285 | 334, 661 | 337, 799 |
+| 5, 8 | 223, 288; 232, 288 | 260, 510; 274, 642 | 280, 732; 295, 733 |
+| 7, 10 | 238, 285; 332, 583 | 334, 661; 396, 826 | 337, 799; 470, 1,229 |
+
+Other work shared the machine. In the last run the load generator was up to 8 ms late at p99, against under 4 ms in the others.
+
+A unit test or scripted scenario fails for each of the 35 mutants of these rules in `check_signing_mutants.py`. The 6 in
+`check_simulator_mutants.py` each fail within 10 seeds. A witness that forgets its lock passed 150 seeds until freezes read the witnesses.
