@@ -38,6 +38,19 @@ Selection stops at nothing but omissions, so a dishonest report can list a child
 - **A dishonest majority made honest members reload in every tick,** by certifying one update and selecting another. The fetcher now yields to a certificate.
 - **Members that block their thread for over a block lose their seats,** as paused ones do. A [slow reload](bug-j33-reload-blocks-node.md) can cause that.
 
+## Measurements
+
+Real processes on 8 cores of one shared machine, with 10 s blocks, quorums of 5 and a round trip of 20 ms. Each row is one run, and no transfer expired in any.
+
+| Fault | Before, in blocks | Outage, in blocks |
+| --- | --- | --- |
+| An equivocation beside a withheld report; 12 operators, 400 transfers/s | 30.2 | 0.9 |
+| Two members killed; 16 operators, 300 transfers/s; the first version of the stall timer | 5.2 | 3.1 |
+| The same, with the final timer | | 1.9 |
+| The same, 1.9 s later, so that the reports just miss a block | | 3.0 (29.8 s) |
+
+The earlier figures come from runs of release 0.3.0, and were not repeated. The last row is about the worst case, and has almost no margin to 3 blocks: a larger state adds its download.
+
 ## Costs
 
 - A quorum that loses most of its disks used to recover by itself, from every participant and every replaced store, while nobody lied. It now waits for `declare-lost`. A member cannot

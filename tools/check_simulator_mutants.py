@@ -127,7 +127,7 @@ MUTANTS = {
         Edit("RequestRules", ".getCreditCount()", ".getBacklog()"),
     ],
     "a delivery may fill an update": [
-        Edit("EntryChecks", "static boolean isBounded(Entry.Delivery delivery) {", "static boolean isBounded(Entry.Delivery delivery) { if (true) { return true; }"),
+        Edit("EntryChecks", "static boolean isBounded(Entry.Delivery delivery, boolean countsRows) {", "static boolean isBounded(Entry.Delivery delivery, boolean countsRows) { if (true) { return true; }"),
     ],
 }
 

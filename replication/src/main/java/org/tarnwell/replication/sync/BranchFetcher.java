@@ -252,6 +252,10 @@ public final class BranchFetcher {
         && (isCommitted ? update.hasMatchingCore() : update.hasMatchingBody())) {
       writer.dropUpdates(id.height() - 1);
     }
+    // Other endorsers may need the evidence of an update that has no certificate.
+    if (update.isTrimmed() && branch.isSelection && id.height() > log.getProvenHeight()) {
+      return;
+    }
     ingest.offerUpdate(update, -1, isCommitted, Bytes.EMPTY);
   }
 }
