@@ -21,3 +21,4 @@ after a fraud, which costs the cheater its stake. Neither was attempted.
 
 `SlowMachineScenariosTest.fraudCostsTwoBlocksAndDelaysNoOtherLedgerDespiteASlowReload` is marked as expected to fail for the other ledger. The cheater's ledger now resumes in time in that script, because three
 members have a recent snapshot and the two that reload for over a block lose their seats. It still waits if a majority reloads that long.
+`slowReloadCostsNoSeat` is marked as expected to fail for those seats. Only the first script exempts a blocked thread from the simulator's check of seats.

@@ -88,9 +88,14 @@ class ChainForkVerdictTest {
         "a mismatch at every member",
         3,
         () -> Collections.frequency(events, "block_mismatch") >= scenario.listMembers().size());
+    assertThat(events).doesNotContain("freeze");
+    // The members now commit their own branch, which the single-chain reference cannot replay.
+    scenario.world.getObservers().remove(scenario.simulation.getInvariants().getDurability());
+    scenario.simulation.runBlocks(4);
 
+    assertThat(scenario.isConvicted(0)).isFalse();
     assertThat(verdicts).isEmpty();
-    assertThat(events).doesNotContain("freeze", "invalid_update");
+    assertThat(events).doesNotContain("invalid_update");
   }
 
   /** Returns a block for the node's next height that does not descend from the node's tip. */

@@ -36,10 +36,14 @@ class LostStateScenariosTest {
     scenario.world.getLoop().scheduleAfterBlocks(blocks, scenario.world.getNode(node)::startNode);
   }
 
-  /** The invariants check that the base descends from every committed update. */
-  private static void assertResumesWith(Scenario scenario, UpdateId committed) {
+  private static void assertResumesAfterDeclaration(Scenario scenario, UpdateId committed) {
     Runbook.waitForNodes(scenario);
     Runbook.declareRecoveredMembers(scenario);
+    assertResumesWith(scenario, committed);
+  }
+
+  /** The invariants check that the base descends from every committed update. */
+  private static void assertResumesWith(Scenario scenario, UpdateId committed) {
     assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(committed.height());
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 25)).isEqualTo(State.COMPLETED);
     scenario.finishScenario();
@@ -85,7 +89,7 @@ class LostStateScenariosTest {
     UpdateId committed = completePayment(scenario);
     stopNode(scenario, 0, 12);
     scenario.faults.restoreDisks(images, 0.1);
-    assertResumesWith(scenario, committed);
+    assertResumesAfterDeclaration(scenario, committed);
   }
 
   /** Only the operator's backup is recent, and its updates arrive late. */
@@ -103,7 +107,7 @@ class LostStateScenariosTest {
 
     assertThat(scenario.listOutcomes()).isEmpty();
     scenario.world.getNetwork().getDropFilters().clear();
-    assertResumesWith(scenario, committed);
+    assertResumesAfterDeclaration(scenario, committed);
   }
 
   /**
@@ -154,7 +158,7 @@ class LostStateScenariosTest {
   @ValueSource(ints = {1, 2, 3})
   void restoredMembersLeaveAForkThatAnIntactMemberRulesOut(int forkLength) {
     Scenario scenario = new Scenario(3, 1);
-    assertResumesWith(scenario, loseCommitBesideFork(scenario, forkLength));
+    assertResumesAfterDeclaration(scenario, loseCommitBesideFork(scenario, forkLength));
   }
 
   /** With 5 members the fork may have been committed without the one intact member. */
@@ -171,14 +175,14 @@ class LostStateScenariosTest {
       stopNode(scenario, image.node(), 0.1);
       scenario.world.getNode(image.node()).replaceDisk(image.disk().createCopy(), true);
     }
-    assertResumesWith(scenario, committed);
+    assertResumesAfterDeclaration(scenario, committed);
   }
 
   /** The intact member's report decides, once the others are declared. */
   @Test
   void ledgerResumesBesideTwoUnprovenLogs() {
     Scenario scenario = new Scenario(5, 1);
-    assertResumesWith(scenario, loseCommitBesideFork(scenario, 3));
+    assertResumesAfterDeclaration(scenario, loseCommitBesideFork(scenario, 3));
   }
 
   /**
@@ -281,6 +285,8 @@ class LostStateScenariosTest {
     scenario.faults.restoreDisks(images, 0.1);
     assertThat(scenario.awaitOutcome(scenario.payLocally(), 15)).isEqualTo(State.COMPLETED);
     scenario.freezeLedger(0);
+    scenario.awaitOutcome();
+    assertThat(scenario.world.getNode(0).isRunning()).isFalse();
     assertResumesWith(scenario, committed);
   }
 

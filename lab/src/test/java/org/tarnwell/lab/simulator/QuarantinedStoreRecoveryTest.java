@@ -101,10 +101,14 @@ class QuarantinedStoreRecoveryTest {
         .forEach(node -> node.getDisk().deleteKey(Table.LOG_STATE.createKey(0)));
   }
 
-  /** The invariants check that no base or cancellation drops a committed update. */
   private static void assertResumes(Scenario scenario) {
     UpdateId committed = scenario.getCommittedHead();
     Runbook.recoverLedgers(scenario);
+    assertResumesAfter(scenario, committed);
+  }
+
+  /** The invariants check that no base or cancellation drops a committed update. */
+  private static void assertResumesAfter(Scenario scenario, UpdateId committed) {
     scenario.simulation.runUntil(
         "a commit after " + committed,
         45,
@@ -376,10 +380,11 @@ class QuarantinedStoreRecoveryTest {
     assertThat(scenario.getCommittedHead().epoch()).isGreaterThan(epoch);
   }
 
-  /** Every vote threshold includes one of the members that stay intact. */
+  /** Every vote threshold includes an intact member. An intact majority needs no administrator. */
   @ParameterizedTest
-  @CsvSource({"3,0,0", "3,1,1", "3,0,2", "5,0,3"})
-  void intactMembersRuleOutAnUnknownHead(int quorumSize, int firstNode, int lastNode) {
+  @CsvSource({"3,0,0,true", "3,1,1,true", "3,0,2,false", "5,0,3,false"})
+  void intactMembersRuleOutAnUnknownHead(
+      int quorumSize, int firstNode, int lastNode, boolean hasIntactMajority) {
     Scenario scenario = new Scenario(quorumSize, 1);
     completePayments(scenario, 5);
     killNodes(scenario);
@@ -388,7 +393,11 @@ class QuarantinedStoreRecoveryTest {
       replaceStore(scenario, node, new SimulatedDisk());
     }
     startNodes(scenario);
-    assertResumes(scenario);
+    if (hasIntactMajority) {
+      assertResumesAfter(scenario, scenario.getCommittedHead());
+    } else {
+      assertResumes(scenario);
+    }
     assertThat(scenario.getReplica(firstNode).backfillHeight()).isZero();
   }
 

@@ -85,10 +85,14 @@ class RotationRecoveryTest {
     return committed;
   }
 
-  /** The invariants check that no base or cancellation drops a committed update. */
-  private static void assertResumesWith(Scenario scenario, UpdateId committed) {
+  private static void assertResumesAfterDeclaration(Scenario scenario, UpdateId committed) {
     Runbook.waitForNodes(scenario);
     Runbook.declareRecoveredMembers(scenario);
+    assertResumesWith(scenario, committed);
+  }
+
+  /** The invariants check that no base or cancellation drops a committed update. */
+  private static void assertResumesWith(Scenario scenario, UpdateId committed) {
     scenario.simulation.runUntil(
         "a commit after " + committed,
         45,
@@ -112,7 +116,7 @@ class RotationRecoveryTest {
     }
     scenario.world.getNode(rotation.leaver()).startNode();
     scenario.world.getChain().startChain();
-    assertResumesWith(scenario, committed);
+    assertResumesAfterDeclaration(scenario, committed);
   }
 
   @Test
@@ -174,7 +178,7 @@ class RotationRecoveryTest {
 
     assertThat(scenario.listOutcomes()).isEmpty();
     scenario.world.getNode(rotation.newcomer()).startNode();
-    assertResumesWith(scenario, committed);
+    assertResumesAfterDeclaration(scenario, committed);
   }
 
   /** The leaver copies the next epoch's updates until a block records the handover. */
@@ -194,7 +198,7 @@ class RotationRecoveryTest {
     stopNode(scenario, rotation.newcomer(), 0.1);
     scenario.world.getNode(rotation.newcomer()).replaceDisk(new SimulatedDisk(), false);
     stopNode(scenario, rotation.leaver(), 20);
-    assertResumesWith(scenario, committed);
+    assertResumesAfterDeclaration(scenario, committed);
   }
 
   /**

@@ -15,8 +15,7 @@ import org.tarnwell.protocol.wallet.Address;
 /** What the single thread of a node, and the choice of a leader by its cores, cost. */
 class SlowMachineScenariosTest {
   /** Operator 0 has no seat on ledger 1, whose participants are mostly members of ledger 0. */
-  @Test
-  void fraudCostsTwoBlocksAndDelaysNoOtherLedgerDespiteASlowReload() {
+  private static Scenario startFraudWithSlowReload() {
     Scenario scenario = new Scenario(Topology.createTopology(5).withEncoding(false), 1);
     for (int index = 0; index < 500; index++) {
       scenario.wallets.sendPayment(scenario.getWallet(0), scenario.wallets.getAddress(0, 1), 1);
@@ -33,8 +32,27 @@ class SlowMachineScenariosTest {
 
     scenario.corruptNodes(List.of(0), Behavior.INFLATE_BALANCE);
     scenario.simulation.runBlocks(0.4);
+    return scenario;
+  }
+
+  @Test
+  void slowReloadCostsNoSeat() {
+    Scenario scenario = startFraudWithSlowReload();
+    scenario.payLocally();
+
+    ExpectedViolation.expectViolation(
+        "j33-reload-blocks-node",
+        "HonestMembersKeepTheirSeats",
+        () -> scenario.simulation.runBlocks(8));
+  }
+
+  @Test
+  void fraudCostsTwoBlocksAndDelaysNoOtherLedgerDespiteASlowReload() {
+    Scenario scenario = startFraudWithSlowReload();
+    scenario.simulation.getInvariants().getSeatRetention().exemptBlockedThreads();
     SimulatedRequest own = scenario.payLocally();
-    SimulatedRequest other = scenario.wallets.sendPayment(sender, recipient, 1);
+    SimulatedRequest other =
+        scenario.wallets.sendPayment(scenario.getWallet(1), scenario.wallets.getAddress(1, 1), 1);
     assertThat(scenario.awaitOutcome(own, 8)).isEqualTo(SimulatedRequest.State.COMPLETED);
     assertThat(scenario.awaitOutcome(other, 8)).isEqualTo(SimulatedRequest.State.COMPLETED);
 

@@ -36,7 +36,11 @@ public final class SimulatedAdministrator implements SimulationObserver {
 
   @Override
   public void onSend(int sender, int recipient, PeerMessage message) {
-    if (message instanceof PeerMessage.Status status && status.hasLostState()) {
+    // A node that claims a loss without a fault of its disk has a bug, which no declaration may
+    // hide.
+    if (message instanceof PeerMessage.Status status
+        && status.hasLostState()
+        && (model.hasLostDisk(sender) || model.hasRollback(sender))) {
       seatsWithLostState.add(new Seat(status.ledger(), status.epoch(), sender));
     }
   }
@@ -98,7 +102,11 @@ public final class SimulatedAdministrator implements SimulationObserver {
     try {
       world.getChain().declareLost(false, false, operators.toArray(Integer[]::new));
     } catch (IllegalArgumentException refusal) {
-      world.logEvent("declaration_refused", String.valueOf(refusal.getMessage()));
+      String reason = String.valueOf(refusal.getMessage());
+      if (!reason.contains("can lose completed payments")) {
+        throw refusal;
+      }
+      world.logEvent("declaration_refused", reason);
       return false;
     }
     world.logEvent("declaration", "operators=" + operators);

@@ -70,6 +70,7 @@ public final class SeatRetention implements SimulationObserver {
   private final BitSet absentNodes = new BitSet();
   private final BitSet convictedNodes = new BitSet();
   private int redrawCount;
+  private boolean exemptsBlockedThreads;
 
   public SeatRetention(World world, FaultModel model) {
     this.world = world;
@@ -83,13 +84,18 @@ public final class SeatRetention implements SimulationObserver {
     return redrawCount;
   }
 
+  /** Lets a script continue past the removals of journal/bug-j33-reload-blocks-node.md. */
+  public void exemptBlockedThreads() {
+    exemptsBlockedThreads = true;
+  }
+
   @Override
   public void onBlock(Block block) {
     for (SimulatedNode node : world.getNodes()) {
       if (block.height() > 1
           && (!node.canReachChain()
               || node.isDiskStalled()
-              || node.isThreadBlocked()
+              || (exemptsBlockedThreads && node.isThreadBlocked())
               || node.getDisk().getDiskLevel().pausesSeats())) {
         cutOffHeights[node.getId()] = block.height();
       }
