@@ -29,7 +29,16 @@ A payment that is in flight between the two ledgers when the message is lost can
 Holding all spending until every ledger has answered would close the second case, but no rule closes the third without charging somebody else. The attempt would also not apply if the destination's nodes had only snapshots.
 It was reverted although it fixes the first case, because it adds a validity rule: by their code, members of 0.3.0 would call that update invalid and convict an honest leader. It needs a new ledger format.
 
-**Test.** `LostStateScenariosTest.ledgerResumesAfterTheLossOfACreditedDebit` is marked as expected to fail. It shows the first outcome.
+**Tests.** These are marked as expected to fail. All but the first are in `DivergedChannelTest`, and pause the other ledger during the report window.
+
+| Test | Result |
+| --- | --- |
+| `LostStateScenariosTest.ledgerResumesAfterTheLossOfACreditedDebit` | The ledger stalls |
+| `ledgerResumesAfterTheLossOfAnAnchoredUpdate` | It stalls without any debit, because its own anchor fixed the base |
+| `payerOfAVoidDebitIsDebitedOnce` | The payee keeps 5, and the payer pays 0 |
+| `payeeOfAVoidCreditIsCreditedOnce` | The payer on the other ledger pays 5, and the payee gets 0 |
+| `paymentInFlightOnADivergedChannelIsRefunded` | A refused payment of 1,000 is never refunded |
+| `channelReopensAfterAVoidDebit` | A later payment is not executed |
 
 ## Independent check
 

@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.Objects;
@@ -23,12 +24,16 @@ import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Freezes of ledger 0 that give up messages which ledger 4 has consumed. */
 class DivergedChannelTest {
+  /** The amount that assertCredited pays, and so voidUpdatesAfter pays to ledger 3. */
+  private static final long PROBE_AMOUNT = 7;
+
   private final Scenario scenario = new Scenario(Topology.createTopology(8, 3), 1);
 
   private List<DiskImage> captureDisks() {
@@ -70,15 +75,23 @@ class DivergedChannelTest {
     scenario.world.getChain().declareLost(false, true, 0, 1, 2, 3);
   }
 
-  /** Ledger 4 is paused during the report window, so it submits no certificate. */
-  private void voidUpdatesAfter(List<DiskImage> images) {
-    long committedHeight = scenario.getCommittedHead().height();
+  /**
+   * Returns the base's height. Ledger 4 is paused during the report window, so it submits no
+   * certificate.
+   */
+  private long loseOperatorDuringPause(List<DiskImage> images) {
     List<Integer> paused = scenario.world.getChain().listParticipants(4);
     paused.forEach(scenario.simulation.getModel()::markImpaired);
     paused.forEach(node -> scenario.world.getNode(node).addPause(1));
     loseOperator(images);
-    assertThat(scenario.awaitOutcome().base().height()).isLessThan(committedHeight);
+    long baseHeight = scenario.awaitOutcome().base().height();
     paused.forEach(node -> scenario.world.getNode(node).addPause(-1));
+    return baseHeight;
+  }
+
+  private void voidUpdatesAfter(List<DiskImage> images) {
+    long committedHeight = scenario.getCommittedHead().height();
+    assertThat(loseOperatorDuringPause(images)).isLessThan(committedHeight);
     scenario.simulation.runBlocks(8);
     assertCredited(0, 3);
   }
@@ -123,15 +136,22 @@ class DivergedChannelTest {
   }
 
   private SignedRequest signTransfer(int source, int destination, long amount) {
+    return signTransfer(source, scenario.getWallet(destination), amount);
+  }
+
+  private SignedRequest signTransfer(int source, Address recipient, long amount) {
     return scenario.wallets.signRequest(
         scenario.getWallet(source),
-        new Action.Transfer(scenario.getWallet(destination), amount, 10, ""),
+        new Action.Transfer(recipient, amount, 10, ""),
         Limits.MAX_EXPIRY_BLOCKS / 2);
   }
 
   /** Submits to the leader, because simulated wallets avoid a ledger that has lost a commit. */
   private void submitTransfer(int source, int destination, long amount) {
-    SignedRequest request = signTransfer(source, destination, amount);
+    submitRequest(source, signTransfer(source, destination, amount));
+  }
+
+  private void submitRequest(int source, SignedRequest request) {
     scenario
         .world
         .getNode(awaitLeader(source))
@@ -141,9 +161,9 @@ class DivergedChannelTest {
 
   private void assertCredited(int source, int destination) {
     long balance = getBalance(destination);
-    submitTransfer(source, destination, 7);
+    submitTransfer(source, destination, PROBE_AMOUNT);
     scenario.simulation.runBlocks(3);
-    assertThat(getBalance(destination)).isEqualTo(balance + 7);
+    assertThat(getBalance(destination)).isEqualTo(balance + PROBE_AMOUNT);
   }
 
   private void assertNoDebit() {
@@ -475,5 +495,96 @@ class DivergedChannelTest {
     scenario.simulation.runBlocks(8);
 
     assertThat(events).contains("base_waiting");
+  }
+
+  private long getFee(int ledger) {
+    return scenario.world.getChain().getLedger(ledger).fee();
+  }
+
+  /** The certificate is on the chain before the loss, so the base needs none from ledger 4. */
+  @Test
+  void ledgerResumesAfterTheLossOfAnAnchoredUpdate() {
+    List<DiskImage> images = captureDisks();
+    long backupHeight = scenario.getReplica(0).headHeight();
+    completePayment(4, 0);
+    scenario.simulation.runUntil(
+        "an anchor above backupHeight=" + backupHeight,
+        30,
+        () -> scenario.world.getChain().getLedger(0).vault().anchoredHeight() > backupHeight);
+    loseOperatorDuringPause(images);
+    scenario.simulation.runBlocks(25);
+    List<Integer> leaders = listLeaders(0);
+
+    expectFailure("lost-debit-stalls-ledger", () -> assertThat(leaders).isNotEmpty());
+  }
+
+  @Test
+  void payerOfAVoidDebitIsDebitedOnce() {
+    long initialBalance = getBalance(0);
+    long payeeBalance = getBalance(4);
+    List<DiskImage> images = captureDisks();
+    completePayment(0, 4);
+    voidUpdatesAfter(images);
+    scenario.simulation.runBlocks(10);
+    assertThat(getBalance(4)).isEqualTo(payeeBalance + 5);
+    long debitedAmount = initialBalance - getBalance(0) - PROBE_AMOUNT - getFee(0);
+
+    expectFailure(
+        "lost-debit-stalls-ledger", () -> assertThat(debitedAmount).isEqualTo(5 + getFee(0)));
+  }
+
+  /** Ledger 4 has deleted the credit from its outbox, because ledger 0 acknowledged it. */
+  @Test
+  void payeeOfAVoidCreditIsCreditedOnce() {
+    long initialBalance = getBalance(0);
+    long payerBalance = getBalance(4);
+    List<DiskImage> images = captureDisks();
+    // An anchor of the credit would fix a base that no log reaches.
+    scenario.blockChainAccess(scenario.getEpoch().listParticipants());
+    completePayment(4, 0);
+    // The refund from wallet 99, which is not open, carries the acknowledgement.
+    SimulatedRequest refused =
+        scenario.wallets.sendPayment(scenario.getWallet(4), scenario.wallets.getAddress(0, 99), 1);
+    assertThat(scenario.awaitOutcome(refused, 2)).isEqualTo(State.REFUNDED);
+    scenario.faults.healAll();
+    voidUpdatesAfter(images);
+    scenario.simulation.runBlocks(10);
+    assertThat(getBalance(4)).isEqualTo(payerBalance - 5 - getFee(4));
+    long creditedAmount = getBalance(0) - initialBalance + PROBE_AMOUNT + getFee(0);
+
+    expectFailure("lost-debit-stalls-ledger", () -> assertThat(creditedAmount).isEqualTo(5));
+  }
+
+  /** Wallet 99 is not open. Its refund gets the sequence number of the void debit. */
+  @Test
+  void paymentInFlightOnADivergedChannelIsRefunded() {
+    List<DiskImage> images = captureDisks();
+    completePayment(0, 4);
+    long payerBalance = getBalance(4);
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Deliver);
+    submitRequest(4, signTransfer(4, scenario.wallets.getAddress(0, 99), 1000));
+    scenario.simulation.runBlocks(0.02);
+    assertThat(getBalance(4)).isEqualTo(payerBalance - 1000 - getFee(4));
+    scenario.world.getNetwork().getDropFilters().clear();
+    voidUpdatesAfter(images);
+    scenario.simulation.runBlocks(20);
+    long finalBalance = getBalance(4);
+
+    expectFailure(
+        "lost-debit-stalls-ledger", () -> assertThat(finalBalance).isEqualTo(payerBalance));
+  }
+
+  @Test
+  void channelReopensAfterAVoidDebit() {
+    List<DiskImage> images = captureDisks();
+    completePayment(0, 4);
+    voidUpdatesAfter(images);
+    scenario.simulation.runBlocks(10);
+    long payeeBalance = getBalance(4);
+    submitTransfer(0, 4, 100);
+    scenario.simulation.runBlocks(3);
+    long creditedAmount = getBalance(4) - payeeBalance;
+
+    expectFailure("lost-debit-stalls-ledger", () -> assertThat(creditedAmount).isEqualTo(100));
   }
 }
