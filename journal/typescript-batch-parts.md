@@ -20,3 +20,6 @@ of an absence query, down to 16, and the rows of a part. A dishonest node can fo
 
 **The page** stores a batch as before, so a record of an earlier page continues. A batch that ends with unpaid rows moves to a second kind of record,
 which is shown and never continued. Keeping the first record would have paid a refused batch at a later unlock, without a review.
+
+**Time.** `time-batch.ts 20000 2000`, once per version, on 3 cores shared with 7 nodes: three batches took 23.8 to 25.4 s, against 24.6 to 33.1 s with claims,
+and the repeat 18.7 s against 25.4 s. The client's CPU is the limit, because it still fetches and verifies each row's receipt.
