@@ -15,20 +15,17 @@ import type {
   SignedRequest,
 } from "./schema.generated.js";
 import { runWithTimeout } from "./timeouts.js";
-import { checkContent, getProvenHeader } from "./verification.js";
+import { checkContent } from "./verification.js";
 
 const EXPIRY_BLOCKS = 30n;
 /** The members remember an id for at least this long after it is saved. */
 export const MAX_EXPIRY_BLOCKS = 60n;
-const MAX_COMMIT_AGE_MS = 100;
 
 export interface Submission {
   id: string;
   action: Action;
   /** Whether the SDK has just created the id, so that it cannot have been signed before. */
   isNewId: boolean;
-  /** Whether the caller needs the id's lookup only for isRepeat. The ledger applies any id once. */
-  mayOmitLookup?: boolean;
   /** Called only if the id is unused, before the request leaves. If it throws, nothing is sent. */
   onSigned?(signed: SignedRequest): unknown;
   /** Called before the signature, once the id is proven unused. If it throws, nothing is signed. */
@@ -45,9 +42,6 @@ export class RequestSender {
   readonly #ledger: number;
   readonly #publicKey: string;
   readonly #canCancel: boolean;
-  #openSubmissionCount = 0;
-  /** The newest update that has answered a call of submitOnce, and when it did. */
-  #newestCommit = { height: 0n, receivedAtMs: Number.NEGATIVE_INFINITY };
 
   constructor(
     private readonly client: NetworkClient,
@@ -112,18 +106,9 @@ export class RequestSender {
   /** Throws only if nothing was sent under the id by this call, or on a conflict. */
   async submitOnce(submission: Submission, signal: AbortSignal): Promise<RequestResult> {
     const { id, action } = submission;
-    // While submissions are being answered, the outcome's height shows whether it is a repeat.
-    const { height, receivedAtMs } = this.#newestCommit;
-    const omitsLookup =
-      submission.mayOmitLookup &&
-      this.#openSubmissionCount > 0 &&
-      performance.now() - receivedAtMs < MAX_COMMIT_AGE_MS;
     let signedOrSaved: SignedRequest | Answer_Outcome;
     try {
-      signedOrSaved = await this.signIfUnused(
-        omitsLookup ? { id, action, isNewId: true } : submission,
-        signal,
-      );
+      signedOrSaved = await this.signIfUnused(submission, signal);
     } catch (cause) {
       // An earlier call may have sent the id.
       if (!submission.isNewId && signal.aborted) return { id, status: "unknown", cause };
@@ -131,25 +116,7 @@ export class RequestSender {
     }
     if ("proof" in signedOrSaved) return this.resumeRequest({ id, action }, signedOrSaved, signal);
     await submission.onSigned?.(signedOrSaved);
-    let isRepeat = false;
-    const onOutcome = ({ proof }: Answer_Outcome) => {
-      const outcomeHeight = getProvenHeader(proof.header).height;
-      isRepeat = omitsLookup === true && outcomeHeight <= height;
-      if (outcomeHeight > height && outcomeHeight >= this.#newestCommit.height)
-        this.#newestCommit = { height: outcomeHeight, receivedAtMs: performance.now() };
-    };
-    this.#openSubmissionCount++;
-    try {
-      const result = await this.#sendUntilFinal(
-        signedOrSaved,
-        signal,
-        submission.endingCodes,
-        onOutcome,
-      );
-      return isRepeat && result.status !== "unknown" ? { ...result, isRepeat } : result;
-    } finally {
-      this.#openSubmissionCount--;
-    }
+    return this.#sendUntilFinal(signedOrSaved, signal, submission.endingCodes);
   }
 
   /** Signs the action until the id has an outcome, and returns that, whatever its content. */
@@ -195,7 +162,6 @@ export class RequestSender {
     signed: SignedRequest,
     signal: AbortSignal,
     endingCodes: ProblemCode[] = [],
-    onOutcome?: (outcome: Answer_Outcome) => void,
   ): Promise<RequestResult> {
     const { id, action } = signed.request;
     try {
@@ -205,7 +171,6 @@ export class RequestSender {
       // A saved cancellation makes expired final, also for a repeat from another machine.
       outcome ??= await this.commitAction(id, { kind: "cancel" }, [], signal);
       checkContent(signed.request, outcome);
-      onOutcome?.(outcome);
       return await this.outcomes.completeOutcome(id, outcome, signal);
     } catch (cause) {
       if (cause instanceof ConflictError) throw cause;

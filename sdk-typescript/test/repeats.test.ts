@@ -231,33 +231,6 @@ test("the repeat of a withdrawal to the default account completes after each key
   assert.equal(await wallet.getBalance(), balance);
 });
 
-test("a busy wallet sends chosen version 7 ids without a lookup, and still reports repeats and conflicts", async () => {
-  const { key } = await createFundedWallet(0, 10_000n);
-  const lookupBodies: string[] = [];
-  const recordingClient = cluster.createClient({
-    fetch(url, init) {
-      if (`${init?.body}`.includes("get_absence")) lookupBodies.push(`${init?.body}`);
-      return fetch(url, init);
-    },
-  });
-  const wallet = new Wallet(recordingClient, key);
-  const idLists = Array.from({ length: 16 }, () =>
-    Array.from({ length: 10 }, () => createRequestId()),
-  );
-  await Promise.all(
-    idLists.map(async (ids) => {
-      for (const id of ids) {
-        const payment = { id, to: treasury.address, amount: 1n };
-        assert.equal(formatResult(await wallet.sendPayment(payment)), "completed");
-        assert.equal(formatResult(await wallet.sendPayment(payment)), "completed repeat");
-        await assert.rejects(wallet.sendPayment({ ...payment, amount: 2n }), ConflictError);
-      }
-    }),
-  );
-  assert.ok(idLists.flat().some((id) => !lookupBodies.some((body) => body.includes(id))));
-  assert.equal(await wallet.getBalance(), 10_000n - 160n * (1n + (await wallet.getFee())));
-});
-
 test("a batch row whose id has the form of a request's has a status", async () => {
   const { wallet } = await createFundedWallet(0);
   let index = 0;
