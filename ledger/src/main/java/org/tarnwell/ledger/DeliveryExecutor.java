@@ -120,7 +120,7 @@ final class DeliveryExecutor {
   }
 
   /** A refund of anything but an unacknowledged credit moves no value. */
-  void applyRefund(Channel channel, long creditSequence) {
+  private void applyRefund(Channel channel, long creditSequence) {
     channel.oweAcknowledgement(0, state.chainHeight);
     if (creditSequence <= channel.getAcknowledgedSequence()
         || creditSequence > channel.getOutboundSequence()) {
@@ -143,7 +143,7 @@ final class DeliveryExecutor {
     }
   }
 
-  void releaseAcknowledged(Channel channel, long throughSequence) {
+  private void releaseAcknowledged(Channel channel, long throughSequence) {
     while (channel.getBacklog() > 0 && channel.getAcknowledgedSequence() < throughSequence) {
       if (channel.removeOldest().payload() instanceof ChannelMessage.Credit credit) {
         state.accounting.bookAcknowledgement(credit.amount(), context.ledger.fee());

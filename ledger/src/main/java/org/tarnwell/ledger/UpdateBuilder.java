@@ -207,7 +207,6 @@ public final class UpdateBuilder {
       case Entry.Delivery delivery -> applyDelivery(context, delivery);
       case Entry.PrunedDelivery delivery -> applyPrunedDelivery(context, delivery);
       case Entry.Acknowledge acknowledge -> applyAcknowledge(context, acknowledge.source());
-      case Entry.ChannelRepair repair -> new ChannelRepairs(context).applyRepair(repair);
       case Entry.Allocation _ -> Admission.INVALID;
     };
   }

@@ -61,25 +61,6 @@ final class Epochs {
     activateEpoch(ledger, registerEpoch(ledger), base);
   }
 
-  /** Prototype: voids every update after base, and starts an epoch there. */
-  void lowerBase(LedgerState ledger, UpdateId base) {
-    resumeLedger(ledger, base);
-    for (int number = base.epoch(); number < ledger.currentEpoch; number++) {
-      EpochRecord epoch = ledger.getEpoch(number);
-      if (epoch.state() == EpochRecord.State.ENDED) {
-        stopEpoch(epoch, EpochRecord.State.ENDED, base);
-      }
-    }
-    var vault = ledger.vault;
-    ledger.vault =
-        new org.tarnwell.protocol.chain.Vault(
-            vault.balance(),
-            vault.paidToPool(),
-            vault.drawnFromPool(),
-            vault.withdrawn(),
-            Math.min(vault.anchoredHeight(), base.height()));
-  }
-
   void completeHandover(LedgerState ledger, int nextEpoch, UpdateId handover) {
     activateEpoch(ledger, ledger.getEpoch(nextEpoch), handover);
   }

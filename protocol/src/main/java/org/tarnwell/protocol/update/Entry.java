@@ -55,11 +55,6 @@ public sealed interface Entry {
   @Tag(5)
   record PrunedDelivery(int source, List<ChannelMessage> messages) implements Entry {}
 
-  /** Prototype without proofs: the messages to and from peer that void updates processed. */
-  @Tag(6)
-  record ChannelRepair(int peer, List<ChannelMessage> sent, List<ChannelMessage> received)
-      implements Entry {}
-
   /** One wallet of an {@link Allocation}. */
   record OpeningBalance(PublicKey key, long balance) {}
 }

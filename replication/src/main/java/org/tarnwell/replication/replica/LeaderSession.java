@@ -291,10 +291,6 @@ final class LeaderSession implements Role {
             parts.inbound.chooseTimeMillis(),
             context.macKeys().createSalt(ledger.getHeadId()),
             context.chain());
-    Entry repair = org.tarnwell.ledger.RepairPrototype.REPAIRS.get(log.getLedgerId());
-    if (repair != null) {
-      builder.addEntry(repair);
-    }
     parts.queue.addEscalatedRequests(builder);
     int messageCount = parts.inbound.addDeliveries(builder, chainHeight);
     acknowledgements.forEach(source -> builder.addEntry(new Entry.Acknowledge(source)));
