@@ -35,12 +35,16 @@ beside one dead member pause for about 5 blocks instead of 1.8. The window now w
 - Every epoch gets a set, an empty one if it has 3 members. A node then learns from `assignedAt` alone whether an epoch predates format 4.
 - The fault bound also uses the epoch's own quorum, whose honest majority the epoch assumes anyway. That can only lower it, which helps pending epochs in small networks.
 - An early renewal happens only if a fresh selection has fewer unavailable witnesses. Otherwise a network of 8 with two convictions would hand every ledger over every 100 blocks, to the same witnesses.
+- The smaller of the two tolerances decides an early renewal. With the read's alone, one dead operator of 8 used up the write tolerance for a day: 170 blocks later, a killed member paused a payment for 47 s in the simulator.
 - Renewals share the third of a block that requested ones have. The sets of an upgrade all expire in one block, and each causes an urgent handover.
 
 ## Confiscation
 
 The chain deposes the non-reporters of a window that is `silence_blocks` old. A withholder's node runs, and redeems at once. Refusing the redemption would cost an honest member
 its stake if it reports in the last block. So the redemption is accepted, and no stake is returned while the report is missing, not even that of a resignation.
+
+A restarted member used to report only after it had heard a majority. One that reached only the chain, beside a member that withheld its endorsement, forfeited its stake while it ran.
+It now stops waiting after half of `silence_blocks`. If its disk was rolled back, that report is false, as any after a rollback that no answering peer detects.
 
 A member that claims a lost disk escapes confiscation, because the chain cannot tell it from an honest one. `--withheld` is the only remedy.
 
@@ -53,6 +57,9 @@ A declaration is a transaction under the chain's key, so it replays, and every n
 - It names the height at which it was signed, and is refused after a later presence. Anyone can copy it from a block.
 - `--withheld` convicts. A second kind of forfeiture would need its own rules for redemption, seats and presence.
 - The check for `--force` covers pending epochs, which commit before their handover reaches the chain.
+- It also demands a majority in an epoch of an earlier format, where only the co-signers hold a lock, and beside a convicted member, whose report can omit a unanimous commit.
+- A member that was declared with `--withheld` could still send an empty intact report in the 3 blocks for certificates, which voided a commit that every survivor listed. Now only its proof counts.
+  The report of a declared member without a conviction still counts. The chain cannot tell it from that of a returning honest member, which keeps dishonest survivors from forging the base.
 
 ## Salvage
 

@@ -32,34 +32,48 @@ final class BaseSelection {
 
   /** certified is the highest certificate from outside the reports, or the epoch's start. */
   BaseSelection(EpochRecord epoch, UpdateId certified, List<Report> reports) {
-    this(epoch, certified, reports, epoch.getThresholds().majority());
+    this(epoch, certified, reports, reports, epoch.getThresholds().majority());
   }
 
   /**
    * Extends the highest proof by what a majority of the quorum, or every intact report, lists. A
    * majority of only the reports would let a minority of the quorum forge the base.
+   *
+   * @param isExcluded accepts the members of whose reports only the proof counts
    */
   static BaseSelection selectFromIntactReports(
-      EpochRecord epoch, UpdateId certified, List<Report> reports) {
+      EpochRecord epoch, UpdateId certified, List<Report> reports, IntPredicate isExcluded) {
     List<Report> intact = reports.stream().filter(report -> !report.recovered()).toList();
+    List<Report> counted =
+        intact.stream().filter(report -> !isExcluded.test(report.member())).toList();
     return new BaseSelection(
-        epoch, certified, intact, Math.min(intact.size(), epoch.getThresholds().majority()));
+        epoch,
+        certified,
+        intact,
+        counted,
+        Math.min(counted.size(), epoch.getThresholds().majority()));
   }
 
   private BaseSelection(
-      EpochRecord epoch, UpdateId certified, List<Report> reports, int minSupporterCount) {
+      EpochRecord epoch,
+      UpdateId certified,
+      List<Report> reports,
+      List<Report> countedReports,
+      int minSupporterCount) {
     this.minSupporterCount = minSupporterCount;
     this.epoch = epoch;
     this.reports = reports;
-    List<ReportedChain> chains =
-        reports.stream().map(report -> ReportedChain.createChain(epoch, report)).toList();
     UpdateId highestProof = certified;
-    for (ReportedChain chain : chains) {
+    for (ReportedChain chain : listChains(reports)) {
       if (chain.proven().height() > highestProof.height()) {
         highestProof = chain.proven();
       }
     }
-    extendPath(highestProof, chains);
+    extendPath(highestProof, listChains(countedReports));
+  }
+
+  private List<ReportedChain> listChains(List<Report> source) {
+    return source.stream().map(report -> ReportedChain.createChain(epoch, report)).toList();
   }
 
   private void extendPath(UpdateId update, List<ReportedChain> chains) {

@@ -2,6 +2,7 @@ package org.tarnwell.settlement;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EndorsedBase;
@@ -117,9 +118,12 @@ final class Bases {
     }
     EpochRecord epoch = ledger.getCurrentEpoch();
     boolean hasAllReports = epoch.listMembers().stream().allMatch(ledger::hasIntactReport);
+    // Otherwise a withholder could answer its declaration with a report that omits a commit.
+    IntPredicate isExcluded =
+        member -> ledger.lostMembers.contains(member) && state.isConvicted(member);
     return createDecision(
         epoch,
-        BaseSelection.selectFromIntactReports(epoch, ledger.certified, ledger.reports),
+        BaseSelection.selectFromIntactReports(epoch, ledger.certified, ledger.reports, isExcluded),
         hasAllReports ? BaseSource.ALL_REPORTS : BaseSource.DECLARATION);
   }
 

@@ -3,6 +3,8 @@ package org.tarnwell.settlement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -10,6 +12,8 @@ import org.tarnwell.protocol.chain.LossDeclaration;
 import org.tarnwell.protocol.chain.LostMembers;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.WitnessSet;
+import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Thresholds;
 
 /** Applies the administrator's declarations that operators are lost, which end a freeze's wait. */
@@ -147,24 +151,59 @@ final class Declarations {
         if (isCurrent) {
           added.addAll(listRecoveredMembers(ledger, declaration));
         }
+        IntPredicate isDeclared =
+            member ->
+                added.contains(member)
+                    || state.lostOperators.contains(member)
+                    || (isCurrent && ledger.lostMembers.contains(member));
+        IntPredicate isConvicted =
+            member ->
+                state.isConvicted(member) || (declaration.withheld() && affected.contains(member));
         survivors.removeIf(
             member ->
-                !(isCurrent && ledger.hasIntactReport(member))
-                    && (added.contains(member)
-                        || state.lostOperators.contains(member)
-                        || (isCurrent && ledger.lostMembers.contains(member))));
+                isConvicted.test(member)
+                    || (isDeclared.test(member) && !(isCurrent && ledger.hasIntactReport(member))));
+        List<Integer> convicted =
+            epoch.listMembers().stream()
+                .filter(member -> isConvicted.test(member) && !isDeclared.test(member))
+                .toList();
         Thresholds thresholds = epoch.getThresholds();
-        int requiredCount = thresholds.memberCount() - thresholds.voteThreshold() + 1;
+        // Only a majority's reports outweigh one that omits a unanimous commit.
+        int requiredCount =
+            !convicted.isEmpty() || mayHaveUnacknowledgedCommit(ledger, epoch)
+                ? thresholds.majority()
+                : thresholds.memberCount() - thresholds.voteThreshold() + 1;
         if (!ledger.isForming()
             && !Collections.disjoint(epoch.listMembers(), added)
             && survivors.size() < requiredCount) {
           risks.add(
-              "ledger=%d epoch=%d keeps only members=%s, and needs %d to hold every commit"
-                  .formatted(ledger.id, epoch.epoch(), survivors, requiredCount));
+              "ledger=%d epoch=%d keeps only members=%s, and needs %d to hold every commit%s"
+                  .formatted(
+                      ledger.id,
+                      epoch.epoch(),
+                      survivors,
+                      requiredCount,
+                      convicted.isEmpty() ? "" : " beside the convicted members=" + convicted));
         }
       }
     }
     return risks;
+  }
+
+  /**
+   * Returns whether epoch's last commit may predate format 4, so that only the co-signing majority
+   * holds its lock.
+   */
+  private static boolean mayHaveUnacknowledgedCommit(LedgerState ledger, EpochRecord epoch) {
+    WitnessSet witnessSet = ledger.witnessSets.get(epoch.epoch());
+    long assignedAt = witnessSet == null ? Long.MAX_VALUE : witnessSet.assignedAt();
+    return WitnessSelection.needsWitnesses(epoch)
+        && assignedAt > epoch.registeredAt()
+        && ledger.reports.stream()
+            .flatMap(report -> Stream.ofNullable(report.proof()))
+            .map(QuorumProof::header)
+            .noneMatch(
+                header -> header.epoch() == epoch.epoch() && header.chainHeight() >= assignedAt);
   }
 
   private void declareLost(int id, boolean isWithholder) {

@@ -63,8 +63,10 @@ final class Witnesses {
       return ageBlocks >= MAX_AGE_BLOCKS;
     }
     long unavailableCount = countUnavailable(current);
+    int toleratedCount =
+        current.witnesses().size() - Math.max(current.readThreshold(), current.writeThreshold());
     // A small network may have no better witnesses, and must not renew its epochs in vain.
-    return 2 * unavailableCount > current.witnesses().size() - current.readThreshold()
+    return 2 * unavailableCount > toleratedCount
         && countUnavailable(selectWitnesses(ledger.getCurrentEpoch())) < unavailableCount;
   }
 

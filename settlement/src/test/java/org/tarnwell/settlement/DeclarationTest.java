@@ -19,6 +19,7 @@ import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.TakeoverOutcome.BaseSource;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.UpdateId;
 
@@ -79,6 +80,37 @@ class DeclarationTest {
     runUntilResumed();
 
     assertThat(network.getOutcome(0).base()).isEqualTo(UpdateId.createOrigin(0));
+  }
+
+  @Test
+  void letsNoDeclaredWithholderShortenOrExtendTheBase() {
+    Header second = network.createHeader(0, 2);
+    network.commitTransactions(network.createDeclaration(List.of(1, 2), true, false));
+    declareLost(3);
+    commitReports(createReport(4, first, second), createReport(5, first));
+    commitReports(createReport(1));
+    runUntilResumed();
+    assertThat(network.getOutcome(0).base()).isEqualTo(first.computeId());
+
+    // Ledger 10 has the members 11 to 15.
+    network.commitTransactions(network.createDeclaration(List.of(11), true, false));
+    network.commitTransactions(network.createDeclaration(List.of(12, 13, 14, 15), false, true));
+    commitReports(
+        network.beginReport(10, 11).withVotes(List.of(network.createHeader(10, 1))).signReport());
+    network.countBlocksUntilClose(10);
+    assertThat(network.getOutcome(10).base()).isEqualTo(UpdateId.createOrigin(10));
+  }
+
+  @Test
+  void needsForceIfAConvictedSurvivorCanVoidACommit() {
+    commitReports(createReport(3), createReport(4, first), createReport(5, first));
+    network.commitTransactions(network.createEquivocation(3, 1, 3, Attestation.Kind.PROPOSE));
+    assertThat(network.submitInvalid(network.createDeclaration(List.of(1, 2), false, false)))
+        .isEqualTo(ProblemCode.CONFLICT);
+
+    declareLost(1, 2, 3);
+    runUntilResumed();
+    assertThat(network.getOutcome(0).base()).isEqualTo(first.computeId());
   }
 
   @Test

@@ -162,6 +162,19 @@ class WitnessesTest {
         .isEqualTo(isRenewed);
   }
 
+  /** Among 8 operators, a write tolerates one unavailable witness and a read three. */
+  @Test
+  void renewsAnEpochWhoseFailedWitnessesExceedHalfTheWriteTolerance() {
+    TestNetwork network = new TestNetwork(8, 5, 50, 1);
+    network.commitTransactions(network.createEquivocation(7, 1, 7, Attestation.Kind.PROPOSE));
+    for (int ledger = 2; ledger <= 6; ledger++) {
+      network.commitTransactions(network.createHandover(ledger));
+    }
+    network.createBlocks(Witnesses.MIN_AGE_BLOCKS);
+
+    assertThat(getNewestSet(network, 0).witnesses()).containsExactly(0, 1, 2, 3, 4, 5, 6);
+  }
+
   @Test
   void renewsNoEpochEarlyIfNoBetterWitnessesExist() {
     TestNetwork network = new TestNetwork(8, 5, 50, 1);

@@ -13,7 +13,9 @@ import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.Takeover;
+import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
@@ -32,6 +34,29 @@ class WithheldReportTest {
 
     ExpectedViolation.expectViolation(
         "withheld-report-after-disk-loss", "FreezesEnd", () -> scenario.simulation.runBlocks(45));
+  }
+
+  /** Member 3 restarts and hears only the chain, and member 1 withholds its endorsement. */
+  @Test
+  void memberThatHearsNoPeerReportsBeforeItsStakeIsSeized() {
+    Scenario scenario = new Scenario(Topology.createTopology(10, 3).withEncoding(false), 1);
+    List<StakeEvent> seizures = scenario.recordStakeEvents(StakeEvent.Kind.SEIZED);
+    scenario.corruptNodes(List.of(1), Behavior.SILENT_WITNESS);
+    scenario.dropMessages(
+        (sender, recipient, message) ->
+            recipient == 3
+                || (message instanceof PeerMessage.Endorse && (sender == 1 || recipient == 1)));
+    scenario.faults.killNode(3, 0.05);
+    scenario.awaitFreeze();
+    scenario.simulation.runBlocks(Topology.DEFAULT_SILENCE_BLOCKS / 3.0);
+    assertThat(Objects.requireNonNull(scenario.findTakeover()).reporters()).containsExactly(1, 2);
+
+    scenario.simulation.runBlocks(Topology.DEFAULT_SILENCE_BLOCKS);
+
+    assertThat(seizures).isEmpty();
+    assertThat(scenario.listOutcomes().getFirst().baseSource())
+        .isEqualTo(TakeoverOutcome.BaseSource.ALL_REPORTS);
+    scenario.finishScenario();
   }
 
   /**

@@ -30,6 +30,11 @@ final class Heartbeats {
   private NodeStatus.@Nullable Phase sentPhase;
   private boolean hasSetProposalFloor;
 
+  /**
+   * It counts from when this process saw the freeze on the chain, so its peers can answer first.
+   */
+  private long handshakeDeadlineMicros = Long.MAX_VALUE;
+
   Heartbeats(ReplicaParts parts, EpochSession session) {
     this.parts = parts;
     this.session = session;
@@ -101,11 +106,20 @@ final class Heartbeats {
     updateProposalFloor();
   }
 
-  /** The survivors of a declaration have no majority to hear, and sign only their reports. */
+  /**
+   * The survivors of a declaration have no majority to hear, and sign only their reports. Any other
+   * member stops waiting for answers before the chain seizes its stakes for the missing report.
+   */
   private int countAnswers() {
     EpochRecord record = rules.getRecord();
-    return record.state() == EpochRecord.State.FROZEN
-            && !context.chain().listLostMembers(log.getLedgerId(), session.epoch).isEmpty()
+    if (record.state() != EpochRecord.State.FROZEN) {
+      return peers.countAnswers();
+    }
+    long nowMicros = context.getTimeMicros();
+    long silenceMicros = context.chain().getParameters().silenceBlocks() * context.getBlockMicros();
+    handshakeDeadlineMicros = Math.min(handshakeDeadlineMicros, nowMicros + silenceMicros / 2);
+    return nowMicros >= handshakeDeadlineMicros
+            || !context.chain().listLostMembers(log.getLedgerId(), session.epoch).isEmpty()
         ? record.members().size()
         : peers.countAnswers();
   }
