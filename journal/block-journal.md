@@ -63,6 +63,17 @@ After a fork, a node that holds the other branch stops, and an update that names
 A duplicated or rolled-back *file* journal is different: a fix exists, and has a price. Fencing tokens covered the first, and a wait for every participant after each reboot would cover both, but one dead operator would then stop the chain.
 The etcd journal covers both without that wait, and the fork also needs blocks that reached no node of the answering majority. The README did not say that the chain can fork; it does now.
 
+One run of each case on real processes, with 4 nodes and 1 s blocks, compared the signature of every height before and after the fault:
+
+| Fault | Result |
+| --- | --- |
+| The whole host is rolled back while every node is down, and the chain restarts during its wait | No fork |
+| The last file is torn, padded with zeros, halved or emptied, or has a flipped bit in its middle or last record; `data/` is old too | No fork |
+| The journal is lost, one node is skipped, and the chain is killed during the seeding | No fork; the skip must be repeated |
+| The journal's disk is full | Exit code 70 at each start, and no fork once there is space |
+| etcd's members return to an older copy of their directories, under a running chain, or with an old host and every node down | No fork |
+| 3 of 4 nodes stop, the chain goes on, and its host is rolled back to a snapshot from after their stop. Only those 3 return | **A fork, without `skip-wait`.** This is the limit above |
+
 ## Tests
 
 `ChainFinalityContract` runs the triggers of the fork bugs on both journals. `ChainRecoveryTest` covers a lost or rolled-back file journal, and `ChainJournalIT` and `EtcdJournalIT` use real processes.
