@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * the cells up to a valid one are aligned. The web page's row-alignment.ts has the same rules.
  */
 final class RowAlignment {
-  private static final Pattern NUMBER = Pattern.compile("[0-9][0-9.,]*");
+  /** Includes invalid amounts, which a shift would hide from the amount's parser. */
+  private static final Pattern NUMBER =
+      Pattern.compile("[-\\p{Sc}\\p{Zs}]*[0-9][0-9.,'\\p{Sc}\\p{Zs}]*");
 
   /**
    * @param cellCount includes the trailing empty cells, unlike columnCount
@@ -30,15 +32,14 @@ final class RowAlignment {
   /** The index up to which every valid row is aligned; -1 if a row has two destinations. */
   private final int anchorIndex;
 
-  /** The columns in which a row that is not short has a number. */
+  /** The columns in which some row has a number. */
   private final BitSet numberColumns = new BitSet();
-
-  /** Each distance at which some row has a number before its amount, and none after it. */
-  private final BitSet precedingNumberDistances = new BitSet();
 
   private int minCellCount = Integer.MAX_VALUE;
   private int maxCellCount;
-  private boolean hasNumberAfterAmount;
+
+  /** Whether some row has text directly before its amount, and a number directly after it. */
+  private boolean hasNumberOnlyAfterAmount;
 
   /** rows has the cells, without padding, of each row that is not empty. */
   RowAlignment(Header header, Iterable<List<String>> rows) {
@@ -49,13 +50,13 @@ final class RowAlignment {
       minCellCount = Math.min(minCellCount, cells.size());
       maxCellCount = Math.max(maxCellCount, cells.size());
       BitSet numbers = findNumbers(cells);
-      hasNumberAfterAmount |= numbers.length() > amountIndex + 1;
-      if (!isShort(cells, header.cellCount())) {
-        numberColumns.or(numbers);
-      }
-      numbers.stream()
-          .filter(index -> index < amountIndex && !numbers.get(2 * amountIndex - index))
-          .forEach(index -> precedingNumberDistances.set(amountIndex - index));
+      numberColumns.or(numbers);
+      hasNumberOnlyAfterAmount |=
+          cells.size() <= header.cellCount()
+              && amountIndex > 0
+              && !numbers.get(amountIndex - 1)
+              && !getCell(cells, amountIndex - 1).isEmpty()
+              && numbers.get(amountIndex + 1);
       int length = getCell(cells, header.destinationIndex()).length();
       hasOtherDestination |=
           cells.stream()
@@ -74,45 +75,64 @@ final class RowAlignment {
     boolean mayHaveShiftedAmount =
         amountIndex > anchorIndex + 1 && numbers.length() > amountIndex + 1;
     if (cells.size() > header.cellCount()
-        && (mayHaveShiftedAmount || (cells.size() > minCellCount && !hasFixedColumns()))) {
+        && (mayHaveShiftedAmount
+            || !hasFixedMemo()
+            || (cells.size() > minCellCount && !hasFixedColumns()))) {
       return "the row has %d columns and the header %d. Put each cell that contains '%s' in quotes, and remove additional separators."
           .formatted(cells.size(), header.cellCount(), header.delimiter());
     }
     // Without fixed columns, the longer rows are the ones that are refused.
     int expectedCount = Math.max(header.cellCount(), hasFixedColumns() ? maxCellCount : 0);
-    if (isShort(cells, expectedCount) && amountIndex > anchorIndex) {
-      BitSet unexpectedNumbers = numbers.get(0, amountIndex);
-      unexpectedNumbers.clear(0, anchorIndex + 1);
-      unexpectedNumbers.andNot(numberColumns);
-      if (hasNumberAfterAmount || !unexpectedNumbers.isEmpty()) {
-        return "the row has %d columns instead of %d. Add a separator for each empty cell."
-            .formatted(cells.size(), expectedCount);
-      }
+    boolean hasNumberAfterAmount = numberColumns.length() > amountIndex + 1;
+    if (mayLackInnerCell(cells, numbers)
+        || (isShort(cells, expectedCount) && amountIndex > anchorIndex && hasNumberAfterAmount)) {
+      return "the row has %d columns instead of %d. Add a separator for each empty cell."
+          .formatted(cells.size(), expectedCount);
     }
     String splitText = findSplitText(cells, text, mayHaveShiftedAmount);
     if (splitText != null) {
       return "'%s' may be one cell or two. Put it in quotes, or remove the space."
           .formatted(splitText);
     }
+    int otherIndex = -1;
     if (mayHaveShiftedAmount
         && (minCellCount < header.columnCount() || isShifted(cells, numbers))) {
+      otherIndex = numbers.nextSetBit(amountIndex + 1);
+    } else if (isShiftedLeft(cells, numbers)) {
+      otherIndex = amountIndex - 1;
+    }
+    if (otherIndex >= 0) {
       return "'%s' or '%s' may be the amount, because the rows' columns differ. Put each cell that contains '%s' in quotes, or move the amount's column directly after the address."
-          .formatted(
-              cells.get(amountIndex),
-              cells.get(numbers.nextSetBit(amountIndex + 1)),
-              header.delimiter());
+          .formatted(cells.get(amountIndex), cells.get(otherIndex), header.delimiter());
     }
     return null;
   }
 
+  /**
+   * Whether a short row may lack another cell than the memo, which moves the amount or the memo.
+   */
+  private boolean mayLackInnerCell(List<String> cells, BitSet numbers) {
+    int amountIndex = header.amountIndex();
+    return isShort(cells, header.cellCount())
+        && Math.max(amountIndex, header.memoIndex()) > anchorIndex
+        && (!isMemoOnlyTrailingColumn() || numbers.previousSetBit(amountIndex - 1) > anchorIndex);
+  }
+
   /** Whether no unquoted delimiter can change the amount or the memo without adding a column. */
   private boolean hasFixedColumns() {
-    int memoIndex = header.memoIndex();
-    return anchorIndex >= 0
-        && header.amountIndex() <= anchorIndex + 1
-        && (memoIndex <= anchorIndex
-            || (memoIndex == header.columnCount() - 1
-                && memoIndex == Math.max(anchorIndex, header.amountIndex()) + 1));
+    return anchorIndex >= 0 && header.amountIndex() <= anchorIndex + 1 && hasFixedMemo();
+  }
+
+  /** Whether the memo is aligned in every row whose destination and amount are. */
+  private boolean hasFixedMemo() {
+    return header.memoIndex() < Math.max(anchorIndex, header.amountIndex())
+        || isMemoOnlyTrailingColumn();
+  }
+
+  /** Whether the memo, and no other column, follows both the destination and the amount. */
+  private boolean isMemoOnlyTrailingColumn() {
+    return header.memoIndex() == header.columnCount() - 1
+        && header.memoIndex() == Math.max(anchorIndex, header.amountIndex()) + 1;
   }
 
   /** Whether the row has text where another has a number, and a number as far after the amount. */
@@ -123,9 +143,17 @@ final class RowAlignment {
         .filter(distance -> distance > 0 && amountIndex - distance > anchorIndex)
         .anyMatch(
             distance ->
-                precedingNumberDistances.get(distance)
+                numberColumns.get(amountIndex - distance)
                     && !numbers.get(amountIndex - distance)
                     && !cells.get(amountIndex - distance).isEmpty());
+  }
+
+  /** A spreadsheet that deletes a cell shifts the others left, and leaves the last one empty. */
+  private boolean isShiftedLeft(List<String> cells, BitSet numbers) {
+    return hasNumberOnlyAfterAmount
+        && header.amountIndex() > anchorIndex + 1
+        && numbers.get(header.amountIndex() - 1)
+        && getCell(cells, header.columnCount() - 1).isEmpty();
   }
 
   /**

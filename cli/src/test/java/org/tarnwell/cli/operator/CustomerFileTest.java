@@ -116,12 +116,24 @@ class CustomerFileTest {
         "public_key,balance,note\nK1,100,\nK2,1,250.00,\n",
         "public_key,balance,note\n\nK2,1,250\n",
         "address,name,number,balance,note\nA1,Ann,17,100,\nA2,Doe, Jo,18,0,\n",
+        "address,balance,number\nA1,100,C17\nA2,18\n",
+        "address,name,number,balance,note\nA1,Ann,17,100,\nA2,Doe,Jo,18,-5\n",
         "address,name,balance,number\nA1,Ann,100,17\nA2,0,18\n"
       })
   void refusesBalanceThatMayBeSplitOrShifted(String template) {
     assertThatThrownBy(() -> parseTemplate(template))
         .isInstanceOf(CommandException.class)
         .hasMessageContaining("f.csv:3: ");
+  }
+
+  @Test
+  void namesOnlyTheRowWithAnAdditionalCell() {
+    assertThatThrownBy(
+            () ->
+                parseTemplate(
+                    "address,name,number,balance,note\nA1,Ann,17,100,\nA2,Doe,Jo,18,0,\n"))
+        .hasMessageContaining("f.csv:3: ")
+        .hasMessageNotContaining("f.csv:2: ");
   }
 
   @Test
