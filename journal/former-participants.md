@@ -20,6 +20,8 @@ in its archive only when a client or a peer read that update, so its word that i
 **The pass.** `HistoryScrubber` reads every update from the genesis to the height that was certified when it started. It checks the hash chain,
 each body's hash and each results root. It verifies a certificate at most every 64 updates, and 256 updates without a valid one are a defect.
 A damaged group goes to `UpdateRepair`, as one that a client met. A pass that met damage confirms nothing, even after the repair: the next one does.
+Damage that a wallet or an audit meets after a pass invalidates it too, or a former participant that is started to repair the history would delete its copy.
+Damage that nobody has read since the pass does not delay the deletion.
 
 Passes start 100 blocks apart, and pause 200 times as long as they work, or 15 times while a former participant waits. The position is stored, because a pass over
 a large ledger outlasts a process. It lives in the store that it describes, so a lost disk loses it too. The rate of a pass was not measured.

@@ -288,9 +288,9 @@ public final class Node implements NodeEvents {
           silenceCounts = new SilenceCountSender(context);
           requests = new PeerRequests(context);
           formerReplicas = new FormerReplicas(context);
+          pauses = new ReplicaPauses(context);
+          purger = new LedgerPurger(context);
           for (LedgerRecord ledger : chain.listLedgers()) {
-            pauses = new ReplicaPauses(context);
-            purger = new LedgerPurger(context);
             formerReplicas.addLedger(ledger.id());
           }
         }
@@ -434,6 +434,9 @@ public final class Node implements NodeEvents {
       reply.accept(
           Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, "this node is reading the chain"));
     } else if (call.call() instanceof Call.GetUpdates get) {
+      if (replica != null) {
+        replica.checkUpdate(get.fromHeight());
+      }
       reply.accept(new Archive(context).getUpdates(call.ledger(), get.fromHeight()));
     } else if (replica == null) {
       reply.accept(context.createRedirect(call.ledger()));

@@ -2,6 +2,7 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -9,6 +10,9 @@ import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.HistoryStatement;
@@ -78,6 +82,36 @@ class FormerMemberDiskTest {
     scenario.simulation.runUntil("the repair", 25, () -> member.getDamagedKeys().isEmpty());
     assertThat(isStored()).isTrue();
     scenario.simulation.runUntil("the deletion", 110, () -> !isStored());
+    scenario.finishScenario();
+  }
+
+  /** The members' passes have ended before the damage, and the former member has the last copy. */
+  @Test
+  void damageThatAnAuditMetPreventsTheDeletion() {
+    List<PeerMessage.ConfirmHistory> requests =
+        scenario.recordMessages(PeerMessage.ConfirmHistory.class);
+    SimulatedNetwork.MessageFilter filter =
+        scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.HistoryHeld);
+    redrawSeat();
+    scenario.simulation.runBlocks(45);
+    assertThat(requests).isNotEmpty();
+    List<Integer> participants = scenario.getEpoch().listParticipants();
+    List<Answer> answers = new ArrayList<>();
+    for (int node : participants) {
+      getDisk(node).getDamagedKeys().add(Bytes.wrapArray(Table.BODY.createKey(0, paymentHeight)));
+      scenario
+          .world
+          .getNode(node)
+          .receiveCall(new LedgerCall(0, false, new Call.GetUpdates(paymentHeight)), answers::add);
+    }
+    scenario.simulation.runBlocks(0.5);
+    assertThat(answers).hasSameSizeAs(participants);
+
+    scenario.world.getNetwork().getDropFilters().remove(filter);
+    scenario.simulation.runBlocks(10);
+
+    assertThat(isStored()).as("the last intact copy").isTrue();
+    assertThat(participants).allMatch(node -> getDisk(node).getDamagedKeys().isEmpty());
     scenario.finishScenario();
   }
 

@@ -26,6 +26,7 @@ import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.RefusedPayments;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.ViewCertificate;
+import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.sync.HistoryScrubber;
 
 /**
@@ -120,6 +121,15 @@ public final class Replica {
 
   public void onCall(Object client, LedgerCall call, Consumer<Answer> reply) {
     parts.calls.handleCall(client, call, reply);
+  }
+
+  /**
+   * Reads the update at height. If it is damaged, that starts its repair and invalidates the last
+   * pass of the {@link HistoryScrubber}.
+   */
+  public void checkUpdate(long height) {
+    LedgerLog storage = parts.log.getStorage();
+    storage.getDamagedUpdates().readIfIntact(() -> storage.findUpdate(height));
   }
 
   public void onPeerReset(int peer) {
