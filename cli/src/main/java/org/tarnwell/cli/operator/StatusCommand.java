@@ -143,7 +143,7 @@ final class StatusCommand extends NetworkSubcommand {
     for (NodeStatus.ReplicaStatus replica : node.replicas()) {
       if (replica.health() == Health.STALLED) {
         problems.add(
-            "ledger=%d is stalled with %d voting members; start its participants, and any operators that the log event recovery_waiting or base_waiting names; if they all run, follow the runbook TarnwellLedgerStalled"
+            "ledger=%d is stalled with %d voting members; start its participants, and any operators that the log event freeze_waiting or base_waiting names; if they all run, follow the runbook TarnwellLedgerStalled"
                 .formatted(replica.ledger(), replica.votingMemberCount()));
       }
       NodeStatus.FreezeWait wait = replica.freezeWait();

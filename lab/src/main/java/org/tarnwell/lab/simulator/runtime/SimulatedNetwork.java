@@ -34,8 +34,12 @@ public final class SimulatedNetwork {
     /** Allocated on first use, because a large network has millions of links and no limit. */
     private @Nullable Map<Integer, Integer> countsByLedger;
 
-    boolean isHealthy() {
-      return blockCount == 0 && lossPercent == 0 && extraDelayMicros == 0;
+    /** After a delay has ended, new packets still queue behind the delayed ones. */
+    boolean isHealthy(long nowMicros) {
+      return blockCount == 0
+          && lossPercent == 0
+          && extraDelayMicros == 0
+          && lastArrivalMicros - nowMicros < EventLoop.BLOCK_MICROS / 2;
     }
 
     public void addBlock(int count) {

@@ -217,8 +217,12 @@ public final class SimulatedNode {
     SimulatedNetwork network = world.getNetwork();
     return process != null
         && pauseCount == 0
-        && network.getLink(id, network.getChainEndpoint()).isHealthy()
-        && network.getLink(network.getChainEndpoint(), id).isHealthy();
+        && network
+            .getLink(id, network.getChainEndpoint())
+            .isHealthy(world.getLoop().getTimeMicros())
+        && network
+            .getLink(network.getChainEndpoint(), id)
+            .isHealthy(world.getLoop().getTimeMicros());
   }
 
   /** Returns whether a sync would take over a block, so that the node cannot vote in time. */
