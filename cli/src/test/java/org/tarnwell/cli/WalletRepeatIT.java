@@ -591,6 +591,27 @@ class WalletRepeatIT {
   }
 
   @Test
+  void rowIsNotRetriedWhileItsResultFileSaysRejected() throws Exception {
+    Path customer = directory.resolve("customer.key");
+    KeyFile customerKey = KeyFiles.writeKeyFile(customer, KeyFile.generateKey(0), null);
+    Path file = directory.resolve("rows.csv");
+    Files.writeString(file, "address,amount\n" + customerKey.getAddress() + ",7\n");
+    assertThat(cluster.runWallet("pay-batch", payer, file, "--id", "a").exitCode()).isEqualTo(3);
+    cluster.runWallet("open", customer).requireSuccess();
+
+    // The limit fails each write of the result file, which leaves it as a kill does.
+    ProcessBuilder limited = createWalletProcess("pay-batch", file, "--id", "a");
+    limited.command().addAll(0, List.of("prlimit", "--fsize=100", "--"));
+    CommandRun repeat = CommandRun.runProcess(limited);
+
+    assertThat(directory.resolve("rows.results.csv")).content().contains(",rejected,");
+    assertThat(cluster.getBalance(customer)).isEqualTo("0");
+    repeat.requireFailure("nothing was sent");
+    cluster.runWallet("pay-batch", payer, file, "--id", "a").requireSuccess();
+    assertThat(cluster.getBalance(customer)).isEqualTo("7");
+  }
+
+  @Test
   void receiptOfAnotherPaymentIsNotOverwritten() throws Exception {
     Path receipt = directory.resolve("receipt.json");
     Object[] payment = {

@@ -3,6 +3,7 @@ package org.tarnwell.cli.wallet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -34,6 +35,9 @@ import picocli.CommandLine.Parameters;
         "Pay every row of a CSV file once. A repeat with the same --id pays only the unpaid and failed rows.")
 final class BatchCommand extends WalletSubcommand {
   private static final int MAX_REPORTED_FAILURES = 20;
+  private static final RequestReport UNKNOWN_REPORT =
+      new RequestReport(
+          null, RequestResult.Status.UNKNOWN, null, null, null, null, null, null, null);
 
   @Parameters(
       paramLabel = "FILE.csv",
@@ -116,10 +120,7 @@ final class BatchCommand extends WalletSubcommand {
           && cause.getCode() == ProblemCode.TIMEOUT) {
         // This run has sent no row, and does not know what an earlier one paid.
         printDiagnostic("tarnwell: " + Errors.describeError(cause));
-        RequestReport unknown =
-            RequestReport.createReport(
-                new RequestResult(uuid, RequestResult.Status.UNKNOWN, null, null, ""));
-        return printSummary(uuid, batch, Collections.nCopies(batch.rows().size(), unknown));
+        return printSummary(uuid, batch, Collections.nCopies(batch.rows().size(), UNKNOWN_REPORT));
       }
       throw failure;
     }
@@ -185,6 +186,7 @@ final class BatchCommand extends WalletSubcommand {
   private List<RequestReport> sendRows(
       Wallet wallet, BatchFile batch, BatchResults output, BackgroundWriter writer) {
     RequestReport[] results = new RequestReport[batch.rows().size()];
+    Arrays.fill(results, UNKNOWN_REPORT);
     AtomicBoolean isReviewed = new AtomicBoolean();
     AtomicBoolean hasNewResult = new AtomicBoolean();
     try (ProgressBar progress = new ProgressBar(getErrors(), results.length)) {
@@ -196,14 +198,12 @@ final class BatchCommand extends WalletSubcommand {
                 checkSimilarRows(new BatchFindings(file, batch, review));
                 // Otherwise streamBatch refuses the batch, which must leave no file.
                 if (review.hasSufficientBalance()) {
-                  reserveResultFile(output);
+                  prepareResultFile(output, review, Arrays.asList(results));
                 }
                 isReviewed.set(true);
               },
               (rowIndex, result) -> {
-                if (isReviewed.get() && !hasNewResult.getAndSet(true)) {
-                  writer.submitWrite(() -> output.writeResults(null));
-                }
+                hasNewResult.set(isReviewed.get());
                 results[rowIndex] = RequestReport.createReport(result);
                 writer.submitWrite(() -> output.writeReceipt(result));
                 progress.countRow();
@@ -221,9 +221,14 @@ final class BatchCommand extends WalletSubcommand {
     }
   }
 
-  private void reserveResultFile(BatchResults output) {
+  /** Replaces an earlier run's failures by unknown, because this run may pay them and be killed. */
+  private void prepareResultFile(
+      BatchResults output, BatchReview review, List<RequestReport> earlierResults) {
     try {
       output.reserveFile();
+      if (review.requiredAmount().signum() > 0) {
+        output.writeResults(earlierResults);
+      }
     } catch (IOException failure) {
       throw new CommandException(
           "nothing was sent: %s cannot be created (%s). Choose another file with --results."
