@@ -71,6 +71,20 @@ class FormerMemberDiskTest {
     scenario.finishScenario();
   }
 
+  @Test
+  void formerMemberWithoutItsNewestCertificateKeepsTheLog() {
+    redrawSeat();
+    scenario.simulation.runBlocks(20);
+    SimulatedDisk disk = getDisk(1);
+    for (Table table : List.of(Table.CERTIFICATE, Table.RECENT_CERTIFICATE)) {
+      disk.scanRange(table.createKey(0), table.createKey(1), Integer.MAX_VALUE)
+          .forEach(row -> disk.deleteKey(row.key().getArray()));
+    }
+    scenario.simulation.runBlocks(25);
+
+    assertThat(isStored()).isTrue();
+  }
+
   /** No client reads the update, so only the member's own pass finds the damage. */
   @Test
   void damagedCopyIsRepairedBeforeTheDeletion() {

@@ -119,6 +119,10 @@ public final class LedgerPurger {
     LedgerLog log = new LedgerLog(store.getTolerantView(), ledger);
     LedgerLog.State state = log.getState();
     Certificate certificate = log.findCertificate(state.certifiedHeight());
+    // Without the certificate, the members cannot show that no declaration voided these updates.
+    if (certificate == null && state.certifiedHeight() > 0) {
+      return;
+    }
     UpdateId update =
         certificate == null ? UpdateId.createOrigin(ledger) : certificate.header().computeId();
     Poll poll =
