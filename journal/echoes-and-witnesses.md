@@ -53,6 +53,8 @@ A write and a read must share an honest one of those, so they need 5 of their an
 With 6 and 6, a dead operator and member would pause nothing, but a dead operator and two members would wait for an
 administrator. The pause is the lesser cost.
 
+An independent check **accepted** that pause as a limit: the thresholds can only move the cost, and the brief's network has 400 operators. The endless stall beside dishonest witnesses stays a [known issue](bug-minority-stalls-every-redraw.md).
+
 ## Measurements
 
 Real processes on 4 cores, a 40 ms round trip, 60 transfers/s, two runs each, before and after

@@ -47,6 +47,7 @@ A restarted member used to report only after it had heard a majority. One that r
 It now stops waiting after half of `silence_blocks`. If its disk was rolled back, that report is false, as any after a rollback that no answering peer detects.
 
 A member that claims a lost disk escapes confiscation, because the chain cannot tell it from an honest one. `--withheld` is the only remedy.
+An independent check **accepted** that as a limit: both members send the same report, so any rule that takes the liar's stake takes an honest one after a disk failure.
 
 ## Declarations
 
