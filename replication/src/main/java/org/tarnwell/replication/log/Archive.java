@@ -14,12 +14,14 @@ import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
@@ -172,12 +174,26 @@ public final class Archive {
 
   public Answer getUpdates(int ledger, long fromHeight) {
     LedgerLog log = new LedgerLog(context.store().getTolerantView(), ledger);
-    long certifiedHeight = log.getState().certifiedHeight();
-    List<Update> updates = listUpdates(log, fromHeight, certifiedHeight, MAX_HISTORY_UPDATES);
-    if (certifiedHeight == 0 || (updates.isEmpty() && fromHeight <= certifiedHeight)) {
+    long finalHeight = Math.max(log.getState().certifiedHeight(), getStoredBaseHeight(log, ledger));
+    List<Update> updates = listUpdates(log, fromHeight, finalHeight, MAX_HISTORY_UPDATES);
+    if (finalHeight == 0 || (updates.isEmpty() && fromHeight <= finalHeight)) {
       return Answer.Problem.createProblem(
           ProblemCode.UNAVAILABLE, "this node lacks ledger=" + ledger + " at height=" + fromHeight);
     }
     return new Answer.UpdatePage(updates);
+  }
+
+  /**
+   * Returns the height of the current epoch's start if log holds it, and otherwise 0. The chain
+   * makes a freeze's base final before any certificate covers it.
+   */
+  private long getStoredBaseHeight(LedgerLog log, int ledger) {
+    EpochRecord epoch = context.chain().findCurrentEpoch(ledger);
+    UpdateId start = epoch == null ? null : epoch.start();
+    if (start == null || start.epoch() == 0 || start.height() <= log.getState().certifiedHeight()) {
+      return 0;
+    }
+    Update stored = log.findUpdate(start.height());
+    return stored != null && stored.header().computeId().equals(start) ? start.height() : 0;
   }
 }
