@@ -54,3 +54,9 @@ On real processes, releases 0.2 and `0d0bfe35` each paid one batch and were kill
 `0d0bfe35` also finished a batch that this release had begun. Release 0.2 refuses such a batch if a recipient has several rows, and pays nothing.
 
 The estimate was 500 lines of Java for the 1,685 of the claims, the row log, the trees and the review. They became about 1,300. Parts themselves are small; the rest is the review, the read of older rows and the bounds on memory and lookups.
+
+## A starved lookup on a slow link
+
+`PartSenderTest`'s slow link failed in 3 of 48 concurrent runs, and once in the full suite: a lookup timed out after 10 s, although all of them together take 12 s.
+The likely cause is that exchanges share the link equally, so the many small ones that refill the window starve one large one. A lookup that times out while others
+are still being answered now starts again. A silent ledger still fails after one timeout. With that rule, none of 48 runs failed.

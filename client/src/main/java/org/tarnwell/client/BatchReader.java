@@ -14,6 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.Limits;
@@ -136,7 +137,7 @@ final class BatchReader {
   private CompletableFuture<RequestResult> followRow(Action.Row row) {
     CompletableFuture<RequestResult> result =
         window
-            .measureLatency(tracker.fetchOutcome(wallet, row.id(), client.computeDeadlineNs()))
+            .runCall(() -> tracker.fetchOutcome(wallet, row.id(), client.computeDeadlineNs()))
             .thenCompose(outcome -> followOutcome(row.id(), row.recipient(), outcome));
     // Once a part is sent, the caller needs the other rows' results.
     return !isSending
@@ -223,7 +224,8 @@ final class BatchReader {
                 followSlot(
                     id,
                     slot.recipient,
-                    wallet.outcomes().findOutcome(id, chainHeight, client.computeDeadlineNs())),
+                    () ->
+                        wallet.outcomes().findOutcome(id, chainHeight, client.computeDeadlineNs())),
             result -> {
               if (result.isPresent()) {
                 addLegacySlot(slot.recipient, result.get());
@@ -254,7 +256,7 @@ final class BatchReader {
               followSlot(
                   row.id(),
                   row.recipient(),
-                  tracker.askLeader(wallet, row.id(), client.computeDeadlineNs())),
+                  () -> tracker.askLeader(wallet, row.id(), client.computeDeadlineNs())),
           result -> result.ifPresent(found -> addLegacySlot(row.recipient(), found)));
     }
     window.awaitLookups();
@@ -262,9 +264,9 @@ final class BatchReader {
   }
 
   private CompletableFuture<Optional<RequestResult>> followSlot(
-      UUID id, Address recipient, CompletableFuture<Optional<Answer.Outcome>> lookup) {
+      UUID id, Address recipient, Supplier<CompletableFuture<Optional<Answer.Outcome>>> lookup) {
     return window
-        .measureLatency(lookup)
+        .runCall(lookup)
         .thenCompose(
             outcome ->
                 outcome.isEmpty()

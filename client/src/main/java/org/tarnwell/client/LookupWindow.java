@@ -6,6 +6,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.tarnwell.protocol.api.ProblemCode;
 
 /**
  * Bounds the lookups that one thread has in flight, and handles their results on that thread. The
@@ -19,6 +20,7 @@ final class LookupWindow {
 
   private final BlockingQueue<Runnable> completions = new LinkedBlockingQueue<>();
   private final AtomicInteger maxOpenCount = new AtomicInteger(MIN_LOOKUP_COUNT);
+  private volatile long lastAnswerNs = System.nanoTime();
   private int openCount;
 
   /** Starts a lookup once there is room. A later call of this window throws its failure. */
@@ -43,15 +45,35 @@ final class LookupWindow {
                 }));
   }
 
-  /** Adapts the bound to the latency of call, which a node must be able to answer at once. */
-  <T> CompletableFuture<T> measureLatency(CompletableFuture<T> call) {
+  /**
+   * Adapts the bound to the latency of call, which a node must be able to answer at once. Exchanges
+   * share a slow link equally, so small ones can starve a large one: a call that times out while
+   * others are still being answered starts again.
+   */
+  <T> CompletableFuture<T> runCall(Supplier<CompletableFuture<T>> call) {
     long startNs = System.nanoTime();
-    return call.whenComplete(
-        (_, _) -> {
-          int step = System.nanoTime() - startNs < TARGET_LATENCY_NS ? 1 : -1;
-          maxOpenCount.updateAndGet(
-              count -> Math.clamp((long) count + step, MIN_LOOKUP_COUNT, MAX_LOOKUP_COUNT));
-        });
+    return call.get()
+        .whenComplete(
+            (_, failure) -> {
+              long nowNs = System.nanoTime();
+              if (failure == null) {
+                lastAnswerNs = nowNs;
+              }
+              int step = nowNs - startNs < TARGET_LATENCY_NS ? 1 : -1;
+              maxOpenCount.updateAndGet(
+                  count -> Math.clamp((long) count + step, MIN_LOOKUP_COUNT, MAX_LOOKUP_COUNT));
+            })
+        .exceptionallyCompose(
+            failure ->
+                ClientException.hasCode(failure, ProblemCode.TIMEOUT) && isAnswering(startNs)
+                    ? runCall(call)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Returns whether an answer came in the last tenth of the time since startNs. */
+  private boolean isAnswering(long startNs) {
+    long nowNs = System.nanoTime();
+    return nowNs - lastAnswerNs < (nowNs - startNs) / 10;
   }
 
   void awaitLookups() throws InterruptedException {
