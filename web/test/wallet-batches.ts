@@ -40,7 +40,7 @@ test("a batch continues after a reload, and the review of a repeat shows the pai
   const panel = page.locator("#batch");
   const text = `${HEADER}${payee.address},10,first\n${payee.address},20,second\n`;
   await reviewFile(panel, text);
-  await waitForText(panel, "2 to pay");
+  await waitForText(panel, /\b2 to pay/);
   await page.clock.install();
   await blockCalls(page, '"kind":"submit"');
   await confirmPayment(panel);
@@ -135,7 +135,7 @@ test("a batch that is confirmed offline can be stopped at once, and is not conti
   const [{ page }, payee] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
   const panel = page.locator("#batch");
   await reviewFile(panel, `${HEADER}${payee.address},700,\n`);
-  await waitForText(panel, "1 to pay");
+  await waitForText(panel, /\b1 to pay/);
   await blockCalls(page, '"kind"');
   await confirmPayment(panel);
   await clickButton(panel, "Stop");
@@ -146,7 +146,7 @@ test("a batch that is confirmed offline can be stopped at once, and is not conti
   await reloadUnblocked(page);
   await unlockWallet(page);
   await clickButton(panel, "Review and retry");
-  await waitForText(panel, "1 to pay");
+  await waitForText(panel, /\b1 to pay/);
   assert.equal(await payee.getBalance(), 0n);
   await page.context().close();
 });
@@ -292,7 +292,7 @@ test("stored batch: Do not continue also stops the run of another tab", async ()
   const [{ page }, payee] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
   const panel = page.locator("#batch");
   await reviewFile(panel, `${HEADER}${payee.address},700,\n`);
-  await waitForText(panel, "1 to pay");
+  await waitForText(panel, /\b1 to pay/);
   await page.clock.install();
   await blockCalls(page, '"kind"');
   await confirmPayment(panel);
@@ -320,7 +320,7 @@ for (const isKeyedByName of [false, true]) {
     const panel = page.locator("#batch");
     const text = `${HEADER}${payee.address},10,\n`;
     await reviewFile(panel, `${text}${payee.address},700,\n`);
-    await waitForText(panel, "2 to pay");
+    await waitForText(panel, /\b2 to pay/);
     await page.clock.install();
     await blockCalls(page, '"kind"');
     await confirmPayment(panel);
