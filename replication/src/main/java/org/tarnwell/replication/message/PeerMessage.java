@@ -165,9 +165,11 @@ public sealed interface PeerMessage {
   record SnapshotChunk(int ledger, SnapshotManifest manifest, int chunkIndex, Bytes data)
       implements PeerMessage {}
 
-  /**
-   * Asks for {@link History}. With throughHeight 0, a non-participant asks for a {@link Status}.
-   */
+  /** A former participant's request for the recipient's {@link Status}. */
+  @Tag(99)
+  record FetchStatus(int ledger) implements PeerMessage {}
+
+  /** Asks for {@link History}. */
   @Tag(9)
   record FetchHistory(int ledger, long throughHeight) implements PeerMessage {}
 

@@ -88,8 +88,7 @@ public final class FormerReplicas {
       return;
     }
     for (int ledger : holdersByLedger.keySet()) {
-      context.broadcastMessage(
-          getEpoch(ledger).listMembers(), new PeerMessage.FetchHistory(ledger, 0));
+      context.broadcastMessage(getEpoch(ledger).listMembers(), new PeerMessage.FetchStatus(ledger));
       submitCertificate(ledger);
     }
   }

@@ -159,6 +159,7 @@ record MessageRouter(ReplicaParts parts) {
           PeerMessage.FetchBranch _,
           PeerMessage.FetchHeaderProof _,
           PeerMessage.FetchHistory _,
+          PeerMessage.FetchStatus _,
           PeerMessage.FetchCertificate _,
           PeerMessage.FetchBlocks _,
           PeerMessage.FetchKey _,

@@ -58,7 +58,7 @@ public final class PeerRequests {
       case PeerMessage.FetchBlocks fetch -> sendBlocks(peer, fetch.fromHeight());
       case PeerMessage.FetchUpdates fetch ->
           respondAfterSync(peer, () -> archive.findUpdates(fetch));
-      case PeerMessage.FetchHistory fetch when fetch.throughHeight() == 0 ->
+      case PeerMessage.FetchStatus _ ->
           respondAfterSync(peer, () -> replica == null ? null : replica.createHeartbeat(peer));
       case PeerMessage.FetchHistory fetch -> sendHistory(peer, fetch, replica);
       case PeerMessage.FetchBranch fetch ->
@@ -105,8 +105,7 @@ public final class PeerRequests {
    */
   private boolean isPermitted(int peer, PeerMessage message) {
     return switch (message) {
-      case PeerMessage.FetchHistory fetch when fetch.throughHeight() == 0 ->
-          !isParticipant(peer, message.ledger());
+      case PeerMessage.FetchStatus _ -> !isParticipant(peer, message.ledger());
       case PeerMessage.FetchUpdates _,
           PeerMessage.FetchBranch _,
           PeerMessage.FetchHistory _,
