@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
-import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { v4, v7 } from "uuid";
 import type { LedgerClient } from "./api/client.js";
 import { createPaymentCredential } from "./api/credentials.js";
 import { hashLeaf, hashRecord, parseAddress } from "./api/encoding.js";
@@ -25,6 +25,16 @@ export interface RequestOptions {
   isDuplicated?: boolean;
   /** After the outcome, signs the id again with another amount. */
   isConflicted?: boolean;
+}
+
+const OLD_ID_AGE_MS = 2 * 24 * 3_600_000;
+let idCount = 0;
+
+/** Rotates through the kinds of id: a ledger checks a recent one in its state, others in its index. */
+function createRequestId(): string {
+  const index = idCount++ % 8;
+  if (index === 0) return v7({ msecs: Date.now() - OLD_ID_AGE_MS });
+  return index % 2 === 0 ? v7() : v4();
 }
 
 function toSavedResult(proof: ResultProof): SavedResult {
@@ -140,7 +150,7 @@ export async function executeRequest(
   options: RequestOptions = {},
 ): Promise<RequestRecord> {
   const expiry = String(client.chain.getHeight() + (options.expiryBlocks ?? 30));
-  const request = { wallet: wallet.address, id: options.id ?? randomUUID(), expiry, action };
+  const request = { wallet: wallet.address, id: options.id ?? createRequestId(), expiry, action };
   const record: RequestRecord = {
     request,
     startMs: performance.now(),
