@@ -18,3 +18,9 @@ A member with a gap sees the same messages whether a minority with the history i
 ## Test
 
 `BackfillingMembersTest.paymentWithAnUndatedIdIsDecidedWhileAMajorityBackfills` is marked as expected to fail.
+
+## On real processes
+
+`bin/promise-check --minutes 4` with seed 780906979, on a loaded machine with blocks of 3 s, reported 40 violations of P2's deadline on one ledger.
+A freeze had seated two newcomers in a quorum of 3. Both installed a snapshot at height 5,582 within half a second, and reads were answered from then on.
+The waiting requests, all with version 4 ids, were decided together 9 s later. The log had no event for the end of a backfill, so the cause is inferred.
