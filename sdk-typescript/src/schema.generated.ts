@@ -636,9 +636,14 @@ export interface VaultEvent {
   account?: string;
   wallet?: string;
   orderId?: string;
+  voidHead?: VoidHead;
 }
-export type VaultEvent_Kind = "deposit" | "add_liquidity" | "forfeit_liquidity" | "draw";
+export type VaultEvent_Kind = "deposit" | "add_liquidity" | "forfeit_liquidity" | "draw" | "base_declared" | "void_withdrawal" | "repair_approved";
 export type Verdict = "blameless" | "unresponsive" | "fraud";
+export interface VoidHead {
+  peer: number;
+  head: string;
+}
 export interface WitnessSet {
   ledger: number;
   epoch: number;
@@ -657,6 +662,16 @@ export interface Attestation {
   update: UpdateId;
 }
 export type Attestation_Kind = "propose" | "vote" | "cosign" | "prevote";
+export interface ChannelCursor {
+  ledger: number;
+  epoch: number;
+  peer: number;
+  chainHeight: bigint;
+  inboundSequence: bigint;
+  inboundHead: string;
+  acknowledgedSequence: bigint;
+  acknowledgedHead: string;
+}
 export interface ChannelMessage {
   sequence: bigint;
   acknowledged: bigint;
@@ -692,13 +707,18 @@ export type Entry =
   | ({ kind: "delivery" } & Entry_Delivery)
   | ({ kind: "acknowledge" } & Entry_Acknowledge)
   | ({ kind: "allocation" } & Entry_Allocation)
-  | ({ kind: "pruned_delivery" } & Entry_PrunedDelivery);
+  | ({ kind: "pruned_delivery" } & Entry_PrunedDelivery)
+  | ({ kind: "channel_repair" } & Entry_ChannelRepair);
 export interface Entry_Acknowledge {
   source: number;
 }
 export interface Entry_Allocation {
   wallets: Entry_OpeningBalance[];
   salt?: string;
+}
+export interface Entry_ChannelRepair {
+  peer: number;
+  step: RepairStep;
 }
 export interface Entry_Delivery {
   messages: ChannelMessage[];
@@ -763,6 +783,25 @@ export interface Receipt {
   version: number;
   debit: ResultProof;
   credit: ResultProof;
+}
+export type RepairStep =
+  | ({ kind: "cursor" } & RepairStep_Cursor)
+  | ({ kind: "checkpoint" } & RepairStep_Checkpoint)
+  | ({ kind: "messages" } & RepairStep_Messages);
+export interface RepairStep_Checkpoint {
+  isSent: boolean;
+  head: string;
+  messageHashes: string[];
+}
+export interface RepairStep_Cursor {
+  cursor: ChannelCursor;
+  signatures: NodeSignature[];
+  voidHead?: ResultProof;
+  laterMessages: string[];
+}
+export interface RepairStep_Messages {
+  sent: ChannelMessage[];
+  received: ChannelMessage[];
 }
 export type Result =
   | ({ kind: "wallet_entry" } & Result_WalletEntry)
@@ -1119,10 +1158,12 @@ export interface Schema {
   "VaultEvent": VaultEvent;
   "VaultEvent.Kind": VaultEvent_Kind;
   "Verdict": Verdict;
+  "VoidHead": VoidHead;
   "WitnessSet": WitnessSet;
   "MerklePath": MerklePath;
   "Attestation": Attestation;
   "Attestation.Kind": Attestation_Kind;
+  "ChannelCursor": ChannelCursor;
   "ChannelMessage": ChannelMessage;
   "ChannelMessage.Acknowledgement": ChannelMessage_Acknowledgement;
   "ChannelMessage.Credit": ChannelMessage_Credit;
@@ -1133,6 +1174,7 @@ export interface Schema {
   "Entry": Entry;
   "Entry.Acknowledge": Entry_Acknowledge;
   "Entry.Allocation": Entry_Allocation;
+  "Entry.ChannelRepair": Entry_ChannelRepair;
   "Entry.Delivery": Entry_Delivery;
   "Entry.OpeningBalance": Entry_OpeningBalance;
   "Entry.PrunedDelivery": Entry_PrunedDelivery;
@@ -1147,6 +1189,10 @@ export interface Schema {
   "QuorumProof.Lock": QuorumProof_Lock;
   "ReadNonce": ReadNonce;
   "Receipt": Receipt;
+  "RepairStep": RepairStep;
+  "RepairStep.Checkpoint": RepairStep_Checkpoint;
+  "RepairStep.Cursor": RepairStep_Cursor;
+  "RepairStep.Messages": RepairStep_Messages;
   "Result": Result;
   "Result.ChannelHead": Result_ChannelHead;
   "Result.Posting": Result_Posting;
@@ -1194,7 +1240,7 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "Block" | "Configuration" | "Endorsement" | "EpochRequest" | "FraudVerdict" | "LiquidityTopUp" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelMessage" | "CreditTotal" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "Block" | "Configuration" | "Endorsement" | "EpochRequest" | "FraudVerdict" | "LiquidityTopUp" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "CreditTotal" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
 
 export type Definition =
   | {
@@ -1328,13 +1374,15 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Vacancy": {"fields":[["cause","cause","Vacancy.Cause"],["epoch","epoch","int"],["vacatedAt","vacated_at","long"],["revealers","revealers","int[]"],["rankedAt","ranked_at","long"],["ranking","ranking","int[]"],["passed","passed","int[]"],["successor","successor","int"]]},
   "Vacancy.Cause": {"constants":["resignation","silence","censorship","fraud"]},
   "Vault": {"fields":[["balance","balance","long"],["paidToPool","paid_to_pool","long"],["drawnFromPool","drawn_from_pool","long"],["withdrawn","withdrawn","long"],["anchoredHeight","anchored_height","long"]]},
-  "VaultEvent": {"fields":[["ledger","ledger","int"],["kind","kind","VaultEvent.Kind"],["amount","amount","long"],["account","account","public_key?"],["wallet","wallet","public_key?"],["orderId","order_id","uuid?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2]},
-  "VaultEvent.Kind": {"constants":["deposit","add_liquidity","forfeit_liquidity","draw"]},
+  "VaultEvent": {"fields":[["ledger","ledger","int"],["kind","kind","VaultEvent.Kind"],["amount","amount","long"],["account","account","public_key?"],["wallet","wallet","public_key?"],["orderId","order_id","uuid?"],["voidHead","void_head","VoidHead?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2,4]},
+  "VaultEvent.Kind": {"constants":["deposit","add_liquidity","forfeit_liquidity","draw","base_declared","void_withdrawal","repair_approved"]},
   "Verdict": {"constants":["blameless","unresponsive","fraud"]},
+  "VoidHead": {"fields":[["peer","peer","int"],["head","head","hash"]]},
   "WitnessSet": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["assignedAt","assigned_at","long"],["witnesses","witnesses","int[]"],["maxFaultyCount","max_faulty_count","int"],["writeThreshold","write_threshold","int"],["readThreshold","read_threshold","int"]]},
   "MerklePath": {"fields":[["index","index","int"],["siblings","siblings","hash[]"]]},
   "Attestation": {"domain":11,"fields":[["kind","kind","Attestation.Kind"],["update","update","UpdateId"]]},
   "Attestation.Kind": {"constants":["propose","vote","cosign","prevote"]},
+  "ChannelCursor": {"domain":150,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["peer","peer","int"],["chainHeight","chain_height","long"],["inboundSequence","inbound_sequence","long"],["inboundHead","inbound_head","hash"],["acknowledgedSequence","acknowledged_sequence","long"],["acknowledgedHead","acknowledged_head","hash"]]},
   "ChannelMessage": {"domain":7,"fields":[["sequence","sequence","long"],["acknowledged","acknowledged","long"],["payload","payload","ChannelMessage.Payload"]]},
   "ChannelMessage.Acknowledgement": {"fields":[]},
   "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"],["chainHeight","chain_height","long"],["terms","terms","RequestTerms?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2,3]},
@@ -1342,9 +1390,10 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "ChannelMessage.Refund": {"fields":[["creditSequence","credit_sequence","long"]]},
   "CreditTotal": {"domain":96,"fields":[["amount","amount","long"]]},
   "CreditTotal.Proof": {"fields":[["total","total","CreditTotal"],["path","path","MerklePath"]]},
-  "Entry": {"variants":[[1,"submission","Entry.Submission"],[2,"delivery","Entry.Delivery"],[3,"acknowledge","Entry.Acknowledge"],[4,"allocation","Entry.Allocation"],[5,"pruned_delivery","Entry.PrunedDelivery"]]},
+  "Entry": {"variants":[[1,"submission","Entry.Submission"],[2,"delivery","Entry.Delivery"],[3,"acknowledge","Entry.Acknowledge"],[4,"allocation","Entry.Allocation"],[5,"pruned_delivery","Entry.PrunedDelivery"],[6,"channel_repair","Entry.ChannelRepair"]]},
   "Entry.Acknowledge": {"fields":[["source","source","int"]]},
   "Entry.Allocation": {"fields":[["wallets","wallets","Entry.OpeningBalance[]"],["salt","salt","hash?"]],"plainFieldCount":1,"formats":[1,3]},
+  "Entry.ChannelRepair": {"fields":[["peer","peer","int"],["step","step","RepairStep"]]},
   "Entry.Delivery": {"fields":[["messages","messages","ChannelMessage[]"],["proof","proof","ResultProof"],["laterMessages","later_messages","hash[]"]],"plainFieldCount":2,"formats":[1,1,2]},
   "Entry.OpeningBalance": {"fields":[["key","key","public_key"],["balance","balance","long"]]},
   "Entry.PrunedDelivery": {"fields":[["source","source","int"],["messages","messages","ChannelMessage[]"]]},
@@ -1359,6 +1408,10 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "QuorumProof.Lock": {"fields":[["header","header","Header"],["signatures","signatures","NodeSignature[]"]]},
   "ReadNonce": {"domain":9,"fields":[["value","value","uuid"]]},
   "Receipt": {"fields":[["version","version","int"],["debit","debit","ResultProof"],["credit","credit","ResultProof"]]},
+  "RepairStep": {"variants":[[1,"cursor","RepairStep.Cursor"],[2,"checkpoint","RepairStep.Checkpoint"],[3,"messages","RepairStep.Messages"]]},
+  "RepairStep.Checkpoint": {"fields":[["isSent","is_sent","boolean"],["head","head","hash"],["messageHashes","message_hashes","hash[]"]]},
+  "RepairStep.Cursor": {"fields":[["cursor","cursor","ChannelCursor"],["signatures","signatures","NodeSignature[]"],["voidHead","void_head","ResultProof?"],["laterMessages","later_messages","hash[]"]]},
+  "RepairStep.Messages": {"fields":[["sent","sent","ChannelMessage[]"],["received","received","ChannelMessage[]"]]},
   "Result": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[2,"rejection","Result.Rejection"],[3,"refusal","Result.Refusal"],[4,"channel_head","Result.ChannelHead"],[5,"redacted_entry","Result.RedactedEntry"],[6,"request_payment","Result.RequestPayment"],[7,"row_outcomes","Result.RowOutcomes"]]},
   "Result.ChannelHead": {"domain":6,"fields":[["destination","destination","int"],["sequence","sequence","long"],["head","head","hash"]]},
   "Result.Posting": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[5,"redacted_entry","Result.RedactedEntry"]]},

@@ -44,7 +44,7 @@ public final class EntryChecks {
             : QuorumChecks.listChecksIgnoringEnd(delivery.proof().header().certificate(), epoch);
       }
       case Entry.Acknowledge _, Entry.Allocation _ -> List.of();
-      case Entry.PrunedDelivery _ -> null;
+      case Entry.PrunedDelivery _, Entry.ChannelRepair _ -> null;
     };
   }
 
@@ -78,7 +78,7 @@ public final class EntryChecks {
               + (long) countRows(entry) * ROW_BYTES;
       case Entry.PrunedDelivery delivery ->
           PROOF_BYTES + delivery.messages().stream().mapToLong(EntryChecks::estimateBytes).sum();
-      case Entry.Acknowledge _ -> REQUEST_BYTES;
+      case Entry.Acknowledge _, Entry.ChannelRepair _ -> REQUEST_BYTES;
       case Entry.Allocation allocation ->
           (1L + allocation.wallets().size()) * OPENING_BALANCE_BYTES;
       case Entry.Delivery delivery -> {

@@ -207,7 +207,7 @@ public final class UpdateBuilder {
       case Entry.Delivery delivery -> applyDelivery(context, delivery);
       case Entry.PrunedDelivery delivery -> applyPrunedDelivery(context, delivery);
       case Entry.Acknowledge acknowledge -> applyAcknowledge(context, acknowledge.source());
-      case Entry.Allocation _ -> Admission.INVALID;
+      case Entry.Allocation _, Entry.ChannelRepair _ -> Admission.INVALID;
     };
   }
 

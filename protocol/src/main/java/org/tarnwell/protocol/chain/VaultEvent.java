@@ -6,11 +6,13 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Since;
 
 /**
- * A change to a vault that its ledger books in the first update at or past the block's height.
+ * A change to a vault or base that its ledger books in the first update at or past the block's
+ * height.
  *
- * @param account the depositor or liquidity provider; null for DRAW
- * @param wallet the wallet to credit; non-null only for DEPOSIT
+ * @param account the depositor, liquidity provider or payee, if any
+ * @param wallet non-null only for DEPOSIT and VOID_WITHDRAWAL
  * @param orderId the id of the order that caused it, if any
+ * @param voidHead non-null only for REPAIR_APPROVED
  */
 public record VaultEvent(
     int ledger,
@@ -18,7 +20,18 @@ public record VaultEvent(
     long amount,
     @Nullable PublicKey account,
     @Nullable PublicKey wallet,
-    @Since(2) @Nullable UUID orderId) {
+    @Since(2) @Nullable UUID orderId,
+    @Since(4) @Nullable VoidHead voidHead) {
+  public VaultEvent(
+      int ledger,
+      Kind kind,
+      long amount,
+      @Nullable PublicKey account,
+      @Nullable PublicKey wallet,
+      @Nullable UUID orderId) {
+    this(ledger, kind, amount, account, wallet, orderId, null);
+  }
+
   public VaultEvent(
       int ledger, Kind kind, long amount, @Nullable PublicKey account, @Nullable PublicKey wallet) {
     this(ledger, kind, amount, account, wallet, null);
@@ -31,6 +44,12 @@ public record VaultEvent(
     /** The ledger's debt to account is cancelled for fraud; amount is 0. */
     FORFEIT_LIQUIDITY,
     /** The clearing pool paid amount into the vault. */
-    DRAW
+    DRAW,
+    /** A declaration selected the ledger's base, so updates may be void; amount is 0. */
+    BASE_DECLARED,
+    /** The vault paid account for wallet's withdrawal orderId, whose update is void. */
+    VOID_WITHDRAWAL,
+    /** The administrator vouches for voidHead in place of a void certificate; amount is 0. */
+    REPAIR_APPROVED
   }
 }

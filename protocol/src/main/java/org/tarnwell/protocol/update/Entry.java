@@ -55,6 +55,10 @@ public sealed interface Entry {
   @Tag(5)
   record PrunedDelivery(int source, List<ChannelMessage> messages) implements Entry {}
 
+  /** Advances the repair of the channel with peer, which a declared base has held. */
+  @Tag(6)
+  record ChannelRepair(int peer, RepairStep step) implements Entry {}
+
   /** One wallet of an {@link Allocation}. */
   record OpeningBalance(PublicKey key, long balance) {}
 }

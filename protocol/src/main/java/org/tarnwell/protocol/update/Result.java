@@ -59,6 +59,14 @@ public sealed interface Result {
     long channelSequence();
 
     String memo();
+
+    /**
+     * Returns whether the vault owes this entry's amount to its counterparty. A WITHDRAWAL with a
+     * memo repeats a paid one of a void update, or repays an advance.
+     */
+    default boolean isPayableWithdrawal() {
+      return type() == EntryType.WITHDRAWAL && memo().isEmpty();
+    }
   }
 
   /**
