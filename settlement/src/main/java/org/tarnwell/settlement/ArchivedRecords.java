@@ -3,10 +3,13 @@ package org.tarnwell.settlement;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.Tag;
 
-/** The applied orders, paid withdrawals and past epochs that have left the chain's memory. */
+/**
+ * The accounts, applied orders, paid withdrawals and past epochs that have left the chain's memory.
+ */
 final class ArchivedRecords {
   /** Its encoding is a row's key. */
   sealed interface RowKey {
@@ -24,10 +27,19 @@ final class ArchivedRecords {
 
     @Tag(5)
     record Epoch(int ledger, int epoch) implements RowKey {}
+
+    @Tag(20)
+    record Account(PublicKey key) implements RowKey {}
+
+    @Tag(21)
+    record AccountTotal() implements RowKey {}
   }
 
   /** The height up to which the archive is complete. */
   record Height(long value) {}
+
+  /** The sum of the archived accounts' balances. */
+  record Total(long value) {}
 
   private final ChainArchive archive;
 
@@ -43,6 +55,23 @@ final class ArchivedRecords {
 
   void putHeight(long height) {
     putRow(Height.class, new RowKey.LastBlock(), new Height(height));
+  }
+
+  @Nullable AccountState findAccount(PublicKey key) {
+    return findRow(AccountState.class, new RowKey.Account(key));
+  }
+
+  void putAccount(AccountState account) {
+    putRow(AccountState.class, new RowKey.Account(account.key()), account);
+  }
+
+  long getAccountTotal() {
+    Total total = findRow(Total.class, new RowKey.AccountTotal());
+    return total == null ? 0 : total.value();
+  }
+
+  void putAccountTotal(long total) {
+    putRow(Total.class, new RowKey.AccountTotal(), new Total(total));
   }
 
   @Nullable AppliedOrder findOrder(AppliedOrder.Key key) {

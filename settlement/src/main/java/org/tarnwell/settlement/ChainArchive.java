@@ -5,7 +5,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
 
-/** Key-value storage for the chain's records that never change again. Reads see earlier writes. */
+/**
+ * Key-value storage for the chain's records that have left its memory. Reads see earlier writes.
+ */
 public interface ChainArchive {
   byte @Nullable [] getValue(byte[] key);
 

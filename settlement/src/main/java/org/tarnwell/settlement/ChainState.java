@@ -103,7 +103,7 @@ final class ChainState implements ChainRecords {
   /** Null until the first block of format 2. */
   @Nullable NetworkParameters publishedParameters;
 
-  private final Map<PublicKey, AccountState> accounts = new TreeMap<>();
+  private final Accounts accounts;
   private final Map<PublicKey, Integer> operatorIds = new HashMap<>();
   private final Set<Integer> changedOperators = new TreeSet<>();
   private final Map<EpochKey, EpochRecord> changedEpochs = new LinkedHashMap<>();
@@ -114,6 +114,7 @@ final class ChainState implements ChainRecords {
   ChainState(Parameters parameters, ChainArchive archive) {
     this.archive = new ArchivedRecords(archive);
     this.appliedOrders = new AppliedOrders(this.archive);
+    this.accounts = new Accounts(this.archive);
     this.parameters = parameters;
   }
 
@@ -162,7 +163,7 @@ final class ChainState implements ChainRecords {
         height,
         lastBlockHash,
         poolBalance,
-        List.copyOf(accounts.values()),
+        accounts.listRecentAccounts(),
         operators,
         ledgers.stream().map(LedgerState::createSnapshot).toList(),
         List.copyOf(blockVaultEvents),
@@ -180,6 +181,7 @@ final class ChainState implements ChainRecords {
   /** The import of format 1 reads past epochs from memory, so they stay there until it ends. */
   void archiveRecords() {
     if (publishedParameters != null) {
+      accounts.archiveAccounts();
       appliedOrders.archiveOrders();
       ledgers.forEach(LedgerState::archiveRecords);
       archive.putHeight(height);
@@ -296,12 +298,11 @@ final class ChainState implements ChainRecords {
   }
 
   AccountState getAccount(PublicKey key) {
-    AccountState account = accounts.get(key);
-    return account != null ? account : new AccountState(key, 0, 0, Hash.ZERO);
+    return accounts.getAccount(key);
   }
 
   void putAccount(AccountState account) {
-    accounts.put(account.key(), account);
+    accounts.putAccount(account);
   }
 
   /** Returns the balance less a returned stake that still backs its operator's seats. */
@@ -449,9 +450,7 @@ final class ChainState implements ChainRecords {
   }
 
   long sumAccountBalances() {
-    return accounts.values().stream()
-        .mapToLong(account -> requireNonNegative(account.balance(), "account"))
-        .sum();
+    return accounts.sumBalances();
   }
 
   long sumStakeBalances() {

@@ -3,10 +3,14 @@ package org.tarnwell.settlement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.SignatureScheme;
 
 /** The block space and the memory that transactions within the free allowances take. */
 class ResourceUseTest {
@@ -43,6 +47,32 @@ class ResourceUseTest {
     int laterBytes = network.chain.createSnapshot().length;
 
     assertThat(laterBytes).isLessThanOrEqualTo(earlierBytes);
+  }
+
+  @Test
+  void paymentsToNewAccountsDoNotGrowTheState() {
+    TestNetwork network = TestNetwork.createNetwork(5);
+    network.checksReplay = false;
+    payNewAccounts(network, 200);
+    int earlierBytes = network.chain.createSnapshot().length;
+    payNewAccounts(network, 200);
+
+    assertThat(network.chain.createSnapshot().length).isLessThanOrEqualTo(earlierBytes);
+    assertThat(network.chain.getAccount(createRecipient(100)).balance()).isEqualTo(1);
+  }
+
+  private static void payNewAccounts(TestNetwork network, int blockCount) {
+    for (int block = 0; block < blockCount; block++) {
+      long height = network.getHeight();
+      network.commitTransactions(
+          network.createOrder(0, height, new AccountOrder.Pay(createRecipient(height), 1)));
+    }
+    network.chain.archiveRecords();
+  }
+
+  private static PublicKey createRecipient(long height) {
+    byte[] seed = ByteBuffer.allocate(SignatureScheme.SEED_LENGTH).putLong(height).array();
+    return Ed25519.SCHEME.deriveKeyPair(seed).getPublicKey();
   }
 
   private static void runConstantLoad(TestNetwork network, int blockCount) {
