@@ -27,8 +27,25 @@ stops at the first header whose parent differs. The honest majority's reports th
 
 Selection stops at nothing but omissions, so a dishonest report can list a child of a committed handover. The fetcher never drops updates of a later epoch for it.
 
+### Why a header suffices for a proven or majority-reported update
+
+The design has every endorser execute the selection. A reader asked whether skipping that admits an invalid base. It does not, with a dishonest minority:
+
+| The update has | An honest member has executed it and checked every signature, because |
+| --- | --- |
+| A lock, or a certificate of co-signatures | It voted, and a vote waits for all checks of the update and its ancestors |
+| A certificate of prevotes | All executed it, and each signature is in the shares of a majority |
+| A majority's reports | It completes its deferred checks before it reports, and repeats them after a restart |
+
+The third row is the delicate one, since honest members do prevote a forged debit that is outside their shares. `SelectionFetchTest.prevotedForgedDebitIsNeitherReportedNorEndorsed` scripts that:
+their reports omit it, and the operator is convicted. Executing again would find no more fraud, because the skipped updates are the valid ones.
+
 ## What went wrong on the way
 
+- **An endorser could sign a fork that voided a commit.** It tested only that its log held the selection's head, and left the links to the fetcher, which fetches nothing that the log holds.
+  An equivocating leader gives one honest member two updates of a fork, commits the other branch by a lock, and hides the certificate. Two liars then report that lock, followed by the fork's head.
+  The member endorsed that head, which with the liars is a majority. The model has linked hashes, and random liars never list a foreign hash after a real proof, so both missed it;
+  it was found by reading for the question above. The endorser now needs every selected update in its log: `SelectionFetchTest.heldForkIsNotEndorsedAsTheChildOfALock`.
 - **Newcomers accused too early.** A newcomer without a snapshot has no certificate, and used the shortest first-commit timeout. Two of them were a majority of 3, and restarted
   their own downloads for good. The shorter freeze changed a test's draws, which exposed it. They now take the epoch from the chain's start.
 - **The wait for a non-reporter's removal was too broad.** A restart of all participants beside one dead member paused for over 5 blocks instead of about 2. The chain now waits only

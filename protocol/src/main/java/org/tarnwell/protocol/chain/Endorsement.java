@@ -7,8 +7,8 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.UpdateId;
 
 /**
- * A member's statement that base contains every commit of a frozen epoch, and that it has executed
- * and stored base.
+ * A member's statement that base contains every commit of a frozen epoch, and is valid. The member
+ * has executed and stored base, unless a proof or a majority's reports show that an honest one has.
  *
  * @param epoch the frozen epoch, which is not base's if it has no update
  * @param handoverEpoch the epoch to which base hands the frozen epoch over, or 0

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EndorsedBase;
@@ -184,9 +185,7 @@ final class BaseEndorser {
 
   private void endorseIfChecked(ReportedChain selected) {
     UpdateId base = selected.getHead(getEpoch());
-    if (base.equals(ownBase)
-        || (!selected.hashes().isEmpty()
-            && (!log.containsUpdate(base) || log.getCheckedHeight() < base.height()))) {
+    if (base.equals(ownBase) || (!selected.hashes().isEmpty() && !hasCheckedChain(selected))) {
       return;
     }
     Header header = findHeader(base);
@@ -196,6 +195,18 @@ final class BaseEndorser {
       // This node may be the only honest holder of the updates above the proof.
       context.host().syncStore(() -> publishEndorsement(endorsement));
     }
+  }
+
+  /**
+   * Returns whether the log holds every update of selected, with all checks done. Its head alone
+   * proves nothing: a dishonest report can list an update of a fork after a committed one.
+   */
+  private boolean hasCheckedChain(ReportedChain selected) {
+    return log.containsUpdate(selected.proven())
+        && log.getCheckedHeight() >= selected.getHeadHeight()
+        && LongStream.rangeClosed(selected.proven().height() + 1, selected.getHeadHeight())
+            .mapToObj(log::findId)
+            .allMatch(own -> own != null && selected.containsUpdate(own));
   }
 
   private @Nullable Header findHeader(UpdateId update) {
