@@ -107,6 +107,28 @@ export interface Call_Watch {
   wallet: string;
   after: bigint;
 }
+export interface CapacityStatus {
+  chainHeight: bigint;
+  policy?: CapacityPolicy;
+  operators: CapacityStatus_OperatorUsage[];
+  ledgers: CapacityStatus_LedgerDemand[];
+}
+export interface CapacityStatus_LedgerDemand {
+  id: number;
+  peakLoad: Load;
+  requiredClass: number;
+  availableClass: number;
+  relocating: boolean;
+  operator: number;
+  undersizedParticipants: number[];
+}
+export interface CapacityStatus_OperatorUsage {
+  id: number;
+  key: string;
+  capacityClass: number;
+  eligible: boolean;
+  load: Load;
+}
 export type ChainFact =
   | ({ kind: "summary" } & ChainFact_Summary)
   | ({ kind: "route" } & ChainFact_Route)
@@ -287,6 +309,26 @@ export interface Block {
   version?: number;
   witnessSets?: WitnessSet[];
   lostMembers?: LostMembers[];
+  capacity?: CapacityRecords;
+}
+export interface CapacityChange {
+  revision: bigint;
+  settings: CapacitySettings;
+}
+export interface CapacityPolicy {
+  classes: Load[];
+  minPoolSize: number;
+  windowBlocks: number;
+}
+export interface CapacityRecords {
+  policy?: CapacityPolicy;
+  operators: OperatorClass[];
+  ledgers: LedgerCapacity[];
+}
+export interface CapacitySettings {
+  policy?: CapacityPolicy;
+  operators: OperatorClass[];
+  ledgers: LedgerLoad[];
 }
 export interface Configuration {
   ledger: number;
@@ -338,6 +380,16 @@ export interface FraudVerdict {
   invalidUpdate: UpdateId;
   isProposerOnly?: boolean;
 }
+export interface LedgerCapacity {
+  ledger: number;
+  peakLoad: Load;
+  seatClass: number;
+  relocating: boolean;
+}
+export interface LedgerLoad {
+  ledger: number;
+  load: Load;
+}
 export interface LedgerRecord {
   id: number;
   fee: bigint;
@@ -359,6 +411,17 @@ export interface LiquidityTopUp {
   epoch: number;
   amount: bigint;
   chainHeight: bigint;
+}
+export interface Load {
+  entryRate: bigint;
+  entryCount: bigint;
+}
+export interface LoadReport {
+  ledger: number;
+  epoch: number;
+  member: number;
+  chainHeight: bigint;
+  load: Load;
 }
 export interface LossDeclaration {
   operators: number[];
@@ -393,6 +456,10 @@ export interface NetworkParameters {
 }
 export interface NodeConsent {
   account: string;
+}
+export interface OperatorClass {
+  key: string;
+  capacityClass: number;
 }
 export interface OperatorRecord {
   id: number;
@@ -463,6 +530,10 @@ export interface SignedAccusation {
 }
 export interface SignedBlock {
   block: Block;
+  signature: string;
+}
+export interface SignedLoadReport {
+  report: LoadReport;
   signature: string;
 }
 export interface SignedReport {
@@ -1060,6 +1131,9 @@ export interface Schema {
   "Call.Read": Call_Read;
   "Call.Submit": Call_Submit;
   "Call.Watch": Call_Watch;
+  "CapacityStatus": CapacityStatus;
+  "CapacityStatus.LedgerDemand": CapacityStatus_LedgerDemand;
+  "CapacityStatus.OperatorUsage": CapacityStatus_OperatorUsage;
   "ChainFact": ChainFact;
   "ChainFact.Account": ChainFact_Account;
   "ChainFact.Epoch": ChainFact_Epoch;
@@ -1092,6 +1166,10 @@ export interface Schema {
   "Accusation": Accusation;
   "Accusation.Kind": Accusation_Kind;
   "Block": Block;
+  "CapacityChange": CapacityChange;
+  "CapacityPolicy": CapacityPolicy;
+  "CapacityRecords": CapacityRecords;
+  "CapacitySettings": CapacitySettings;
   "Configuration": Configuration;
   "EndorsedBase": EndorsedBase;
   "EndorsedConfiguration": EndorsedConfiguration;
@@ -1101,14 +1179,19 @@ export interface Schema {
   "EpochRequest": EpochRequest;
   "EpochRequest.Kind": EpochRequest_Kind;
   "FraudVerdict": FraudVerdict;
+  "LedgerCapacity": LedgerCapacity;
+  "LedgerLoad": LedgerLoad;
   "LedgerRecord": LedgerRecord;
   "LiquidityTopUp": LiquidityTopUp;
+  "Load": Load;
+  "LoadReport": LoadReport;
   "LossDeclaration": LossDeclaration;
   "LostMembers": LostMembers;
   "MemberPresence": MemberPresence;
   "NetworkDescriptor": NetworkDescriptor;
   "NetworkParameters": NetworkParameters;
   "NodeConsent": NodeConsent;
+  "OperatorClass": OperatorClass;
   "OperatorRecord": OperatorRecord;
   "OrderRequest": OrderRequest;
   "PayoutApproval": PayoutApproval;
@@ -1121,6 +1204,7 @@ export interface Schema {
   "SignedAcceptance": SignedAcceptance;
   "SignedAccusation": SignedAccusation;
   "SignedBlock": SignedBlock;
+  "SignedLoadReport": SignedLoadReport;
   "SignedReport": SignedReport;
   "StakeEvent": StakeEvent;
   "StakeEvent.Kind": StakeEvent_Kind;
@@ -1240,7 +1324,7 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "Block" | "Configuration" | "Endorsement" | "EpochRequest" | "FraudVerdict" | "LiquidityTopUp" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "CreditTotal" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "Block" | "CapacityChange" | "Configuration" | "Endorsement" | "EpochRequest" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "CreditTotal" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
 
 export type Definition =
   | {
@@ -1279,6 +1363,9 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Call.Read": {"fields":[["wallet","wallet","public_key"],["nonce","nonce","uuid?"],["after","after","long"],["limit","limit","int"]]},
   "Call.Submit": {"fields":[["request","request","SignedRequest"]]},
   "Call.Watch": {"fields":[["wallet","wallet","public_key"],["after","after","long"]]},
+  "CapacityStatus": {"fields":[["chainHeight","chain_height","long"],["policy","policy","CapacityPolicy?"],["operators","operators","CapacityStatus.OperatorUsage[]"],["ledgers","ledgers","CapacityStatus.LedgerDemand[]"]]},
+  "CapacityStatus.LedgerDemand": {"fields":[["id","id","int"],["peakLoad","peak_load","Load"],["requiredClass","required_class","int"],["availableClass","available_class","int"],["relocating","relocating","boolean"],["operator","operator","int"],["undersizedParticipants","undersized_participants","int[]"]]},
+  "CapacityStatus.OperatorUsage": {"fields":[["id","id","int"],["key","key","public_key"],["capacityClass","capacity_class","int"],["eligible","eligible","boolean"],["load","load","Load"]]},
   "ChainFact": {"variants":[[1,"summary","ChainFact.Summary"],[2,"route","ChainFact.Route"],[3,"epoch","ChainFact.Epoch"],[4,"account","ChainFact.Account"],[5,"payout","ChainFact.Payout"],[6,"order_status","ChainFact.OrderStatus"]]},
   "ChainFact.Account": {"domain":22,"fields":[["chainHeight","chain_height","long"],["key","key","public_key"],["balance","balance","long"],["nonce","nonce","long"],["operator","operator","OperatorRecord?"],["stakes","stakes","StakeRecord[]"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2]},
   "ChainFact.Epoch": {"domain":21,"fields":[["chainHeight","chain_height","long"],["epoch","epoch","EpochRecord"]]},
@@ -1310,7 +1397,11 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "AccountOrder.RegisterOperator": {"fields":[["peerAddress","peer_address","string"],["apiUrl","api_url","string"]]},
   "Accusation": {"domain":80,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["accuser","accuser","int"],["accused","accused","int"],["kind","kind","Accusation.Kind"],["expiry","expiry","long"]]},
   "Accusation.Kind": {"constants":["silence","censorship","stall","absence"]},
-  "Block": {"domain":18,"fields":[["height","height","long"],["parent","parent","hash"],["timestampMs","timestamp_ms","long"],["transactions","transactions","Transaction[]"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["outcomes","outcomes","TakeoverOutcome[]"],["vaultEvents","vault_events","VaultEvent[]"],["stakeEvents","stake_events","StakeEvent[]"],["poolBalance","pool_balance","long"],["deferredLedgers","deferred_ledgers","int[]"],["parameters","parameters","NetworkParameters?"],["version","version","int"],["witnessSets","witness_sets","WitnessSet[]"],["lostMembers","lost_members","LostMembers[]"]],"plainFieldCount":12,"formats":[1,1,1,1,1,1,1,1,1,1,1,1,2,3,4,4]},
+  "Block": {"domain":18,"fields":[["height","height","long"],["parent","parent","hash"],["timestampMs","timestamp_ms","long"],["transactions","transactions","Transaction[]"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["outcomes","outcomes","TakeoverOutcome[]"],["vaultEvents","vault_events","VaultEvent[]"],["stakeEvents","stake_events","StakeEvent[]"],["poolBalance","pool_balance","long"],["deferredLedgers","deferred_ledgers","int[]"],["parameters","parameters","NetworkParameters?"],["version","version","int"],["witnessSets","witness_sets","WitnessSet[]"],["lostMembers","lost_members","LostMembers[]"],["capacity","capacity","CapacityRecords?"]],"plainFieldCount":12,"formats":[1,1,1,1,1,1,1,1,1,1,1,1,2,3,4,4,4]},
+  "CapacityChange": {"domain":160,"fields":[["revision","revision","long"],["settings","settings","CapacitySettings"]]},
+  "CapacityPolicy": {"fields":[["classes","classes","Load[]"],["minPoolSize","min_pool_size","int"],["windowBlocks","window_blocks","int"]]},
+  "CapacityRecords": {"fields":[["policy","policy","CapacityPolicy?"],["operators","operators","OperatorClass[]"],["ledgers","ledgers","LedgerCapacity[]"]]},
+  "CapacitySettings": {"fields":[["policy","policy","CapacityPolicy?"],["operators","operators","OperatorClass[]"],["ledgers","ledgers","LedgerLoad[]"]]},
   "Configuration": {"domain":15,"fields":[["ledger","ledger","int"],["previousEpoch","previous_epoch","int"],["epoch","epoch","int"],["operator","operator","int"],["members","members","SignedAcceptance[]"],["base","base","UpdateId?"]]},
   "EndorsedBase": {"fields":[["endorsement","endorsement","Endorsement"],["signatures","signatures","NodeSignature[]"]]},
   "EndorsedConfiguration": {"fields":[["configuration","configuration","Configuration"],["endorsements","endorsements","NodeSignature[]"],["operatorSignature","operator_signature","signature?"]]},
@@ -1320,14 +1411,19 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "EpochRequest": {"domain":81,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["signer","signer","int"],["kind","kind","EpochRequest.Kind"]]},
   "EpochRequest.Kind": {"constants":["resign","renew"]},
   "FraudVerdict": {"domain":13,"fields":[["invalidUpdate","invalid_update","UpdateId"],["isProposerOnly","is_proposer_only","boolean"]],"plainFieldCount":1,"formats":[1,2]},
+  "LedgerCapacity": {"fields":[["ledger","ledger","int"],["peakLoad","peak_load","Load"],["seatClass","seat_class","int"],["relocating","relocating","boolean"]]},
+  "LedgerLoad": {"fields":[["ledger","ledger","int"],["load","load","Load"]]},
   "LedgerRecord": {"fields":[["id","id","int"],["fee","fee","long"],["minimumHeadroom","minimum_headroom","long"],["quorumSize","quorum_size","int"],["createdAt","created_at","long"],["currentEpoch","current_epoch","int"],["pendingEpoch","pending_epoch","int"],["nextEpoch","next_epoch","int"],["stake","stake","long"],["vault","vault","Vault"],["takeover","takeover","Takeover?"],["vacancy","vacancy","Vacancy?"],["removals","removals","Removal[]"],["heldStakes","held_stakes","StakeRecord[]"]],"plainFieldCount":11,"formats":[1,1,1,1,1,1,1,1,1,1,1,2,2,2]},
   "LiquidityTopUp": {"domain":85,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["amount","amount","long"],["chainHeight","chain_height","long"]]},
+  "Load": {"fields":[["entryRate","entry_rate","long"],["entryCount","entry_count","long"]]},
+  "LoadReport": {"domain":161,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["member","member","int"],["chainHeight","chain_height","long"],["load","load","Load"]]},
   "LossDeclaration": {"domain":90,"fields":[["operators","operators","int[]"],["recoveredOperators","recovered_operators","int[]"],["withheld","withheld","boolean"],["forced","forced","boolean"],["chainHeight","chain_height","long"]]},
   "LostMembers": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["members","members","int[]"]]},
   "MemberPresence": {"domain":83,"fields":[["operator","operator","int"],["chainHeight","chain_height","long"]]},
   "NetworkDescriptor": {"fields":[["version","version","int"],["networkId","network_id","hash"],["chainKey","chain_key","public_key"],["chainUrl","chain_url","string"],["blockIntervalMs","block_interval_ms","int"],["certificateAuthority","certificate_authority","string?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2]},
   "NetworkParameters": {"fields":[["silenceBlocks","silence_blocks","int"],["disputeBlocks","dispute_blocks","int"],["registrationFee","registration_fee","long"],["openingFee","opening_fee","long"],["auditors","auditors","public_key[]"]]},
   "NodeConsent": {"domain":87,"fields":[["account","account","public_key"]]},
+  "OperatorClass": {"fields":[["key","key","public_key"],["capacityClass","capacity_class","int"]]},
   "OperatorRecord": {"fields":[["id","id","int"],["key","key","public_key"],["peerAddress","peer_address","string"],["apiUrl","api_url","string"],["convicted","convicted","boolean"],["stakedLedgerCount","staked_ledger_count","int"],["seatCount","seat_count","int"],["account","account","public_key?"],["absent","absent","boolean"]],"plainFieldCount":7,"formats":[1,1,1,1,1,1,1,2,2]},
   "OrderRequest": {"domain":86,"fields":[["account","account","public_key"],["id","id","uuid"],["expiry","expiry","long"],["instruction","instruction","AccountOrder.Instruction"]]},
   "PayoutApproval": {"domain":84,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["entryHash","entry_hash","hash"]]},
@@ -1340,6 +1436,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "SignedAcceptance": {"fields":[["acceptance","acceptance","SeatAcceptance"],["signature","signature","signature"]]},
   "SignedAccusation": {"fields":[["accusation","accusation","Accusation"],["signature","signature","signature"]]},
   "SignedBlock": {"fields":[["block","block","Block"],["signature","signature","signature"]]},
+  "SignedLoadReport": {"fields":[["report","report","LoadReport"],["signature","signature","signature"]]},
   "SignedReport": {"fields":[["report","report","Report"],["signature","signature","signature"]]},
   "StakeEvent": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["kind","kind","StakeEvent.Kind"],["amount","amount","long"]]},
   "StakeEvent.Kind": {"constants":["posted","seized","forfeited","awarded","returned"]},

@@ -45,6 +45,7 @@ final class WalletTable {
   private final Map<Integer, WalletKeys> changedKeys = new HashMap<>();
   private final BitSet unfunded = new BitSet(0);
   private int unfundedCount;
+  private long historyEntryCount;
   private final List<Cursor> cursors = new ArrayList<>(0);
 
   /** Iterates over the wallets as of its creation, by keeping the old value of changed rows. */
@@ -92,6 +93,11 @@ final class WalletTable {
     return rows.getRowCount();
   }
 
+  /** Returns the number of wallets plus the lengths of their histories. */
+  long getEntryCount() {
+    return getWalletCount() + historyEntryCount;
+  }
+
   int findIndex(PublicKey key) {
     return keyIndex.findReference(key);
   }
@@ -128,6 +134,7 @@ final class WalletTable {
       unfundedCount--;
     }
     rows.setLong(index, BALANCE_OFFSET, balance);
+    historyEntryCount += sequence - rows.getLong(index, SEQUENCE_OFFSET);
     rows.setLong(index, SEQUENCE_OFFSET, sequence);
     rows.setBytes(index, HEAD_OFFSET, head.getArray());
     tree.markDirty(index);

@@ -77,7 +77,8 @@ class ChainParametersTest {
             genesis.operators(),
             genesis.accounts(),
             genesis.ledgers(),
-            parameters));
+            parameters,
+            null));
   }
 
   private LoopThread startChain(NetworkParameters parameters, int blockIntervalMs)

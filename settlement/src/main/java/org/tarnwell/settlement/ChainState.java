@@ -60,7 +60,8 @@ final class ChainState implements ChainRecords {
       @Since(3) int orderUsage,
       @Since(3) List<Integer> accountBackedOperators,
       @Since(4) List<Integer> lostOperators,
-      @Since(4) long archivedHeight) {}
+      @Since(4) long archivedHeight,
+      @Since(4) CapacityState.@Nullable Snapshot capacity) {}
 
   private record EpochKey(int ledger, int epoch) {}
 
@@ -87,6 +88,7 @@ final class ChainState implements ChainRecords {
   final Set<Integer> lostOperators = new TreeSet<>();
 
   final SlotFees.Meter orderMeter = new SlotFees.Meter();
+  final CapacityState capacity = new CapacityState();
 
   /** The {@link Block#version} of the block in progress. A replayed block runs under its rules. */
   int blockVersion = Block.VERSION;
@@ -138,6 +140,7 @@ final class ChainState implements ChainRecords {
     state.accountBackedOperators.addAll(snapshot.accountBackedOperators());
     state.lostOperators.addAll(snapshot.lostOperators());
     state.publishedParameters = snapshot.networkParameters();
+    state.capacity.restoreSnapshot(snapshot.capacity());
     snapshot.appliedOrders().forEach(state.appliedOrders::addOrder);
     OperatorHeight.restoreEntries(snapshot.presences(), state.presences);
     OperatorHeight.restoreEntries(snapshot.absences(), state.absences);
@@ -151,6 +154,7 @@ final class ChainState implements ChainRecords {
       state.ledgers.forEach(ledger -> state.putEpoch(ledger.getCurrentEpoch()));
     } else {
       state.changedOperators.clear();
+      state.capacity.clearChanges();
     }
     state.checkConservation();
     return state;
@@ -175,7 +179,8 @@ final class ChainState implements ChainRecords {
         orderMeter.usage,
         List.copyOf(accountBackedOperators),
         List.copyOf(lostOperators),
-        archive.getHeight());
+        archive.getHeight(),
+        capacity.createSnapshot());
   }
 
   /** The import of format 1 reads past epochs from memory, so they stay there until it ends. */
@@ -395,7 +400,8 @@ final class ChainState implements ChainRecords {
             newParameters,
             blockVersion,
             List.copyOf(blockWitnessSets),
-            List.copyOf(blockLostMembers));
+            List.copyOf(blockLostMembers),
+            capacity.listChanges());
     acceptBlock(block);
     return block;
   }
@@ -410,6 +416,7 @@ final class ChainState implements ChainRecords {
     blockStakeEvents.clear();
     blockWitnessSets.clear();
     blockLostMembers.clear();
+    capacity.clearChanges();
     blockVaultEvents.clear();
   }
 

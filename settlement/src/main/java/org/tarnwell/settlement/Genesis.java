@@ -2,6 +2,7 @@ package org.tarnwell.settlement;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.CapacitySettings;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.encoding.Since;
@@ -12,6 +13,7 @@ import org.tarnwell.protocol.encoding.Since;
  * @param blockCapacity the maximum number of transactions in a block
  * @param stakeAmount the stake that an operator posts per ledger
  * @param parameters null for the defaults; the chain publishes a change after its next start
+ * @param capacity the classes of block 1, or null; a later edit has no effect
  */
 public record Genesis(
     int version,
@@ -22,7 +24,8 @@ public record Genesis(
     List<GenesisOperator> operators,
     List<GenesisAccount> accounts,
     List<GenesisLedger> ledgers,
-    @Since(2) @Nullable NetworkParameters parameters) {
+    @Since(2) @Nullable NetworkParameters parameters,
+    @Since(4) @Nullable CapacitySettings capacity) {
   public static final int VERSION = 1;
 
   public Genesis(
@@ -43,6 +46,7 @@ public record Genesis(
         operators,
         accounts,
         ledgers,
+        null,
         null);
   }
 

@@ -1,6 +1,7 @@
 package org.tarnwell.settlement;
 
 import java.util.List;
+import org.tarnwell.protocol.chain.CapacitySettings;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -54,8 +55,20 @@ final class GenesisLoader {
     }
     genesis.accounts().forEach(account -> state.adjustBalance(account.key(), account.balance()));
     genesis.ledgers().forEach(ledger -> addLedger(state, ledger));
+    if (genesis.capacity() != null) {
+      applyCapacity(state, genesis.capacity());
+    }
     state.recountOperatorLoads();
     return state;
+  }
+
+  private static void applyCapacity(ChainState state, CapacitySettings settings) {
+    try {
+      state.capacity.checkSettings(settings, state.ledgers.size());
+    } catch (RefusedException invalid) {
+      throw new IllegalArgumentException("genesis capacity: " + invalid.getMessage(), invalid);
+    }
+    state.capacity.applySettings(settings);
   }
 
   private static long sumSupply(Genesis genesis) {

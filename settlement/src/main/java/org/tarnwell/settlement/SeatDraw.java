@@ -6,7 +6,7 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Signer;
 
-/** Draws operators for seats, uniformly, from a signature that only the chain can compute. */
+/** Draws seats uniformly among their pool, from a signature that only the chain can compute. */
 public final class SeatDraw {
   private final ChainState state;
   private final Signer chainSigner;
@@ -37,7 +37,7 @@ public final class SeatDraw {
     Hash seed =
         Lottery.drawRandomness(
             chainSigner, ledger.id, ledger.getNextEpoch(), state.getNextHeight());
-    return Lottery.shuffleOperators(seed, candidates)
-        .subList(0, Math.min(count, candidates.size()));
+    List<Integer> pool = new SeatPools(state).selectPool(ledger, candidates, count, seed);
+    return Lottery.shuffleOperators(seed, pool).subList(0, Math.min(count, pool.size()));
   }
 }

@@ -146,10 +146,10 @@ final class Vacancies {
     if (!unranked.isEmpty()) {
       Hash randomness =
           Lottery.drawRandomness(chainSigner, ledger.id, vacancy.epoch, state.getNextHeight());
+      Hash seed =
+          Lottery.computeSeed(ledger.id, vacancy.epoch, vacancy.secrets.values(), randomness);
       vacancy.ranking.addAll(
-          Lottery.shuffleOperators(
-              Lottery.computeSeed(ledger.id, vacancy.epoch, vacancy.secrets.values(), randomness),
-              unranked));
+          new SeatPools(state).sortRanking(ledger, Lottery.shuffleOperators(seed, unranked)));
     }
   }
 

@@ -118,7 +118,8 @@ public record ClusterGenesis(
             ledgers,
             NetworkParameters.createDefaults(spec.stakeAmount())
                 .withSilenceBlocks(spec.silenceBlocks())
-                .withAuditors(List.of(keys.createAuditorSigner(scheme).getPublicKey()))),
+                .withAuditors(List.of(keys.createAuditorSigner(scheme).getPublicKey())),
+            spec.capacity() == null ? null : spec.capacity().createSettings(operators)),
         updates);
   }
 

@@ -14,6 +14,7 @@ import org.tarnwell.settlement.GenesisAccount;
  * @param accounts funded chain accounts beside the operators' own
  * @param silenceBlocks how long an operator may be silent before it loses its ledger
  * @param seed derives all keys and the network id, for tests only; null draws them securely
+ * @param capacity null for a network without capacity classes
  */
 public record ClusterSpec(
     List<LedgerSpec> ledgers,
@@ -22,7 +23,8 @@ public record ClusterSpec(
     long stakeAmount,
     List<GenesisAccount> accounts,
     @Nullable Long seed,
-    int silenceBlocks) {
+    int silenceBlocks,
+    @Nullable CapacitySpec capacity) {
   public static final int DEFAULT_BLOCK_INTERVAL_MS = 10_000;
   public static final int DEFAULT_BLOCK_CAPACITY = 50;
   public static final long DEFAULT_STAKE_AMOUNT = 1_000_000_000L;
@@ -49,7 +51,7 @@ public record ClusterSpec(
     }
   }
 
-  /** Creates a spec with the default silenceBlocks. */
+  /** Creates a spec with the default silenceBlocks, and no capacity classes. */
   public ClusterSpec(
       List<LedgerSpec> ledgers,
       int blockIntervalMs,
@@ -64,7 +66,8 @@ public record ClusterSpec(
         stakeAmount,
         accounts,
         seed,
-        NetworkParameters.createDefaults(stakeAmount).silenceBlocks());
+        NetworkParameters.createDefaults(stakeAmount).silenceBlocks(),
+        null);
   }
 
   /** Returns a network of the given ledgers with default chain parameters and random keys. */
@@ -100,37 +103,77 @@ public record ClusterSpec(
     List<LedgerSpec> changed = new ArrayList<>(ledgers);
     changed.set(ledger, spec);
     return new ClusterSpec(
-        changed, blockIntervalMs, blockCapacity, stakeAmount, accounts, seed, silenceBlocks);
+        changed,
+        blockIntervalMs,
+        blockCapacity,
+        stakeAmount,
+        accounts,
+        seed,
+        silenceBlocks,
+        capacity);
   }
 
   public ClusterSpec withBlockIntervalMs(int intervalMs) {
     return new ClusterSpec(
-        ledgers, intervalMs, blockCapacity, stakeAmount, accounts, seed, silenceBlocks);
+        ledgers, intervalMs, blockCapacity, stakeAmount, accounts, seed, silenceBlocks, capacity);
   }
 
-  public ClusterSpec withBlockCapacity(int capacity) {
+  public ClusterSpec withBlockCapacity(int transactionCount) {
     return new ClusterSpec(
-        ledgers, blockIntervalMs, capacity, stakeAmount, accounts, seed, silenceBlocks);
+        ledgers,
+        blockIntervalMs,
+        transactionCount,
+        stakeAmount,
+        accounts,
+        seed,
+        silenceBlocks,
+        capacity);
   }
 
   public ClusterSpec withAccounts(List<GenesisAccount> newAccounts) {
     return new ClusterSpec(
-        ledgers, blockIntervalMs, blockCapacity, stakeAmount, newAccounts, seed, silenceBlocks);
+        ledgers,
+        blockIntervalMs,
+        blockCapacity,
+        stakeAmount,
+        newAccounts,
+        seed,
+        silenceBlocks,
+        capacity);
   }
 
   public ClusterSpec withSeed(long newSeed) {
     return new ClusterSpec(
-        ledgers, blockIntervalMs, blockCapacity, stakeAmount, accounts, newSeed, silenceBlocks);
+        ledgers,
+        blockIntervalMs,
+        blockCapacity,
+        stakeAmount,
+        accounts,
+        newSeed,
+        silenceBlocks,
+        capacity);
   }
 
   public ClusterSpec withSilenceBlocks(int blockCount) {
     return new ClusterSpec(
-        ledgers, blockIntervalMs, blockCapacity, stakeAmount, accounts, seed, blockCount);
+        ledgers, blockIntervalMs, blockCapacity, stakeAmount, accounts, seed, blockCount, capacity);
   }
 
   public ClusterSpec withStakeAmount(long amount) {
     return new ClusterSpec(
-        ledgers, blockIntervalMs, blockCapacity, amount, accounts, seed, silenceBlocks);
+        ledgers, blockIntervalMs, blockCapacity, amount, accounts, seed, silenceBlocks, capacity);
+  }
+
+  public ClusterSpec withCapacity(CapacitySpec classes) {
+    return new ClusterSpec(
+        ledgers,
+        blockIntervalMs,
+        blockCapacity,
+        stakeAmount,
+        accounts,
+        seed,
+        silenceBlocks,
+        classes);
   }
 
   public int getOperatorCount() {

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.tarnwell.cli.cluster.CapacitySpec;
 import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.FileTrees;
 import org.tarnwell.cli.cluster.LedgerSpec;
@@ -15,10 +16,12 @@ import org.tarnwell.cli.cluster.ProtocolOptions;
 import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.BlockedPorts;
+import org.tarnwell.cli.common.CapacityPolicyOptions;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.cli.common.TextTable;
 import org.tarnwell.cli.common.UsageException;
+import org.tarnwell.protocol.chain.CapacityPolicy;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -70,6 +73,15 @@ public final class GenesisCommand extends BaseCommand {
   private List<String> etcdHosts = List.of();
 
   @Mixin private ProtocolOptions protocol;
+
+  @Mixin private CapacityPolicyOptions capacity;
+
+  @Option(
+      names = "--operator-classes",
+      split = ",",
+      paramLabel = "N",
+      description = "With --capacity-classes, the class of each of the --operator-hosts.")
+  private List<Integer> operatorClasses = List.of();
 
   @Option(
       names = "--stake",
@@ -182,7 +194,21 @@ public final class GenesisCommand extends BaseCommand {
                   fee,
                   0));
     }
-    return spec;
+    return capacity.hasAnyValue() || !operatorClasses.isEmpty()
+        ? spec.withCapacity(createCapacitySpec())
+        : spec;
+  }
+
+  private CapacitySpec createCapacitySpec() {
+    CapacityPolicy policy = capacity.createPolicy(null);
+    if (operatorClasses.size() != operatorHosts.size()
+        || operatorClasses.stream()
+            .anyMatch(value -> value < 0 || value > policy.getHighestClass())) {
+      throw new UsageException(
+          "--operator-classes has %s; expected a class within 0..%d for each of the %d --operator-hosts"
+              .formatted(operatorClasses, policy.getHighestClass(), operatorHosts.size()));
+    }
+    return new CapacitySpec(policy, operatorClasses, List.of());
   }
 
   private static void requireDistinctPorts(

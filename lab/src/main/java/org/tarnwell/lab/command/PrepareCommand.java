@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.ClusterAddresses;
 import org.tarnwell.lab.fault.LabNodeMain;
 import org.tarnwell.lab.load.OperatorLoads;
+import org.tarnwell.lab.network.NetworkPlan;
 import org.tarnwell.lab.network.Placement;
 import org.tarnwell.lab.network.SharedFiles;
 import org.tarnwell.lab.workload.Workload;
@@ -39,7 +40,7 @@ public final class PrepareCommand implements Callable<Integer> {
       names = "--hosts",
       paramLabel = "FILE",
       description =
-          "Host names, one per line: each operator's in order, then the chain's. Default: loopback, with free ports.")
+          "Host names, one per line: each operator's in order, then the chain's. With machines, the largest come first. Default: loopback, with free ports.")
   private @Nullable Path hostsFile;
 
   @Option(
@@ -62,6 +63,8 @@ public final class PrepareCommand implements Callable<Integer> {
       description = "An extra flag for the servers' JVMs. Repeatable.")
   private List<String> jvmFlags = new ArrayList<>();
 
+  @Mixin private MachineOptions machines;
+
   @Mixin private OutputOptions output;
 
   @Override
@@ -71,6 +74,7 @@ public final class PrepareCommand implements Callable<Integer> {
     if (byLoad && hostsFile == null) {
       throw new IllegalArgumentException("--by-load requires --hosts");
     }
+    NetworkPlan plan = machines.createPlan(workload);
     Placement placement = null;
     if (hostsFile != null) {
       List<String> hosts =
@@ -87,11 +91,16 @@ public final class PrepareCommand implements Callable<Integer> {
                 + operatorCount
                 + " and then the chain");
       }
-      placement = Placement.assignOperators(hosts, OperatorLoads.estimateCores(workload), byLoad);
+      placement =
+          Placement.assignOperators(
+              hosts,
+              OperatorLoads.estimateCores(workload, plan.quorums()),
+              plan.machineCores(),
+              byLoad);
     }
     ClusterAddresses addresses = placement == null ? null : placement.assignPorts(firstPort);
     SharedFiles.createFiles(
-            workload, sharedDirectory, addresses, LabNodeMain.createLaunchOptions(jvmFlags))
+            workload, plan, sharedDirectory, addresses, LabNodeMain.createLaunchOptions(jvmFlags))
         .deleteGenesisUpdates();
     if (placement != null) {
       placement.writeTable(sharedDirectory);

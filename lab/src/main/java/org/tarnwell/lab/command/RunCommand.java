@@ -17,6 +17,7 @@ import org.tarnwell.lab.fault.LabNodeMain;
 import org.tarnwell.lab.fault.ResolvedFault;
 import org.tarnwell.lab.host.Host;
 import org.tarnwell.lab.load.LoadShard;
+import org.tarnwell.lab.network.NetworkPlan;
 import org.tarnwell.lab.network.SharedFiles;
 import org.tarnwell.lab.record.ChainObserver;
 import org.tarnwell.lab.record.RunClock;
@@ -60,17 +61,20 @@ public final class RunCommand implements Callable<Integer> {
       description = "An extra flag for the servers' JVMs. Repeatable.")
   private List<String> jvmFlags = new ArrayList<>();
 
+  @Mixin private MachineOptions machines;
+
   @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Workload workload = loadOptions.readWorkload();
+    NetworkPlan plan = machines.createPlan(workload);
     Path directory =
         keptDirectory != null ? keptDirectory : Files.createTempDirectory("tarnwell-lab-");
     System.err.println("creating " + workload.network().wallets() + " wallets in " + directory);
     SharedFiles shared =
         SharedFiles.createFiles(
-            workload, directory, null, LabNodeMain.createLaunchOptions(jvmFlags));
+            workload, plan, directory, null, LabNodeMain.createLaunchOptions(jvmFlags));
     LocalCluster cluster = shared.cluster();
     // Linux shares a saturated machine equally between sessions. With a session per server, the
     // load

@@ -2,7 +2,6 @@ package org.tarnwell.lab.load;
 
 import java.util.List;
 import java.util.SplittableRandom;
-import org.tarnwell.lab.network.QuorumPlanner;
 import org.tarnwell.lab.network.Seeds;
 import org.tarnwell.lab.network.WalletLayout;
 import org.tarnwell.lab.workload.Workload;
@@ -40,12 +39,11 @@ public final class OperatorLoads {
   }
 
   /** Returns cores by operator index, at the mean rates of the timed phases, or else of all. */
-  public static double[] estimateCores(Workload workload) {
+  public static double[] estimateCores(Workload workload, List<List<Integer>> quorums) {
     WalletLayout layout = WalletLayout.createLayout(workload.network());
     OperatorLoads loads = new OperatorLoads(layout.getLedgerCount());
     loads.sampleTraffic(workload, layout);
-    List<List<Integer>> quorums =
-        QuorumPlanner.planQuorums(workload.network(), new Seeds(workload.seed()));
+
     double[] cores = new double[quorums.size()];
     for (int ledger = 0; ledger < quorums.size(); ledger++) {
       cores[ledger] += loads.estimateOperatorCores(ledger);

@@ -19,10 +19,23 @@ public final class QuorumPlanner {
 
   /** Returns each ledger's members in ascending order. */
   public static List<List<Integer>> planQuorums(Workload.NetworkSpec network, Seeds seeds) {
+    return planQuorums(network, seeds, Map.of());
+  }
+
+  /** As the other overload, but the ledgers in givenMembers have these members. */
+  static List<List<Integer>> planQuorums(
+      Workload.NetworkSpec network, Seeds seeds, Map<Integer, List<Integer>> givenMembers) {
     int operatorCount = network.operators();
     int[] vacancies = drawSizes(network, seeds);
     List<List<Integer>> quorums =
         Stream.<List<Integer>>generate(ArrayList::new).limit(operatorCount).toList();
+    int[] seatCounts = new int[operatorCount];
+    givenMembers.forEach(
+        (ledger, members) -> {
+          quorums.get(ledger).addAll(members);
+          vacancies[ledger] -= members.size();
+          members.forEach(member -> seatCounts[member]++);
+        });
     SplittableRandom random = seeds.createRandom("seats", 0);
     int[] fixedSeats = new int[operatorCount];
     network
@@ -40,7 +53,7 @@ public final class QuorumPlanner {
                 vacancies[ledger]--;
               }
             });
-    int[] seatCounts = new int[operatorCount];
+
     for (int ledger = 0; ledger < operatorCount; ledger++) {
       int ownOperator = ledger;
       for (int member :
@@ -48,7 +61,10 @@ public final class QuorumPlanner {
               seatCounts,
               vacancies[ledger],
               random,
-              index -> index != ownOperator && !network.seatCounts().containsKey(index))) {
+              index ->
+                  index != ownOperator
+                      && !network.seatCounts().containsKey(index)
+                      && !quorums.get(ownOperator).contains(index))) {
         quorums.get(ledger).add(member);
         seatCounts[member]++;
       }
@@ -72,7 +88,7 @@ public final class QuorumPlanner {
     return candidates.subList(0, count);
   }
 
-  private static int[] drawSizes(Workload.NetworkSpec network, Seeds seeds) {
+  static int[] drawSizes(Workload.NetworkSpec network, Seeds seeds) {
     int[] order = seeds.createPermutation("quorum-sizes", network.operators());
     int[] sizes = new int[order.length];
     Arrays.fill(sizes, network.quorumSizes().lastKey());

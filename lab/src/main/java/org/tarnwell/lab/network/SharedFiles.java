@@ -20,6 +20,7 @@ import org.tarnwell.cli.cluster.LocalCluster;
 import org.tarnwell.cli.cluster.ManagedProcess;
 import org.tarnwell.cli.cluster.ProcessFiles;
 import org.tarnwell.lab.workload.Workload;
+import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Json;
@@ -48,11 +49,15 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
 
   /** Fills an empty directory. Without addresses it takes free loopback ports. */
   public static SharedFiles createFiles(
-      Workload workload, Path directory, @Nullable ClusterAddresses addresses, LaunchOptions launch)
+      Workload workload,
+      NetworkPlan plan,
+      Path directory,
+      @Nullable ClusterAddresses addresses,
+      LaunchOptions launch)
       throws IOException {
     Workload.NetworkSpec network = workload.network();
     Seeds seeds = new Seeds(workload.seed());
-    List<List<Integer>> quorums = QuorumPlanner.planQuorums(network, seeds);
+    List<List<Integer>> quorums = plan.quorums();
     WalletDirectory wallets = WalletDirectory.deriveKeys(seeds, WalletLayout.createLayout(network));
     List<LedgerSpec> ledgers =
         IntStream.range(0, network.operators())
@@ -71,7 +76,8 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
             ClusterSpec.DEFAULT_STAKE_AMOUNT,
             spamAccounts,
             workload.seed(),
-            network.silenceBlocks());
+            network.silenceBlocks(),
+            plan.capacity());
     ClusterBuilder builder = new ClusterBuilder(spec).setLaunchOptions(launch);
     LocalCluster cluster =
         (addresses == null ? builder : builder.setAddresses(addresses)).buildCluster(directory);
@@ -162,20 +168,22 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
           PosixFilePermissions.fromString("rw-------"));
     }
     Workload.NetworkSpec network = workload.network();
-    List<List<Integer>> quorums = QuorumPlanner.planQuorums(network, new Seeds(workload.seed()));
+
     Genesis genesis =
         Json.readValue(
             Genesis.class,
             Files.readAllBytes(
                 cluster.getChain().getFiles().directory().resolve(ClusterBuilder.GENESIS_FILE)));
-    for (int ledger = 0; ledger < quorums.size(); ledger++) {
-      if (ledger == index || quorums.get(ledger).contains(index)) {
+    for (int ledger = 0; ledger < genesis.ledgers().size(); ledger++) {
+      List<Integer> members =
+          genesis.ledgers().get(ledger).members().stream().map(Seat::operator).toList();
+      if (ledger == index || members.contains(index)) {
         GenesisFiles.writeUpdates(
             target.getDataDirectory(),
             ledger,
             ClusterGenesis.createUpdates(
                 ledger,
-                createLedgerSpec(network, wallets, ledger, quorums.get(ledger)),
+                createLedgerSpec(network, wallets, ledger, members),
                 genesis.operators().get(ledger).key(),
                 workload.seed()));
       }

@@ -1,13 +1,17 @@
 package org.tarnwell.lab.workload;
 
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.CapacityPolicy;
 
 /**
  * A validated workload file (docs/lab.md).
  *
  * @param faults in ascending order of start time, then in file order
+ * @param machines null for a network without capacity classes
  */
 public record Workload(
     String name,
@@ -15,7 +19,8 @@ public record Workload(
     NetworkSpec network,
     int offlineWallets,
     List<Phase> phases,
-    List<Fault> faults) {
+    List<Fault> faults,
+    @Nullable Machines machines) {
 
   /** The network section. The maps are sorted, because seeded choices iterate over them. */
   public record NetworkSpec(
@@ -71,6 +76,26 @@ public record Workload(
                 phase ->
                     new Phase(phase.startS(), phase.durationS(), rate, phase.warmup(), phase.mix()))
             .toList();
-    return new Workload(name, seed, network, offlineWallets, changed, faults);
+    return new Workload(name, seed, network, offlineWallets, changed, faults, machines);
+  }
+
+  /** Returns a copy with the given number of machines for each number of cores. */
+  public Workload overrideMachines(Map<Integer, Integer> countsByCores) {
+    countsByCores.forEach(
+        (cores, count) -> {
+          if (cores < 1 || cores > Machines.MAX_CORES || count < 1) {
+            throw new WorkloadException(
+                "--machines",
+                "expected cores=%d within 1..%d and count=%d >= 1"
+                    .formatted(cores, Machines.MAX_CORES, count));
+          }
+        });
+    Machines changed =
+        new Machines(
+            new TreeMap<>(countsByCores),
+            machines == null ? Machines.DEFAULT_CORE_CAPACITY : machines.coreCapacity(),
+            machines == null ? CapacityPolicy.DEFAULT_MIN_POOL_SIZE : machines.minPoolSize());
+    changed.checkCounts("--machines", network.operators());
+    return new Workload(name, seed, network, offlineWallets, phases, faults, changed);
   }
 }

@@ -15,6 +15,8 @@ import org.tarnwell.lab.workload.Workload.Flow;
 import org.tarnwell.lab.workload.Workload.Mix;
 import org.tarnwell.lab.workload.Workload.NetworkSpec;
 import org.tarnwell.lab.workload.Workload.Phase;
+import org.tarnwell.protocol.chain.CapacityPolicy;
+import org.tarnwell.protocol.chain.Load;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
@@ -63,8 +65,36 @@ public final class WorkloadParser {
       }
     }
     faults.sort(Comparator.comparingDouble(Fault::atS));
+    Machines machines =
+        root.hasKey("capacity")
+            ? parseMachines(root.getSection("capacity"), network.operators())
+            : null;
     root.rejectUnknownKeys();
-    return new Workload(name, seed, network, offlineWallets, phases, List.copyOf(faults));
+    return new Workload(name, seed, network, offlineWallets, phases, List.copyOf(faults), machines);
+  }
+
+  private static Machines parseMachines(Section section, int operators) {
+    Section counts = section.getSection("machines");
+    SortedMap<Integer, Integer> countsByCores = new TreeMap<>();
+    for (String key : counts.listKeys()) {
+      countsByCores.put(
+          Section.parseInteger(counts.getPath(key), key, 1, Machines.MAX_CORES),
+          (int) counts.getLong(key, 1, operators));
+    }
+    long maxValue = Load.MAX_VALUE / Machines.MAX_CORES;
+    Load defaults = Machines.DEFAULT_CORE_CAPACITY;
+    Machines machines =
+        new Machines(
+            countsByCores,
+            new Load(
+                section.getLong("entry_rate_per_core", 1, maxValue, defaults.entryRate()),
+                section.getLong("entry_count_per_core", 1, maxValue, defaults.entryCount())),
+            (int)
+                section.getLong(
+                    "min_pool_size", 2, MAX_OPERATORS, CapacityPolicy.DEFAULT_MIN_POOL_SIZE));
+    machines.checkCounts(section.getPath("machines"), operators);
+    section.rejectUnknownKeys();
+    return machines;
   }
 
   private static NetworkSpec parseNetwork(Section section) {

@@ -4,19 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.tarnwell.lab.network.QuorumPlanner;
 import org.tarnwell.lab.network.Seeds;
 import org.tarnwell.lab.network.WalletLayout;
+import org.tarnwell.lab.workload.Workload;
 import org.tarnwell.lab.workload.WorkloadParser;
 
 class OperatorLoadsTest {
   private static double[] estimateCores(String seatCounts, double receiverZipf, int rate) {
-    return OperatorLoads.estimateCores(
+    Workload workload =
         WorkloadParser.parseText(
             """
             {"network": {"operators": 40, "wallets": 4000, "ledger_size_zipf": 0, "seat_counts": {%s}},
              "traffic": {"receiver_zipf": %s, "phases": [{"duration_s": 1, "rate": %d}]}}
             """
-                .formatted(seatCounts, receiverZipf, rate)));
+                .formatted(seatCounts, receiverZipf, rate));
+    return OperatorLoads.estimateCores(
+        workload, QuorumPlanner.planQuorums(workload.network(), new Seeds(workload.seed())));
   }
 
   @Test

@@ -21,21 +21,27 @@ class PlacementTest {
 
   @Test
   void givesFirstHostTheBusiestOperator(@TempDir Path directory) throws IOException {
-    Placement placement = Placement.assignOperators(HOSTS, CORES, true);
+    Placement placement = Placement.assignOperators(HOSTS, CORES, List.of(), true);
     assertThat(listOperatorHosts(placement)).containsExactly("medium", "small", "large");
     placement.writeTable(directory);
     assertThat(Files.readAllLines(directory.resolve(Placement.TABLE_FILE)))
         .containsExactly(
-            "host\tprocess\texpected_cores",
-            "large\t2\t2.000",
-            "medium\t0\t0.500",
-            "small\t1\t0.250",
-            "other\tchain\t-");
+            "host\tprocess\texpected_cores\tmachine_cores",
+            "large\t2\t2.000\t-",
+            "medium\t0\t0.500\t-",
+            "small\t1\t0.250\t-",
+            "other\tchain\t-\t-");
+  }
+
+  @Test
+  void givesFirstHostsTheOperatorsOfTheLargestMachines() {
+    assertThat(listOperatorHosts(Placement.assignOperators(HOSTS, CORES, List.of(1, 8, 1), true)))
+        .containsExactly("small", "large", "medium");
   }
 
   @Test
   void keepsIndexOrderWithoutByLoad() {
-    assertThat(listOperatorHosts(Placement.assignOperators(HOSTS, CORES, false)))
+    assertThat(listOperatorHosts(Placement.assignOperators(HOSTS, CORES, List.of(), false)))
         .containsExactly("large", "medium", "small");
   }
 }

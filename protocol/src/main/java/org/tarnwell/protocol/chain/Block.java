@@ -20,6 +20,7 @@ import org.tarnwell.protocol.encoding.Since;
  * @param witnessSets those of the epochs that this block registered or formed; in the first block
  *     of format 4, of all open epochs
  * @param lostMembers of the frozen epochs that gained a declared member in this block
+ * @param capacity non-null if a capacity record changes with this block
  */
 @Domain(18)
 public record Block(
@@ -38,7 +39,8 @@ public record Block(
     @Since(2) @Nullable NetworkParameters parameters,
     @Since(3) int version,
     @Since(4) List<WitnessSet> witnessSets,
-    @Since(4) List<LostMembers> lostMembers) {
+    @Since(4) List<LostMembers> lostMembers,
+    @Since(4) @Nullable CapacityRecords capacity) {
   public static final int VERSION = 4;
 
   public Block(
@@ -70,6 +72,7 @@ public record Block(
         null,
         0,
         List.of(),
-        List.of());
+        List.of(),
+        null);
   }
 }

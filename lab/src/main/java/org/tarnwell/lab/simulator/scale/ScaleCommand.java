@@ -124,7 +124,8 @@ public final class ScaleCommand implements Callable<Integer> {
             network.blockIntervalMs(),
             network.blockCapacity(),
             network.silenceBlocks());
-    return new Workload(workload.name(), workload.seed(), resized, 0, List.of(phase), List.of())
+    return new Workload(
+            workload.name(), workload.seed(), resized, 0, List.of(phase), List.of(), null)
         .overrideRate(phase.rate() * operatorCount / network.operators());
   }
 
