@@ -2,6 +2,7 @@ package org.tarnwell.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -9,6 +10,11 @@ import org.tarnwell.cli.common.AdminClient;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.JsonFiles;
+import org.tarnwell.cli.common.UsageException;
+import org.tarnwell.protocol.chain.VoidHead;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.server.chain.BaseResult;
 import org.tarnwell.server.chain.BlockedLedgers;
 import org.tarnwell.server.chain.DeclarationResult;
 import org.tarnwell.server.config.ChainConfig;
@@ -93,6 +99,80 @@ final class FreezeCommands {
     }
   }
 
+  @Command(
+      name = "declare-base",
+      description =
+          "Let a ledger whose newest updates no node holds resume without them. Asks every holder, and says what will be lost.")
+  static final class DeclareBaseCommand extends RunningChainCommand {
+    @Parameters(paramLabel = "LEDGER", description = "The ledger's id.")
+    private int ledger;
+
+    @Option(
+        names = "--without",
+        split = ",",
+        paramLabel = "ID",
+        description = "Give up the copies of these operators, which are gone, damaged or withheld.")
+    private List<Integer> ignoredHolders = List.of();
+
+    @Option(names = "--force", description = "Accept the loss. Without it, nothing changes.")
+    private boolean isForced;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      BaseResult result = openClient().declareBase(ledger, ignoredHolders, isForced);
+      if (!result.obstacles().isEmpty()) {
+        result.obstacles().forEach(obstacle -> printDiagnostic("tarnwell: " + obstacle));
+        throw new CommandException(
+            "nothing was declared. Start any named node or salvage its stores, and let the members fetch from it. Name an operator with --without only if its copy cannot be recovered");
+      }
+      String loss =
+          "ledger=%d loses its updates after height=%d%s, through height=%d. Their local payments, key changes and unpaid withdrawals are void. It repeats their deposits, their payments from and to other ledgers, and %d paid withdrawals of amount=%d"
+              .formatted(
+                  ledger,
+                  result.baseHeight(),
+                  result.baseTimeMillis() == 0
+                      ? ""
+                      : " of " + Instant.ofEpochMilli(result.baseTimeMillis()),
+                  result.lostHeight(),
+                  result.withdrawalCount(),
+                  result.withdrawalAmount());
+      if (!result.applied()) {
+        printDiagnostic("tarnwell: " + loss);
+        throw new CommandException(
+            "nothing was declared. Restore a newer backup if you can; otherwise repeat the command with --force");
+      }
+      return printOutcome(result, "Declared a lower base: " + loss + ".");
+    }
+  }
+
+  @Command(
+      name = "approve-repair",
+      description =
+          "Let a ledger repeat the lost payments that a peer ledger reports without a timely proof. Take the values from the log event repair_waiting.")
+  static final class ApproveRepairCommand extends RunningChainCommand {
+    @Parameters(index = "0", paramLabel = "LEDGER", description = "The ledger that lost updates.")
+    private int ledger;
+
+    @Parameters(index = "1", paramLabel = "PEER", description = "The ledger that processed them.")
+    private int peer;
+
+    @Parameters(index = "2", paramLabel = "HEAD", description = "The peer's inbound head, in hex.")
+    private String head;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      VoidHead voidHead;
+      try {
+        voidHead = new VoidHead(peer, Hash.parseHex(head));
+      } catch (IllegalArgumentException | MalformedException _) {
+        throw new UsageException("HEAD must be 64 hexadecimal digits: " + head);
+      }
+      openClient().approveRepair(ledger, voidHead);
+      return printOutcome(
+          voidHead, "Approved the repair of ledger=%d with peer=%d.".formatted(ledger, peer));
+    }
+  }
+
   static String describeLedgers(BlockedLedgers blocked) {
     return blocked.ledgers().isEmpty()
         ? "No ledger waits at height=" + blocked.chainHeight() + "."
@@ -124,6 +204,11 @@ final class FreezeCommands {
                 + " of witnesses=%s, which do not answer",
             ledger.unreachableWitnesses());
       }
+    }
+    if (ledger.missingBaseHeight() > 0) {
+      clauses.add(
+          "most members lack its base at height=%d. If that lasts, `chain declare-base %d` shows who holds it"
+              .formatted(ledger.missingBaseHeight(), ledger.id()));
     }
     return String.join("; ", clauses);
   }

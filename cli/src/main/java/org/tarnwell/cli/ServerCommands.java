@@ -39,7 +39,9 @@ final class ServerCommands {
     ChainBackupCommands.TrimJournalCommand.class,
     SkipWaitCommand.class,
     FreezeCommands.StatusCommand.class,
-    FreezeCommands.DeclareLostCommand.class
+    FreezeCommands.DeclareLostCommand.class,
+    FreezeCommands.DeclareBaseCommand.class,
+    FreezeCommands.ApproveRepairCommand.class
   })
   static final class ChainCommand extends BaseCommand {
     @Mixin private ConfigFile config;

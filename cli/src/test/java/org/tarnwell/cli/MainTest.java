@@ -105,6 +105,8 @@ class MainTest {
         "operator salvage",
         "chain status",
         "chain declare-lost",
+        "chain declare-base",
+        "chain approve-repair",
         "operator resign"
       })
   void everyCommandHasHelpAndJsonAndIsDocumented(String command) throws IOException {

@@ -453,7 +453,7 @@ public final class Node implements NodeEvents {
 
   @Override
   public NodeQueries getQueries() {
-    return new NodeInspector(chain, conflicts, replicas::get);
+    return new NodeInspector(chain, conflicts, replicas::get, () -> context);
   }
 
   @Override

@@ -2,9 +2,11 @@ package org.tarnwell.replication;
 
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Credential;
+import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -12,13 +14,18 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.replication.chain.BlockConflicts;
 import org.tarnwell.replication.chain.ChainView;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeQueries;
 import org.tarnwell.replication.host.NodeQueries.ReadAccess;
+import org.tarnwell.replication.log.HeldUpdates;
 import org.tarnwell.replication.replica.Replica;
 
 /** Answers a host's queries from a node's chain view and the heads of its ledgers. */
 record NodeInspector(
-    ChainView chain, BlockConflicts conflicts, IntFunction<@Nullable Replica> replicas)
+    ChainView chain,
+    BlockConflicts conflicts,
+    IntFunction<@Nullable Replica> replicas,
+    Supplier<@Nullable NodeContext> context)
     implements NodeQueries {
   @Override
   public ReadAccess getReadAccess(int ledger, PublicKey wallet, PublicKey key) {
@@ -43,6 +50,14 @@ record NodeInspector(
   @Override
   public List<SignedBlock> listBlocks(long fromHeight) {
     return chain.listBlocks(fromHeight);
+  }
+
+  @Override
+  public @Nullable HeldUpdate findHeldUpdate(int ledger) {
+    NodeContext current = context.get();
+    return current == null || chain.findLedger(ledger) == null
+        ? null
+        : HeldUpdates.readHeldUpdate(current, ledger);
   }
 
   @Override

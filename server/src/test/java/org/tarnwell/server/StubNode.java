@@ -6,10 +6,12 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.Health;
+import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Ed25519;
@@ -143,6 +145,11 @@ final class StubNode implements NodeEvents, NodeQueries {
     return fromHeight < oldestKeptHeight
         ? List.of()
         : blocks.stream().skip(fromHeight - 1).limit(8).toList();
+  }
+
+  @Override
+  public @Nullable HeldUpdate findHeldUpdate(int ledger) {
+    return null;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.tarnwell.settlement;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -8,22 +9,27 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.BaseDeclaration;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LossDeclaration;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.RepairApproval;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.StakeRecord;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.VoidHead;
 import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.Address;
 
 /** The settlement chain's state machine (docs/chain.md). Deterministic, and not thread-safe. */
@@ -112,7 +118,9 @@ public final class Chain {
   /** Returns null if transaction is queued, duplicates a queued one, or is already in effect. */
   public Answer.@Nullable Problem submitTransaction(Transaction transaction) {
     int byteCount = Encoding.encodeValue(Transaction.class, transaction).length;
-    if (byteCount > Limits.MAX_TRANSACTION_BYTES) {
+    // Only the chain's own key signs a DeclareBase, whose list has a limit of its own.
+    if (byteCount > Limits.MAX_TRANSACTION_BYTES
+        && !(transaction instanceof Transaction.DeclareBase)) {
       return Answer.Problem.createProblem(
           ProblemCode.TOO_LARGE,
           "transaction has " + byteCount + " bytes; the limit is " + Limits.MAX_TRANSACTION_BYTES);
@@ -270,6 +278,36 @@ public final class Chain {
     LossDeclaration declaration =
         Declarations.createDeclaration(state, operators, isWithheld, isForced);
     return new Transaction.DeclareLost(declaration, chainSigner.signRecord(declaration));
+  }
+
+  /** Begins a search in which the answers of ignoredHolders, or their absence, are no obstacle. */
+  public BaseSearch beginBaseSearch(int ledger, Collection<Integer> ignoredHolders) {
+    return new BaseSearch(state, ledger, executor.declaredBases, ignoredHolders);
+  }
+
+  /** Returns the declaration that replaces lostBase by base. payouts must have read the tip. */
+  public Transaction.DeclareBase createBaseDeclaration(
+      UpdateId lostBase, HeldUpdate base, VoidPayouts payouts) {
+    if (payouts.getNextHeight() != state.getNextHeight()) {
+      throw new IllegalArgumentException(
+          "payouts.nextHeight=%d, expected %d"
+              .formatted(payouts.getNextHeight(), state.getNextHeight()));
+    }
+    long withdrawn = state.ledgers.get(lostBase.ledger()).vault.withdrawn();
+    BaseDeclaration declaration =
+        new BaseDeclaration(
+            lostBase,
+            base.computeId(lostBase.ledger()),
+            payouts.listEntries(withdrawn),
+            withdrawn,
+            state.getHeight());
+    return new Transaction.DeclareBase(
+        declaration, base.proof(), chainSigner.signRecord(declaration));
+  }
+
+  public Transaction.ApproveRepair createRepairApproval(int ledger, VoidHead voidHead) {
+    RepairApproval approval = new RepairApproval(ledger, voidHead, state.getHeight());
+    return new Transaction.ApproveRepair(approval, chainSigner.signRecord(approval));
   }
 
   /** Describes each epoch that can lose commits through declaration. */

@@ -15,7 +15,8 @@ final class Clearing {
   /** The urgency of a draw whose receivable equals its ledger's liquidity. */
   private static final double EXHAUSTED_URGENCY = 1e15;
 
-  private record Draw(LedgerState ledger, long amount) {}
+  /** refund is what void updates paid to the pool beyond the ledger's books. */
+  private record Draw(LedgerState ledger, long refund, long amount) {}
 
   private final ChainState state;
   private final Certificates certificates;
@@ -47,17 +48,21 @@ final class Clearing {
     long payable = Math.clamp(totals.paidToPool() - vault.paidToPool(), 0, vault.balance());
     long receivable =
         Math.clamp(drawLimit - vault.drawnFromPool(), 0, state.parameters.totalSupply());
-    if (header.height() == vault.anchoredHeight() && payable == 0 && receivable == 0) {
+    long refund =
+        state.requiresEndorsements() ? Math.max(0, vault.paidToPool() - totals.paidToPool()) : 0;
+    if (header.height() == vault.anchoredHeight() && payable == 0 && receivable + refund == 0) {
       return null;
     }
-    Runnable action = () -> applyAnchor(ledger, anchor.certificate(), payable, receivable);
+    Runnable action =
+        () -> applyAnchor(anchor.certificate(), payable, new Draw(ledger, refund, receivable));
     if (Certificates.raisesOpenWindow(ledger, header)) {
       return Effect.createDeferring(Priority.DEADLINE, ledger.id, action);
     }
-    if (receivable <= payable) {
+    if (receivable + refund <= payable) {
       return Effect.createEffect(Priority.ANCHOR, payable, action);
     }
-    return Effect.createEffect(Priority.DRAW, computeDrawUrgency(totals, receivable), action)
+    return Effect.createEffect(
+            Priority.DRAW, computeDrawUrgency(totals, receivable + refund), action)
         .withReadiness(() -> state.poolBalance > requestedAmount);
   }
 
@@ -67,28 +72,25 @@ final class Clearing {
     return (long) (EXHAUSTED_URGENCY * receivable / Math.max(1, liquidity));
   }
 
-  private void applyAnchor(
-      LedgerState ledger, QuorumProof.Certificate certificate, long payable, long receivable) {
+  private void applyAnchor(QuorumProof.Certificate certificate, long payable, Draw draw) {
+    LedgerState ledger = draw.ledger();
     certificates.recordCertificate(ledger, certificate);
     ledger.adjustVault(0, payable, 0, 0);
-    Vault vault = ledger.vault;
-    ledger.vault =
-        new Vault(
-            vault.balance(),
-            vault.paidToPool(),
-            vault.drawnFromPool(),
-            vault.withdrawn(),
-            certificate.header().height());
+    ledger.setAnchoredHeight(certificate.header().height());
     state.poolBalance += payable;
-    if (receivable > 0) {
-      blockDraws.add(new Draw(ledger, receivable));
-      requestedAmount += Math.min(receivable, Long.MAX_VALUE - requestedAmount);
+    long requested = draw.refund() + draw.amount();
+    if (requested > 0) {
+      blockDraws.add(draw);
+      requestedAmount += Math.min(requested, Long.MAX_VALUE - requestedAmount);
     }
   }
 
   /** Pays the block's draws, in the order of their anchors, after all of its payments. */
   void payDraws() {
     for (Draw draw : blockDraws) {
+      long refund = Math.min(draw.refund(), state.poolBalance);
+      state.poolBalance -= refund;
+      draw.ledger().adjustVault(0, -refund, 0, 0);
       long amount = Math.min(draw.amount(), state.poolBalance);
       if (amount > 0) {
         state.poolBalance -= amount;

@@ -52,12 +52,7 @@ final class Declarations {
       }
       ids.forEach(state::requireOperator);
     }
-    long height = state.getHeight();
-    if (declaration.chainHeight() > height || declaration.chainHeight() < height - EXPIRY_BLOCKS) {
-      throw new RefusedException(
-          "chainHeight=%d must be from %d to %d"
-              .formatted(declaration.chainHeight(), height - EXPIRY_BLOCKS, height));
-    }
+    requireUnexpired(state, declaration.chainHeight());
     List<Integer> affected = listAffectedOperators(state, declaration);
     List<LedgerState> released =
         state.ledgers.stream()
@@ -83,6 +78,15 @@ final class Declarations {
               ledger -> recordLostMembers(ledger, listRecoveredMembers(ledger, declaration)));
           affected.forEach(id -> declareLost(id, declaration.withheld()));
         });
+  }
+
+  static void requireUnexpired(ChainState state, long signedAt) {
+    long height = state.getHeight();
+    if (signedAt > height || signedAt < height - EXPIRY_BLOCKS) {
+      throw new RefusedException(
+          "chainHeight=%d must be from %d to %d"
+              .formatted(signedAt, height - EXPIRY_BLOCKS, height));
+    }
   }
 
   /** An operator that lost only its data keeps its ledgers and seats, unless it is a withholder. */

@@ -61,6 +61,8 @@ final class Deduplication {
           case Transaction.Reveal reveal -> List.of(reveal.ledger(), reveal.epoch());
           case Transaction.ProvePresence presence -> List.of(presence.presence().operator());
           case Transaction.DeclareLost loss -> List.of(loss.declaration());
+          case Transaction.DeclareBase base -> List.of(base.declaration());
+          case Transaction.ApproveRepair repair -> List.of(repair.approval());
           case Transaction.Redeem redeem -> List.of(redeem.presence());
           case Transaction.Order _,
               Transaction.Claim _,

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.UpdateId;
 
@@ -59,6 +60,42 @@ final class Epochs {
   /** Ends the frozen epoch at base, and starts one with the ledger's next operator and seats. */
   void resumeLedger(LedgerState ledger, UpdateId base) {
     activateEpoch(ledger, registerEpoch(ledger), base);
+  }
+
+  /** As resumeLedger, and makes the ledger hold its channels, because base may void commits. */
+  void resumeAtDeclaredBase(LedgerState ledger, UpdateId base) {
+    resumeLedger(ledger, base);
+    state.addVaultEvent(new VaultEvent(ledger.id, VaultEvent.Kind.BASE_DECLARED, 0, null, null));
+  }
+
+  /**
+   * Moves each start and end of a past epoch that is above base down to it, so that the epochs
+   * after base's have no updates. Their chain heights stay: past updates of other ledgers replay
+   * against them, and a retired epoch's keys must not count again.
+   */
+  void voidUpdatesAfter(LedgerState ledger, UpdateId base) {
+    int firstEpoch = Math.max(1, base.epoch());
+    ledger.loadEpochs(firstEpoch);
+    for (int number = firstEpoch; number < ledger.currentEpoch; number++) {
+      EpochRecord epoch = ledger.getEpoch(number);
+      if (epoch.state() == EpochRecord.State.ENDED) {
+        state.putEpoch(
+            new EpochRecord(
+                epoch.ledger(),
+                epoch.epoch(),
+                epoch.operator(),
+                epoch.operatorKey(),
+                epoch.members(),
+                epoch.state(),
+                epoch.registeredAt(),
+                epoch.stoppedAt(),
+                epoch.drawSeed(),
+                number == base.epoch() ? epoch.start() : base,
+                base,
+                epoch.operatorAccount(),
+                epoch.endedAt()));
+      }
+    }
   }
 
   void completeHandover(LedgerState ledger, int nextEpoch, UpdateId handover) {

@@ -231,6 +231,8 @@ final class Freezes {
             decision.source()));
     if (ledger.isRegistered(decision.handoverEpoch())) {
       epochs.completeHandover(ledger, decision.handoverEpoch(), base);
+    } else if (decision.source() == TakeoverOutcome.BaseSource.DECLARATION) {
+      epochs.resumeAtDeclaredBase(ledger, base);
     } else {
       epochs.resumeLedger(ledger, base);
     }

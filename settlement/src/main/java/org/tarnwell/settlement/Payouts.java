@@ -12,7 +12,6 @@ import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.QuorumChecks;
-import org.tarnwell.protocol.wallet.EntryType;
 
 /** Pays each WITHDRAWAL entry from its vault, once. Ledgers take turns for block space. */
 final class Payouts {
@@ -88,11 +87,11 @@ final class Payouts {
   /** Returns the action that pays result, or null if it has been paid. */
   private @Nullable Runnable preparePayment(LedgerState ledger, Result result) {
     if (!(result instanceof Result.Posting entry)
-        || entry.type() != EntryType.WITHDRAWAL
+        || !entry.isPayableWithdrawal()
         || entry.counterparty() == null
         || entry.amount() <= 0) {
       throw new RefusedException(
-          "result must be a WITHDRAWAL entry with an account and a positive amount");
+          "result must be a payable WITHDRAWAL entry with an account and a positive amount");
     }
     PublicKey account = entry.counterparty().key();
     Hash entryHash = entry.computeHash();

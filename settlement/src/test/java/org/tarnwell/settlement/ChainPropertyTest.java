@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.BaseDeclaration;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.EpochRequest;
@@ -28,6 +29,7 @@ import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.chain.VoidHead;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Encoding;
@@ -44,7 +46,7 @@ class ChainPropertyTest {
   @Test
   void keepsItsInvariantsUnderRandomTransactions() {
     Set<Class<?>> appliedTypes = new HashSet<>();
-    for (int seed = 0; seed < 30; seed++) {
+    for (int seed = 0; seed < 36; seed++) {
       Random random = new Random(seed);
       TestNetwork network =
           new TestNetwork(OPERATOR_COUNT, 3 + 2 * (seed % 3), 1 + random.nextInt(8), seed);
@@ -54,6 +56,11 @@ class ChainPropertyTest {
           submitted.add(createTransaction(network, random));
           network.chain.submitTransaction(submitted.getLast());
           network.chain.submitTransaction(submitted.get(random.nextInt(submitted.size())));
+          submitCorrupted(network, submitted.getLast(), random);
+        }
+        if (seed >= 30) {
+          submitted.add(createRecovery(network, random));
+          network.chain.submitTransaction(submitted.getLast());
           submitCorrupted(network, submitted.getLast(), random);
         }
         network
@@ -181,6 +188,26 @@ class ChainPropertyTest {
     assertThat(poolBalance).isEqualTo(summary.poolBalance());
     IntStream.range(0, OPERATOR_COUNT)
         .forEach(id -> assertThat(network.getOperator(id)).isEqualTo(reader.findOperator(id)));
+  }
+
+  /** Returns the approval of a repair, or a declaration of a past epoch's start as the base. */
+  private static Transaction createRecovery(TestNetwork network, Random random) {
+    LedgerRecord ledger = network.getLedger(random.nextInt(OPERATOR_COUNT));
+    UpdateId base =
+        network.getEpoch(ledger.id(), 1 + random.nextInt(ledger.currentEpoch())).start();
+    if (base == null || ledger.currentEpoch() == 1) {
+      return network.chain.createRepairApproval(
+          ledger.id(), new VoidHead(random.nextInt(OPERATOR_COUNT), Hash.ZERO));
+    }
+    BaseDeclaration declaration =
+        new BaseDeclaration(
+            Objects.requireNonNull(network.getCurrentEpoch(ledger.id()).start()),
+            base,
+            List.of(),
+            ledger.vault().withdrawn(),
+            network.getHeight());
+    return new Transaction.DeclareBase(
+        declaration, null, network.chainSigner.signRecord(declaration));
   }
 
   private static Transaction createTransaction(TestNetwork network, Random random) {

@@ -11,10 +11,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.VoidHead;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.admin.AdminEndpoint;
 import org.tarnwell.server.admin.AdminListeners;
 import org.tarnwell.server.admin.AdminStatus;
+import org.tarnwell.server.chain.BaseResult;
 import org.tarnwell.server.chain.BlockedLedgers;
 import org.tarnwell.server.chain.DeclarationResult;
 
@@ -65,6 +67,27 @@ public final class AdminClient {
         "/admin/v1/declare-lost?operators=%s&withheld=%b&force=%b"
             .formatted(joinIds(operators), isWithheld, isForced);
     return Json.readValue(DeclarationResult.class, sendRequest("POST", path));
+  }
+
+  /** Returns once a block has applied the declaration. Without isForced it changes nothing. */
+  public BaseResult declareBase(int ledger, List<Integer> ignoredHolders, boolean isForced)
+      throws IOException, InterruptedException {
+    String path =
+        "/admin/v1/declare-base?ledger=%d&force=%b%s"
+            .formatted(
+                ledger,
+                isForced,
+                ignoredHolders.isEmpty() ? "" : "&without=" + joinIds(ignoredHolders));
+    return Json.readValue(BaseResult.class, sendRequest("POST", path));
+  }
+
+  /** Returns once a block has applied the approval. */
+  public void approveRepair(int ledger, VoidHead voidHead)
+      throws IOException, InterruptedException {
+    sendRequest(
+        "POST",
+        "/admin/v1/approve-repair?ledger=%d&peer=%d&head=%s"
+            .formatted(ledger, voidHead.peer(), voidHead.head()));
   }
 
   private static String joinIds(List<Integer> operators) {

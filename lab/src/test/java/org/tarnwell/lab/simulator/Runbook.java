@@ -6,6 +6,7 @@ import java.util.TreeSet;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.log.LedgerSalvage;
+import org.tarnwell.settlement.BaseSearch;
 import org.tarnwell.settlement.FreezeStatus;
 
 /** The administrators' steps of the runbook TarnwellLedgerStalled. */
@@ -63,6 +64,30 @@ final class Runbook {
   static void declareRecoveredMembers(Scenario scenario) {
     scenario.simulation.runBlocks(SETTLE_BLOCKS);
     declareAtOnce(scenario);
+  }
+
+  /** Asks the nodes as `chain declare-base` does. */
+  static BaseSearch searchBase(Scenario scenario, int ledger, Integer... ignoredHolders) {
+    BaseSearch search =
+        scenario.world.getChain().getState().beginBaseSearch(ledger, List.of(ignoredHolders));
+    while (!search.listUnaskedNodes().isEmpty()) {
+      for (int node : search.listUnaskedNodes()) {
+        search.addAnswer(node, null);
+        scenario
+            .world
+            .getNode(node)
+            .postInput(
+                events -> search.addAnswer(node, events.getQueries().findHeldUpdate(ledger)));
+      }
+      scenario.simulation.runBlocks(0.01);
+    }
+    return search;
+  }
+
+  /** Runs `chain declare-base --force`, and the block that applies it. */
+  static void declareBase(Scenario scenario, int ledger, Integer... ignoredHolders) {
+    scenario.world.getChain().declareBase(searchBase(scenario, ledger, ignoredHolders));
+    scenario.simulation.runBlocks(1);
   }
 
   /** As {@link #declareRecoveredMembers}, for freezes that have all their reports. */

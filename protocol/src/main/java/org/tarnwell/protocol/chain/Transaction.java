@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.encoding.Tag;
+import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Result;
@@ -132,4 +133,19 @@ public sealed interface Transaction {
   /** Declares operators lost. The signature is of the chain's key. */
   @Tag(21)
   record DeclareLost(LossDeclaration declaration, Signature signature) implements Transaction {}
+
+  /**
+   * Resumes a ledger below its lost base. The signature is of the chain's key.
+   *
+   * @param proof null if the chain records the new base as the start or end of an epoch
+   */
+  @Tag(22)
+  record DeclareBase(BaseDeclaration declaration, @Nullable HeaderProof proof, Signature signature)
+      implements Transaction {}
+
+  /**
+   * Lets a ledger repeat void messages without their proof. The signature is of the chain's key.
+   */
+  @Tag(23)
+  record ApproveRepair(RepairApproval approval, Signature signature) implements Transaction {}
 }

@@ -23,7 +23,6 @@ import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
-import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.storage.LedgerLog;
@@ -245,8 +244,7 @@ public final class PayoutSubmitter {
     }
     int entryCount = 0;
     for (int index = 0; index < results.size(); index++) {
-      if (results.get(index) instanceof Result.WalletEntry entry
-          && entry.type() == EntryType.WITHDRAWAL) {
+      if (results.get(index) instanceof Result.WalletEntry entry && entry.isPayableWithdrawal()) {
         entryCount++;
         Hash hash = entry.computeHash();
         if (!chain.isPaid(ledger, hash)) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.replication.chain.ChainView;
 
 /**
@@ -17,8 +18,8 @@ public final class FreezeHistory {
    * @param resumedAt the chain height at which the freeze ended
    * @param stoppedAt the chain height from which no delivery of an update that it voided is valid
    * @param baseHeight the height of the update from which the ledger resumed
-   * @param isDeclared whether members were declared lost; otherwise a timeout of format 1 to 3
-   *     ended it
+   * @param isDeclared whether members or a base were declared lost; otherwise a timeout of format 1
+   *     to 3 ended it
    */
   public record Freeze(long resumedAt, long stoppedAt, long baseHeight, boolean isDeclared) {}
 
@@ -50,7 +51,11 @@ public final class FreezeHistory {
   private Freeze updateFreeze(Freeze previous, EpochRecord ended, EpochRecord next) {
     // Format 1 recorded no endedAt.
     long resumedAt = Math.max(ended.endedAt(), next.registeredAt());
-    boolean isDeclared = !chain.listLostMembers(ended.ledger(), ended.epoch()).isEmpty();
+    boolean hasDeclaredBase =
+        chain.listVaultEvents(next.ledger(), next.registeredAt() - 1, next.registeredAt()).stream()
+            .anyMatch(event -> event.kind() == VaultEvent.Kind.BASE_DECLARED);
+    boolean isDeclared =
+        hasDeclaredBase || !chain.listLostMembers(ended.ledger(), ended.epoch()).isEmpty();
     // Format 4 gives every open epoch a witness set. Before it, a freeze ended in its first block
     // only if the reports proved that nothing was lost.
     boolean hasTimedOut =

@@ -3,6 +3,7 @@ package org.tarnwell.replication.host;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Credential;
+import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -36,6 +37,9 @@ public interface NodeQueries {
 
   /** Returns the height of another branch's block that a peer has recently relayed, or 0. */
   long getPeerForkHeight();
+
+  /** Returns null if ledger is unknown, or the node has yet to read the chain. */
+  @Nullable HeldUpdate findHeldUpdate(int ledger);
 
   /** Returns the credential of the transfer that the update of header refused, if it is stored. */
   Credential.@Nullable Payment findRefusedPayment(Header header, Result.Refusal refusal);

@@ -161,6 +161,13 @@ public final class Archive {
     if (manifest == null || !hasChunk(manifest, fetch)) {
       return null;
     }
+    LedgerEpochs epochs = new LedgerEpochs(context, fetch.ledger());
+    // If the snapshot's header became a declared base, the certificate in its proof can be void.
+    if (manifest.proof() != null
+        && epochs.isVoid(manifest.proof().certificate().header().computeId())
+        && epochs.isRecordedOnChain(manifest.header().computeId())) {
+      manifest = new SnapshotManifest(manifest.header(), null, manifest.chunkCount());
+    }
     int index = fetch.chunkIndex();
     return new PeerMessage.SnapshotChunk(
         fetch.ledger(), manifest, index, snapshots.getChunk(index));

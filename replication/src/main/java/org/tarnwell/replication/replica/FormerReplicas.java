@@ -9,12 +9,12 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
-import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.log.HeldUpdates;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.LedgerLog;
@@ -48,7 +48,7 @@ public final class FormerReplicas {
       UpdateId start = hasParticipated(ledger) ? getEpoch(ledger.id()).start() : null;
       long height = start == null ? 0 : start.height();
       for (Store store : stores) {
-        height = Math.max(height, readQuarantinedHeight(store, ledger.id()));
+        height = Math.max(height, HeldUpdates.readReplacedHeight(store, ledger.id()));
       }
       if (height > 0) {
         quarantinedHeights.put(ledger.id(), height);
@@ -60,15 +60,6 @@ public final class FormerReplicas {
     return IntStream.range(1, ledger.nextEpoch())
         .mapToObj(number -> context.chain().findEpoch(ledger.id(), number))
         .anyMatch(epoch -> epoch != null && LedgerEpochs.isParticipant(epoch, context.self()));
-  }
-
-  /** A log whose state cannot be decoded serves no update, and must not stop the node's start. */
-  private static long readQuarantinedHeight(Store store, int ledger) {
-    try {
-      return new LedgerLog(store, ledger).getState().headHeight();
-    } catch (MalformedException _) {
-      return 0;
-    }
   }
 
   /** Lists ledger if the store, or one that was moved aside, holds any of its updates. */

@@ -95,9 +95,12 @@ public final class CertificateSubmitter {
     Vault vault = log.getEpochs().getRecord().vault();
     Totals totals = certificate.header().totals();
     // A creditor anchors on an empty pool too: draws empty it in almost every block, and a queued
-    // anchor ranks by the receivable in its certificate.
+    // anchor ranks by the receivable in its certificate. The pool also returns what void updates
+    // overpaid.
     boolean isDue =
         totals.paidToPool() > vault.paidToPool()
+            || (totals.paidToPool() < vault.paidToPool()
+                && certificate.header().height() >= vault.anchoredHeight())
             || totals.drawnFromPool() + totals.netPosition() > vault.drawnFromPool();
     // An anchor of an older certificate settles nothing of what this member saw.
     if (!isDue || dueHeight <= vault.anchoredHeight()) {

@@ -2,7 +2,7 @@ package org.tarnwell.server.chain;
 
 import java.util.List;
 
-/** The ledgers that are frozen, or that too few members answer for to commit. */
+/** The ledgers that are frozen, that lack their base, or that too few members answer for. */
 public record BlockedLedgers(long chainHeight, List<Ledger> ledgers) {
   /**
    * One ledger in its current epoch. All lists hold operator ids.
@@ -15,6 +15,7 @@ public record BlockedLedgers(long chainHeight, List<Ledger> ledgers) {
    * @param isEndorsed whether the base is fixed, so that only the next epoch's seats are awaited
    * @param unreachableWitnesses those whose nodes do not answer the chain
    * @param witnessShortfall how many of those must return before the members can read the witnesses
+   * @param missingBaseHeight the height of the epoch's start if most members lack it, or else 0
    */
   public record Ledger(
       int id,
@@ -27,5 +28,6 @@ public record BlockedLedgers(long chainHeight, List<Ledger> ledgers) {
       List<Integer> lostMembers,
       boolean isEndorsed,
       List<Integer> unreachableWitnesses,
-      int witnessShortfall) {}
+      int witnessShortfall,
+      long missingBaseHeight) {}
 }

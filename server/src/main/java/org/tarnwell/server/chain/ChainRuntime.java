@@ -55,7 +55,7 @@ public final class ChainRuntime {
   private final BlockLog log;
   private final NodeMonitor monitor;
   private final ChainApi api;
-  private final FreezeAdministration freezes;
+  private final AdminTransactions adminTransactions;
   private final Router router = new Router();
   private final TenuredHeapLimiter heapLimiter = new TenuredHeapLimiter(64 << 20);
   private final HttpListener listener;
@@ -119,11 +119,18 @@ public final class ChainRuntime {
     router.setFallback(StaticFiles::serveFile);
     this.adminRouter = new AdminListeners(loop, store, dataDirectory).getRouter();
     adminRouter.addRoute("POST", "/admin/v1/skip-wait", this::handleSkipWait);
-    this.freezes = new FreezeAdministration(log.getChain(), monitor::isAnswering);
+    this.adminTransactions = new AdminTransactions(log.getChain());
+    BaseAdministration bases = new BaseAdministration(loop, connector, log, adminTransactions);
+    FreezeAdministration freezes =
+        new FreezeAdministration(log.getChain(), monitor, adminTransactions, bases);
     adminRouter.addRoute(
         "GET", "/admin/v1/blocked-ledgers", requireRecovered(freezes::handleStatus));
     adminRouter.addRoute(
         "POST", "/admin/v1/declare-lost", requireRecovered(freezes::handleDeclaration));
+    adminRouter.addRoute(
+        "POST", "/admin/v1/declare-base", requireRecovered(bases::handleDeclaration));
+    adminRouter.addRoute(
+        "POST", "/admin/v1/approve-repair", requireRecovered(bases::handleApproval));
     if (Files.exists(dataDirectory.resolve(RESTORED_FILE))) {
       log.markRestored();
     }
@@ -204,7 +211,7 @@ public final class ChainRuntime {
     Block block = log.appendBlock().block();
     transactionCount += block.transactions().size();
     api.publishBlock();
-    freezes.answerDeclarations(block);
+    adminTransactions.onBlock(block);
     monitor.updateParticipants(log.listParticipants());
     scheduleBlock();
     // Readers of old blocks leave much garbage. Deferred, so that the new block goes out first.

@@ -2,18 +2,21 @@ package org.tarnwell.server.chain;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.ProblemCode;
-import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.WitnessSet;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.Exchange;
 import org.tarnwell.server.runtime.Log;
+import org.tarnwell.settlement.BaseSearch;
 import org.tarnwell.settlement.Chain;
 import org.tarnwell.settlement.FreezeStatus;
 
@@ -22,51 +25,74 @@ final class FreezeAdministration {
   private static final FreezeStatus NOT_FROZEN =
       new FreezeStatus(0, List.of(), List.of(), List.of(), false);
 
-  private record PendingDeclaration(
-      Exchange exchange,
-      Transaction.DeclareLost transaction,
-      List<String> lossRisks,
-      List<Integer> runningOperators) {}
-
   private final Chain chain;
-  private final IntPredicate isAnswering;
-  private final List<PendingDeclaration> pendingDeclarations = new ArrayList<>();
+  private final NodeMonitor monitor;
+  private final AdminTransactions transactions;
+  private final BaseAdministration bases;
 
-  FreezeAdministration(Chain chain, IntPredicate isAnswering) {
+  FreezeAdministration(
+      Chain chain, NodeMonitor monitor, AdminTransactions transactions, BaseAdministration bases) {
     this.chain = chain;
-    this.isAnswering = isAnswering;
+    this.monitor = monitor;
+    this.transactions = transactions;
+    this.bases = bases;
   }
 
+  /** Asks the members of each stalled ledger whether they hold its base. */
   void handleStatus(Exchange exchange) {
-    exchange.sendResponse(200, BlockedLedgers.class, listBlockedLedgers());
+    List<BaseSearch> searches =
+        IntStream.range(0, chain.getSummary().ledgerCount())
+            .filter(id -> monitor.getLedgerHealth(getEpoch(id), null).health() == Health.STALLED)
+            .mapToObj(id -> chain.beginBaseSearch(id, List.of()))
+            .toList();
+    int[] unfinishedCount = {searches.size() + 1};
+    Runnable finishSearch =
+        () -> {
+          if (--unfinishedCount[0] == 0) {
+            exchange.sendResponse(200, BlockedLedgers.class, listBlockedLedgers(searches));
+          }
+        };
+    searches.forEach(search -> bases.askNodes(search, finishSearch));
+    finishSearch.run();
   }
 
-  /** Answers once a block has applied the declaration, or at once if it is refused. */
-  void handleDeclaration(Exchange exchange) {
+  /** Returns the registered operators that a query parameter lists; none if it is absent. */
+  static List<Integer> parseOperators(Exchange exchange, String name, Chain chain) {
     List<Integer> operators =
         exchange
             .parseQueryParameter(
-                "operators",
+                name,
                 text ->
                     Stream.of(text.split(",", -1))
                         .map(Integer::valueOf)
                         .distinct()
                         .sorted()
                         .toList())
-            .orElseThrow(() -> new ApiException(ProblemCode.MALFORMED, "operators is required"));
+            .orElse(List.of());
     for (int operator : operators) {
       if (chain.getReader().findOperator(operator) == null) {
         throw new ApiException(
             ProblemCode.NOT_FOUND, "operator=" + operator + " is not registered");
       }
     }
+    return operators;
+  }
+
+  /** Answers once a block has applied the declaration, or at once if it is refused. */
+  void handleDeclaration(Exchange exchange) {
+    List<Integer> operators = parseOperators(exchange, "operators", chain);
+    if (operators.isEmpty()) {
+      throw new ApiException(ProblemCode.MALFORMED, "operators is required");
+    }
     boolean isForced = exchange.parseQueryFlag("force");
-    BlockedLedgers blocked = listBlockedLedgers();
+    BlockedLedgers blocked = listBlockedLedgers(List.of());
     Transaction.DeclareLost transaction =
         chain.createDeclaration(operators, exchange.parseQueryFlag("withheld"), isForced);
     List<String> lossRisks = chain.listLossRisks(transaction.declaration());
     List<Integer> runningOperators =
-        operators.stream().filter(id -> isAnswering.test(id) && !isAwaited(id, blocked)).toList();
+        operators.stream()
+            .filter(id -> monitor.isAnswering(id) && !isAwaited(id, blocked))
+            .toList();
     if (!isForced && !(lossRisks.isEmpty() && runningOperators.isEmpty())) {
       exchange.sendResponse(
           200,
@@ -74,42 +100,17 @@ final class FreezeAdministration {
           new DeclarationResult(false, lossRisks, runningOperators, blocked));
       return;
     }
-    submitDeclaration(new PendingDeclaration(exchange, transaction, lossRisks, runningOperators));
-  }
-
-  private void submitDeclaration(PendingDeclaration pending) {
-    Answer.Problem problem = chain.submitTransaction(pending.transaction());
-    if (problem != null) {
-      pending.exchange().respondProblem(problem);
-    } else if (chain.isQueued(pending.transaction())) {
-      pendingDeclarations.add(pending);
-    } else {
-      respondApplied(pending);
-    }
-  }
-
-  /** Call it after each new block, within the same event. */
-  void answerDeclarations(Block block) {
-    List<PendingDeclaration> unanswered = List.copyOf(pendingDeclarations);
-    pendingDeclarations.clear();
-    for (PendingDeclaration pending : unanswered) {
-      if (block.transactions().contains(pending.transaction())) {
-        Log.logInfo("operators_declared_lost", pending.transaction().declaration().toString());
-        respondApplied(pending);
-      } else {
-        submitDeclaration(pending);
-      }
-    }
-  }
-
-  private void respondApplied(PendingDeclaration pending) {
-    pending
-        .exchange()
-        .sendResponse(
-            200,
-            DeclarationResult.class,
-            new DeclarationResult(
-                true, pending.lossRisks(), pending.runningOperators(), listBlockedLedgers()));
+    transactions.submitTransaction(
+        exchange,
+        transaction,
+        () -> {
+          Log.logInfo("operators_declared_lost", transaction.declaration().toString());
+          exchange.sendResponse(
+              200,
+              DeclarationResult.class,
+              new DeclarationResult(
+                  true, lossRisks, runningOperators, listBlockedLedgers(List.of())));
+        });
   }
 
   private static boolean isAwaited(int operator, BlockedLedgers blocked) {
@@ -122,14 +123,25 @@ final class FreezeAdministration {
                             || ledger.recoveredMembers().contains(operator))));
   }
 
-  private BlockedLedgers listBlockedLedgers() {
+  private EpochRecord getEpoch(int ledger) {
+    return Objects.requireNonNull(chain.findRoute(ledger)).epochs().getFirst();
+  }
+
+  private BlockedLedgers listBlockedLedgers(List<BaseSearch> searches) {
+    Map<Integer, Long> missingHeights =
+        searches.stream()
+            .filter(BaseSearch::isBaseMissing)
+            .map(BaseSearch::getAwaitedBase)
+            .collect(Collectors.toMap(UpdateId::ledger, UpdateId::height));
     List<BlockedLedgers.Ledger> ledgers = new ArrayList<>();
     for (int id = 0, count = chain.getSummary().ledgerCount(); id < count; id++) {
-      EpochRecord epoch = Objects.requireNonNull(chain.findRoute(id)).epochs().getFirst();
+      EpochRecord epoch = getEpoch(id);
       FreezeStatus freeze = Objects.requireNonNullElse(chain.findFreezeStatus(id), NOT_FROZEN);
       List<Integer> unreachableMembers = listUnreachable(epoch.listMembers());
       int answeringCount = epoch.members().size() - unreachableMembers.size();
-      if (freeze.frozenAt() == 0 && answeringCount >= epoch.getThresholds().voteThreshold()) {
+      if (freeze.frozenAt() == 0
+          && !missingHeights.containsKey(id)
+          && answeringCount >= epoch.getThresholds().voteThreshold()) {
         continue;
       }
       WitnessSet witnessSet = chain.findWitnessSet(id);
@@ -149,12 +161,13 @@ final class FreezeAdministration {
               freeze.lostMembers(),
               freeze.isEndorsed(),
               unreachableWitnesses,
-              Math.max(0, readThreshold - (witnesses.size() - unreachableWitnesses.size()))));
+              Math.max(0, readThreshold - (witnesses.size() - unreachableWitnesses.size())),
+              missingHeights.getOrDefault(id, 0L)));
     }
     return new BlockedLedgers(chain.getReader().getHeight(), ledgers);
   }
 
   private List<Integer> listUnreachable(List<Integer> operators) {
-    return operators.stream().filter(operator -> !isAnswering.test(operator)).toList();
+    return operators.stream().filter(operator -> !monitor.isAnswering(operator)).toList();
   }
 }

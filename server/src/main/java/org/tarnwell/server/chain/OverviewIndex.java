@@ -124,6 +124,8 @@ final class OverviewIndex {
             Transaction.Succeed _,
             Transaction.Redeem _,
             Transaction.DeclareLost _,
+            Transaction.DeclareBase _,
+            Transaction.ApproveRepair _,
             Transaction.Accuse _,
             Transaction.Reveal _ -> {}
         case Transaction.RequestEpoch _,

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.api.NodeHealth;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -157,6 +158,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
         "/v1/status",
         exchange -> exchange.sendResponse(200, NodeHealth.class, condition.createPublicStatus()));
     apiRouter.addRoute("GET", "/v1/blocks", this::handleBlocks);
+    apiRouter.addRoute("GET", "/v1/ledgers/{ledger}/held-update", this::handleHeldUpdate);
     AdminListeners admin = new AdminListeners(loop, store, dataDirectory);
     adminRouter = admin.getRouter();
     adminRouter.addRoute(
@@ -226,6 +228,15 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
       blocks = node.getQueries().listBlocks(tipHeight);
     }
     exchange.sendResponse(200, BlockPage.class, new BlockPage(tipHeight, blocks));
+  }
+
+  private void handleHeldUpdate(Exchange exchange) {
+    int ledger = WalletApi.parseLedger(exchange);
+    HeldUpdate held = node.getQueries().findHeldUpdate(ledger);
+    if (held == null) {
+      throw new ApiException(ProblemCode.UNAVAILABLE, "this node knows no ledger=" + ledger);
+    }
+    exchange.sendResponse(200, HeldUpdate.class, held);
   }
 
   /** A starting chain takes the answer for the height of the node that the query names. */

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
@@ -14,10 +15,13 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.chain.VoidHead;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.settlement.BaseSearch;
 import org.tarnwell.settlement.Chain;
+import org.tarnwell.settlement.VoidPayouts;
 
 /** The chain process. Its blocks and snapshots are durable; its mempool is not. */
 public final class SimulatedChain implements ChainReader {
@@ -159,8 +163,29 @@ public final class SimulatedChain implements ChainReader {
 
   /** Queues the administrator's declaration for the next block; throws if the chain refuses it. */
   public void declareLost(boolean isWithheld, boolean isForced, Integer... operators) {
-    Answer.Problem problem =
-        chain.submitTransaction(chain.createDeclaration(List.of(operators), isWithheld, isForced));
+    submitAsAdministrator(chain.createDeclaration(List.of(operators), isWithheld, isForced));
+  }
+
+  /** Queues the declaration of search's base; throws if it has an obstacle or is refused. */
+  public void declareBase(BaseSearch search) {
+    List<String> obstacles = search.listObstacles();
+    if (!obstacles.isEmpty()) {
+      throw new IllegalArgumentException(String.join("; ", obstacles));
+    }
+    HeldUpdate base = Objects.requireNonNull(search.findBase());
+    VoidPayouts payouts = new VoidPayouts(search.getAwaitedBase().ledger(), base.header());
+    while (payouts.getNextHeight() <= getHeight()) {
+      payouts.addBlock(blocks.get((int) payouts.getNextHeight() - 1).block());
+    }
+    submitAsAdministrator(chain.createBaseDeclaration(search.getAwaitedBase(), base, payouts));
+  }
+
+  public void approveRepair(int ledger, VoidHead voidHead) {
+    submitAsAdministrator(chain.createRepairApproval(ledger, voidHead));
+  }
+
+  private void submitAsAdministrator(Transaction transaction) {
+    Answer.Problem problem = chain.submitTransaction(transaction);
     if (problem != null) {
       throw new IllegalArgumentException(problem.detail());
     }

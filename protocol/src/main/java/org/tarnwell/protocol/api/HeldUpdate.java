@@ -1,0 +1,21 @@
+package org.tarnwell.protocol.api;
+
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.UpdateId;
+
+/**
+ * The highest committed update of a ledger in one node's store. It is not signed.
+ *
+ * @param operator the node's registry id
+ * @param header null if the node holds no committed update
+ * @param proof null if the chain records header as the start or end of an epoch
+ * @param storedHeight the highest update, committed or not, in this store or a replaced one
+ */
+public record HeldUpdate(
+    int operator, @Nullable Header header, @Nullable HeaderProof proof, long storedHeight) {
+  public UpdateId computeId(int ledger) {
+    return header == null ? UpdateId.createOrigin(ledger) : header.computeId();
+  }
+}

@@ -1,0 +1,158 @@
+package org.tarnwell.settlement;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.HeldUpdate;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.update.UpdateId;
+
+/**
+ * Decides from the nodes' answers whether a ledger's base is lost, and where the ledger can resume.
+ * Members fetch whatever a holder serves, so the update that their majority holds is the highest
+ * available one, and no minority can choose it. The caller asks {@link #listUnaskedNodes} until
+ * none remains.
+ */
+public final class BaseSearch {
+  /** The time that members get to fetch a base, or the updates before it. */
+  static final int MIN_WAIT_BLOCKS = 5;
+
+  private final ChainState state;
+  private final LedgerState ledger;
+  private final DeclaredBases declaredBases;
+  private final EpochRecord epoch;
+  private final Set<Integer> ignoredHolders;
+  private final Set<Integer> askedNodes = new HashSet<>();
+  private final Map<Integer, HeldUpdate> answers = new TreeMap<>();
+
+  BaseSearch(
+      ChainState state, int ledger, DeclaredBases declaredBases, Collection<Integer> ignored) {
+    this.state = state;
+    this.ledger = state.requireLedger(ledger);
+    this.declaredBases = declaredBases;
+    this.epoch = this.ledger.getCurrentEpoch();
+    this.ignoredHolders = Set.copyOf(ignored);
+  }
+
+  /** Returns the start of the epoch that was current when the search began. */
+  public UpdateId getAwaitedBase() {
+    return Objects.requireNonNullElse(epoch.start(), UpdateId.createOrigin(ledger.id));
+  }
+
+  /** Returns the current members at first, and then every other node that may hold an update. */
+  public List<Integer> listUnaskedNodes() {
+    Collection<Integer> nodes =
+        askedNodes.containsAll(epoch.listMembers()) && isBaseMissing()
+            ? listHolders()
+            : epoch.listMembers();
+    return nodes.stream().filter(node -> !askedNodes.contains(node)).toList();
+  }
+
+  /** answer is null if the node did not answer. */
+  public void addAnswer(int operator, @Nullable HeldUpdate answer) {
+    askedNodes.add(operator);
+    if (answer != null && answer.operator() == operator) {
+      answers.put(operator, answer);
+    }
+  }
+
+  /** Returns whether a majority of the members has answered that it lacks the awaited base. */
+  public boolean isBaseMissing() {
+    return listMemberAnswers().stream()
+            .filter(answer -> answer.computeId(ledger.id).height() < getAwaitedBase().height())
+            .count()
+        >= epoch.getThresholds().majority();
+  }
+
+  private List<HeldUpdate> listMemberAnswers() {
+    return answers.values().stream()
+        .filter(answer -> epoch.findSeat(answer.operator()) != null)
+        .toList();
+  }
+
+  /** Returns a valid answer whose update a majority of the members holds, or null. */
+  public @Nullable HeldUpdate findBase() {
+    List<UpdateId> updates =
+        listMemberAnswers().stream().map(answer -> answer.computeId(ledger.id)).toList();
+    return listMemberAnswers().stream()
+        .filter(
+            answer ->
+                updates.stream().filter(answer.computeId(ledger.id)::equals).count()
+                        >= epoch.getThresholds().majority()
+                    && isCommitted(answer))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean isCommitted(HeldUpdate answer) {
+    try {
+      declaredBases.requireCommitted(ledger, answer.computeId(ledger.id), answer.proof());
+      return true;
+    } catch (RefusedException _) {
+      return false;
+    }
+  }
+
+  /** Returns the participants of every epoch from that of the members' update on. */
+  private SortedSet<Integer> listHolders() {
+    HeldUpdate base = findBase();
+    int firstEpoch = (base == null ? getAwaitedBase() : base.computeId(ledger.id)).epoch();
+    SortedSet<Integer> holders = new TreeSet<>();
+    for (int number = Math.max(1, firstEpoch); number < ledger.getNextEpoch(); number++) {
+      holders.addAll(ledger.getEpoch(number).listParticipants());
+    }
+    return holders;
+  }
+
+  /** Describes each reason not to lower the base to {@link #findBase}. */
+  public List<String> listObstacles() {
+    UpdateId awaited = getAwaitedBase();
+    if (!isBaseMissing()) {
+      return List.of(
+          "no majority of members=%s answers that it lacks the base at height=%d"
+              .formatted(epoch.listMembers(), awaited.height()));
+    }
+    List<String> obstacles = new ArrayList<>();
+    long dueHeight = ledger.getEpoch(Math.max(1, awaited.epoch())).endedAt() + MIN_WAIT_BLOCKS;
+    if (state.getHeight() < dueHeight) {
+      obstacles.add("the members may fetch the base until block=" + dueHeight);
+    }
+    HeldUpdate base = findBase();
+    if (base == null) {
+      obstacles.add(
+          "no majority of members=%s holds the same committed update"
+              .formatted(epoch.listMembers()));
+    }
+    long baseHeight = base == null ? awaited.height() - 1 : base.computeId(ledger.id).height();
+    for (int holder : listHolders()) {
+      String obstacle = ignoredHolders.contains(holder) ? null : describeHolder(holder, baseHeight);
+      if (obstacle != null) {
+        obstacles.add("operator=" + holder + " " + obstacle);
+      }
+    }
+    return obstacles;
+  }
+
+  private @Nullable String describeHolder(int holder, long baseHeight) {
+    HeldUpdate answer = answers.get(holder);
+    if (answer == null) {
+      return state.lostOperators.contains(holder) ? null : "does not answer, and may hold the base";
+    }
+    long height = answer.computeId(ledger.id).height();
+    if (height > baseHeight) {
+      return "holds committed updates through height=" + height;
+    }
+    return answer.storedHeight() < getAwaitedBase().height()
+        ? null
+        : "stores updates through height=%d, perhaps in a replaced store"
+            .formatted(answer.storedHeight());
+  }
+}

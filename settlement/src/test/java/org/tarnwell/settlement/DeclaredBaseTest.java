@@ -1,0 +1,347 @@
+package org.tarnwell.settlement;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.protocol.api.HeldUpdate;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.chain.BaseDeclaration;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.PayoutApproval;
+import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.chain.VoidHead;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+
+/** Ledger 0 has operator 0 and members 1 to 3. Each handover is 100 updates after the last. */
+class DeclaredBaseTest {
+  private final TestNetwork network = TestNetwork.createNetwork(3);
+  private final Header base = network.createHeader(0, 10);
+
+  private void endEpoch() {
+    int signer = network.getLedger(0).currentEpoch() % 3 + 1;
+    network.commitTransactions(network.createRequest(0, signer, EpochRequest.Kind.RENEW));
+    network.commitTransactions(network.createHandover(0));
+  }
+
+  private HeldUpdate createAnswer(int operator, Header header) {
+    return new HeldUpdate(
+        operator,
+        header,
+        new HeaderProof(List.of(), network.certifyHeader(header)),
+        header.height());
+  }
+
+  private Transaction.DeclareBase createDeclaration(Header header) {
+    VoidPayouts payouts = new VoidPayouts(0, header);
+    network.follower.blocks.stream().skip(payouts.getNextHeight() - 1).forEach(payouts::addBlock);
+    return network.chain.createBaseDeclaration(
+        requireNonNull(network.getCurrentEpoch(0).start()), createAnswer(1, header), payouts);
+  }
+
+  private Transaction.DeclareBase replaceWithdrawals(
+      Transaction.DeclareBase valid, List<Result> withdrawals) {
+    BaseDeclaration old = valid.declaration();
+    BaseDeclaration declaration =
+        new BaseDeclaration(
+            old.lostBase(), old.base(), withdrawals, old.withdrawn(), old.chainHeight());
+    return new Transaction.DeclareBase(
+        declaration, valid.proof(), network.chainSigner.signRecord(declaration));
+  }
+
+  private static List<Long> listVoidAmounts(Block block) {
+    return block.vaultEvents().stream()
+        .filter(event -> event.kind() == VaultEvent.Kind.VOID_WITHDRAWAL)
+        .map(VaultEvent::amount)
+        .toList();
+  }
+
+  private BaseSearch searchBase(Map<Integer, HeldUpdate> answers, Integer... ignoredHolders) {
+    BaseSearch search = network.chain.beginBaseSearch(0, List.of(ignoredHolders));
+    while (!search.listUnaskedNodes().isEmpty()) {
+      search.listUnaskedNodes().forEach(node -> search.addAnswer(node, answers.get(node)));
+    }
+    return search;
+  }
+
+  @Test
+  void emptiesTheEpochsAfterTheBaseAndKeepsTheirChainHeights() {
+    Transaction.Withdrawal unpaid = network.createWithdrawal(0, 11, 7, 30);
+    endEpoch();
+    Transaction.Withdrawal unpaidInNextEpoch = network.createWithdrawal(0, 101, 7, 30);
+    endEpoch();
+    EpochRecord before = network.getEpoch(0, 2);
+
+    Block block = network.commitTransactions(createDeclaration(base));
+
+    assertThat(block.vaultEvents())
+        .containsExactly(new VaultEvent(0, VaultEvent.Kind.BASE_DECLARED, 0, null, null));
+    assertThat(network.getCurrentEpoch(0).start()).isEqualTo(base.computeId());
+    assertThat(network.getCurrentEpoch(0).registeredAt()).isEqualTo(block.height());
+    assertThat(network.getEpoch(0, 1).start()).isEqualTo(UpdateId.createOrigin(0));
+    assertThat(List.of(1, 2, 3))
+        .allSatisfy(
+            epoch -> assertThat(network.getEpoch(0, epoch).end()).isEqualTo(base.computeId()));
+    assertThat(network.getEpoch(0, 2).start()).isEqualTo(base.computeId());
+    assertThat(network.getEpoch(0, 2))
+        .usingRecursiveComparison()
+        .ignoringFields("start", "end")
+        .isEqualTo(before);
+    network.submitInvalid(unpaid);
+    network.submitInvalid(unpaidInNextEpoch);
+  }
+
+  @Test
+  void changesArchivedEpochsOnlyWithTheNextSnapshot() {
+    endEpoch();
+    endEpoch();
+    ChainArchive archive = ChainArchive.createInMemory();
+    Verifier verifier = new Verifier(network.scheme, network.networkId);
+    network.checksReplay = false;
+    network.chain =
+        Chain.restoreChain(network.chain.createSnapshot(), archive, network.chainSigner, verifier);
+    network.chain.archiveRecords();
+    byte[] snapshot = network.chain.createSnapshot();
+
+    network.submitValid(createDeclaration(base));
+    SignedBlock block = network.chain.createBlock(0);
+    Chain restarted = Chain.restoreChain(snapshot, archive, network.chainSigner, verifier);
+    assertThat(requireNonNull(restarted.getReader().findEpoch(0, 1)).end())
+        .isNotEqualTo(base.computeId());
+    restarted.replayBlock(block);
+    restarted.archiveRecords();
+
+    assertThat(requireNonNull(restarted.getReader().findEpoch(0, 1)).end())
+        .isEqualTo(base.computeId());
+  }
+
+  @Test
+  void listsEachPaidWithdrawalAfterTheBaseOnce() {
+    network.commitTransactions(
+        network.createWithdrawal(0, 5, 7, 5),
+        network.createWithdrawal(0, 10, 7, 10),
+        network.createWithdrawal(0, 11, 7, 11),
+        network.createWithdrawal(1, 12, 7, 12));
+    Transaction.Withdrawal approved = network.createWithdrawal(0, 13, 7, 13, 2);
+    network.commitTransactions(
+        network.createApproval(0, approved, 1), network.createApproval(0, approved, 2));
+    endEpoch();
+
+    Block first = network.commitTransactions(createDeclaration(base));
+    Block second = network.commitTransactions(createDeclaration(createFirstEpochHeader(5)));
+
+    assertThat(listVoidAmounts(first)).containsExactly(11L, 13L);
+    assertThat(first.vaultEvents().get(1))
+        .isEqualTo(
+            new VaultEvent(
+                0,
+                VaultEvent.Kind.VOID_WITHDRAWAL,
+                11,
+                network.getKey(7),
+                network.getKey(99),
+                new UUID(0, 11)));
+    assertThat(listVoidAmounts(second)).containsExactly(10L);
+  }
+
+  private Header createFirstEpochHeader(long height) {
+    return new Header(
+        0, 1, height, Hash.ZERO, 1, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, base.totals(), 0);
+  }
+
+  @Test
+  void countsAnApprovedPayoutWithTheTimeOfTheBaseOnlyIfTheBaseCannotExplainIt() {
+    Transaction.Withdrawal approved = network.createWithdrawal(0, 13, 7, 13);
+    network.commitTransactions(
+        network.createApproval(0, approved, 1), network.createApproval(0, approved, 2));
+    Header afterWithdrawal =
+        network.createHeader(0, 13, new Totals(0, 0, 0, 0, 0, 0, 13), Hash.ZERO, 0);
+    endEpoch();
+
+    assertThat(createDeclaration(base).declaration().withdrawals()).hasSize(1);
+    assertThat(createDeclaration(afterWithdrawal).declaration().withdrawals()).isEmpty();
+  }
+
+  @Test
+  void acceptsAListBeyondTheSizeOfATransaction() {
+    network.checksReplay = false;
+    for (int height = 11; height <= 410; height++) {
+      network.submitValid(network.createWithdrawal(0, height, 7, 100));
+    }
+    network.createBlocks(10);
+    network.commitTransactions(network.createRequest(0, 1, EpochRequest.Kind.RENEW));
+    network.commitTransactions(
+        new Transaction.AddCertificate(
+            network.certifyHeader(network.createHeader(0, 500, base.totals(), Hash.ZERO, 2))));
+
+    assertThat(listVoidAmounts(network.commitTransactions(createDeclaration(base)))).hasSize(400);
+  }
+
+  @Test
+  void refusesADeclarationThatIsForgedOutdatedOrRepeated() {
+    Transaction.Withdrawal late = network.createWithdrawal(0, 11, 7, 11);
+    endEpoch();
+    Transaction.DeclareBase outdated = createDeclaration(base);
+    network.commitTransactions(late);
+    Transaction.DeclareBase valid = createDeclaration(base);
+    Result paid = late.proof().result();
+
+    assertThat(network.submitInvalid(outdated)).isEqualTo(ProblemCode.CONFLICT);
+    assertThat(
+            network.submitInvalid(
+                new Transaction.DeclareBase(
+                    valid.declaration(),
+                    valid.proof(),
+                    network.getSigner(1).signRecord(valid.declaration()))))
+        .isEqualTo(ProblemCode.BAD_SIGNATURE);
+    network.submitInvalid(
+        new Transaction.DeclareBase(valid.declaration(), null, valid.signature()));
+    network.submitInvalid(replaceWithdrawals(valid, List.of(paid, paid)));
+    network.submitInvalid(
+        replaceWithdrawals(valid, List.of(network.createWithdrawal(0, 12, 7, 1).proof().result())));
+    network.commitTransactions(valid);
+    assertThat(network.submitInvalid(valid)).isEqualTo(ProblemCode.CONFLICT);
+  }
+
+  @Test
+  void refusesADeclarationOnceTheCurrentEpochHasCommitted() {
+    endEpoch();
+    Transaction.DeclareBase declaration = createDeclaration(base);
+    network.commitTransactions(network.createAnchor(0, 101, 5, 0, 100));
+
+    assertThat(network.submitInvalid(declaration)).isEqualTo(ProblemCode.CONFLICT);
+  }
+
+  @Test
+  void poolReturnsWhatVoidAnchorsPaid() {
+    network.commitTransactions(network.createAnchor(0, 50, 70, 0, 100));
+    endEpoch();
+    network.commitTransactions(createDeclaration(base));
+
+    Block block = network.commitTransactions(network.createAnchor(0, 11, 20, 0, 100));
+
+    assertThat(block.poolBalance()).isEqualTo(20);
+    assertThat(block.vaultEvents()).isEmpty();
+    assertThat(network.getLedger(0).vault().paidToPool()).isEqualTo(20);
+    assertThat(network.getLedger(0).vault().balance())
+        .isEqualTo(TestNetwork.ALLOCATED + TestNetwork.LIQUIDITY - 20);
+  }
+
+  @Test
+  void refusesToPayARepeatedWithdrawal() {
+    Result repeated =
+        new Result.WalletEntry(
+            network.getKey(99),
+            1,
+            Hash.ZERO,
+            1,
+            EntryType.WITHDRAWAL,
+            5,
+            0,
+            0,
+            new UUID(0, 1),
+            new Address(0, network.getKey(7)),
+            0,
+            "Repeated");
+    PayoutApproval approval = new PayoutApproval(0, 1, repeated.computeHash());
+
+    assertThat(
+            requireNonNull(
+                    network.chain.submitTransaction(
+                        new Transaction.ApprovePayout(
+                            0,
+                            1,
+                            repeated,
+                            network.signByMembers(network.getCurrentEpoch(0), 2, approval))))
+                .detail())
+        .contains("payable");
+  }
+
+  @Test
+  void approvalOfARepairNeedsTheChainsKey() {
+    VoidHead head = new VoidHead(1, network.networkId);
+    Transaction.ApproveRepair valid = network.chain.createRepairApproval(0, head);
+
+    assertThat(
+            network.submitInvalid(
+                new Transaction.ApproveRepair(
+                    valid.approval(), network.getSigner(0).signRecord(valid.approval()))))
+        .isEqualTo(ProblemCode.BAD_SIGNATURE);
+    assertThat(network.commitTransactions(valid).vaultEvents())
+        .containsExactly(
+            new VaultEvent(0, VaultEvent.Kind.REPAIR_APPROVED, 0, null, null, null, head));
+    network.createBlocks(Declarations.EXPIRY_BLOCKS);
+    network.submitInvalid(valid);
+  }
+
+  @Test
+  void searchWaitsForEveryHolder() {
+    Header later = createFirstEpochHeader(20);
+    endEpoch();
+    Map<Integer, HeldUpdate> answers =
+        new HashMap<>(
+            Map.of(1, createAnswer(1, base), 2, createAnswer(2, base), 3, createAnswer(3, later)));
+    assertThat(searchBase(answers, 0, 3).listObstacles())
+        .singleElement()
+        .asString()
+        .contains("may fetch");
+    network.createBlocks(BaseSearch.MIN_WAIT_BLOCKS);
+
+    assertThat(searchBase(answers).listObstacles())
+        .containsExactly(
+            "operator=0 does not answer, and may hold the base",
+            "operator=3 holds committed updates through height=20");
+    answers.put(0, new HeldUpdate(0, null, null, 100));
+    assertThat(searchBase(answers, 3).listObstacles())
+        .singleElement()
+        .asString()
+        .contains("replaced store");
+    BaseSearch search = searchBase(answers, 0, 3);
+    assertThat(search.listObstacles()).isEmpty();
+    assertThat(requireNonNull(search.findBase()).header()).isEqualTo(base);
+  }
+
+  @Test
+  void minorityCanNeitherChooseNorInvalidateTheBase() {
+    endEpoch();
+    network.createBlocks(BaseSearch.MIN_WAIT_BLOCKS);
+    Header start =
+        new Header(
+            0, 1, 100, Hash.ZERO, 1, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, base.totals(), 2);
+    HeldUpdate withoutProof = new HeldUpdate(1, base, null, 10);
+
+    assertThat(
+            searchBase(
+                    Map.of(
+                        1,
+                        createAnswer(1, base),
+                        2,
+                        createAnswer(2, start),
+                        3,
+                        createAnswer(3, start)))
+                .isBaseMissing())
+        .isFalse();
+    assertThat(
+            searchBase(
+                    Map.of(1, createAnswer(1, createFirstEpochHeader(5)), 2, createAnswer(2, base)))
+                .findBase())
+        .isNull();
+    assertThat(searchBase(Map.of(1, withoutProof, 2, createAnswer(2, base))).findBase())
+        .isEqualTo(createAnswer(2, base));
+  }
+}
