@@ -19,10 +19,41 @@ The ledger applies one request per id, so the part's id is a compare-and-set on 
 | A row's id | The recipient's lowest unused slot | The first design, and not built. A client of 0.3.0 signs a recipient's second row at slot 1 or 2, by its content. If a part pays that row at slot 1 while the signature for slot 2 is in flight, both apply. |
 | | The first free slot on the row's path, as before | Chosen. Both signatures then have one id. It costs about 15 hashes per row for a recipient with 2,500 rows. `BatchPlanTest` interleaves both kinds of client. |
 | The claims of earlier releases | Ignore them | An edit just after an interrupted old run would pay both forms, which those releases prevent. |
-| | Read them, and write none | Chosen. One lookup per run with an unpaid row. |
+| | Read them, and write none | Built first. [Concurrent runs paid both forms](#claims-in-parts). |
+| | Read them, and write one in each part | Chosen |
 | A destination that is unavailable | One destination per part, always | Not built. A small batch would take a commit per destination, and could be paid in part when its balance runs out. |
 | | Mixed parts until the first refusal | Chosen. The refusal is unproven, so a refused destination is tried last, with escalation. |
 | A payment by hand during the run | Read the new entries before each part | Removed. It [cannot close the window](bug-j1-concurrent-batch-row.md#why-it-is-a-limit), and it stopped intended payments. |
+
+## Claims in parts
+
+On real processes, a client of 0.3.0 and this release ran one batch id at once, each with another recipient in its last row. Both rows were paid.
+This release had read the claims before the other wrote one, and the other saw no claim and had read its slots before the part applied. Rows of different recipients share no id.
+
+| option | verdict |
+| --- | --- |
+| Read the claims again before each part | Narrows the window, and cannot close it. |
+| Commit, renew and release claims as 0.3.0 does | Brings back a commit per run, the need for the quota of rejections, and the bound on each signature's expiry. |
+| Give part `N` the id of claim `N` | Free, but a client of 0.3.0 cannot decode that outcome, so it could never read or finish such a batch. |
+| One more row in each part, whose id is the next claim's | Chosen |
+
+That row goes to a ledger that never exists. The ledger stores it as a rejected transfer, which is the form of a claim, and a debited row offsets it in the quota.
+Such a row no longer counts towards the balance that a `MultiTransfer` needs. A part is inadmissible if a row's id is used, so exactly one of two runs takes an index:
+
+- If the part does, the older client finds a claim at the index that it tries, and stops unless its rows start with the claimed ones.
+- If the older client does, the part is refused. This release reads that claim, and stops on the same condition. It ignores a release that is later than its first read, because it has not seen that run's rows.
+
+Each part is its own claim, so nothing is renewed or released. The cost is one row in 256, and that a client of 0.3.0 waits 30 blocks before it edits such a batch.
+Release 0.2 has no claims, and [keeps its limit](bug-j3-edited-row-of-0-2.md).
+
+## A failed row that another run retries
+
+A run reported a row's refund at once. A concurrent run could then retry and pay that row, and the first still ended with `refunded`, even if it had read the retry's part.
+Its user might pay the row by hand, and its result file could replace the other run's.
+
+A run now keeps its failures until it has sent its last part. It then reads the wallet, and the slots of the failed rows' recipients, and gives such a row the result of a retry.
+Slots also show the retries of clients without parts. If that read fails, the row is `unknown`. A run without a failure reads nothing more.
+Java reports earlier once it holds 8,192 failures, to bound its memory. No run can report a retry that starts after its last read.
 
 ## Memory and slow links
 

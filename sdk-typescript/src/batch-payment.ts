@@ -4,7 +4,6 @@ import { BatchHistory, countEqualFields, type SimilarPayment } from "./batch-his
 import { BatchPlan, getRowKey, type RowFields } from "./batch-plan.js";
 import { BatchReader, type ReadContext } from "./batch-reader.js";
 import {
-  BatchInUseError,
   ChangedRowError,
   FormatError,
   InsufficientFundsError,
@@ -43,7 +42,7 @@ export interface PaymentBatch {
 
 /** The timeout applies to each part of up to 256 rows, and to the lookup of each row. */
 export interface BatchOptions extends CallOptions {
-  /** Called once per row, in order of completion. Its first error is logged, and the batch goes on. */
+  /** Called once per row, in order of completion, and last for the failed rows. Its first error is logged, and the batch goes on. */
   onResult?(rowIndex: number, result: RequestResult): void;
 }
 
@@ -75,7 +74,7 @@ export interface BatchReview {
 }
 
 /** What a run of a batch uses of its wallet. */
-export interface BatchContext extends ReadContext, SendContext {
+export interface BatchContext extends ReadContext, Omit<SendContext, "wallet"> {
   client: Pick<NetworkClient, "hasLedger" | "isWalletOpen">;
 }
 
@@ -136,7 +135,7 @@ export class BatchPayer {
       if (requiredAmount > balance) throw new InsufficientFundsError(requiredAmount, balance);
     } catch (refusal) {
       // An empty part dates the batch, so that a row which is now paid by hand is always refused.
-      if (reader.partCount + reader.claimCount === 0) {
+      if (reader.partCount + reader.claims.recordCount === 0) {
         const id = computePartId(this.#plan.batchUuid, 0);
         await runWithOptions(options, (signal) =>
           context.sender.commitAction(id, { kind: "cancel" }, [], signal),
@@ -146,7 +145,7 @@ export class BatchPayer {
     }
     this.#isApproved = true;
     for (const [rowIndex, result] of this.#results) this.#reportResult(rowIndex, result);
-    await new PartSender(context, this.#plan, reader, options, this.#recordResult).sendParts();
+    await new PartSender(context, this.#plan, reader, options).sendParts();
     return this.#plan.rows.map((_, rowIndex) => this.#results.get(rowIndex) as RequestResult);
   }
 
@@ -178,7 +177,7 @@ export class BatchPayer {
     const reader = new BatchReader(context, plan, history, page, options, this.#recordResult);
     await reader.readParts();
     if (!plan.hasOpenRows) return reader;
-    const remainingBlocks = (await reader.readClaims()) - page.chainHeight;
+    await reader.readClaims();
     const rowCounts = new Map<string, number>();
     for (const { recipient } of plan.rows)
       rowCounts.set(recipient, (rowCounts.get(recipient) ?? 0) + 1);
@@ -191,7 +190,7 @@ export class BatchPayer {
     if (!plan.hasOpenRows) return reader;
     this.#refuseReplacedRows();
     refuseRecoveryId(plan.batchUuid, page.keys);
-    if (remainingBlocks > 0n) throw new BatchInUseError(remainingBlocks);
+    reader.claims.requireNoConflict();
     return reader;
   }
 
@@ -256,14 +255,15 @@ export class BatchPayer {
         ?.push(result);
     }
     const firstIndexes = new Map<string, number>();
-    let requiredAmount = 0n;
+    const requiredAmount = this.#plan
+      .listOpenRowIndexes()
+      .reduce((sum, rowIndex) => sum + this.#getRow(rowIndex).amount + this.context.fee, 0n);
     const rows = this.#plan.rows.map((row, rowIndex) => {
       const key = getRowKey(row);
       const equalRowIndex = firstIndexes.get(key);
       if (equalRowIndex === undefined) firstIndexes.set(key, rowIndex);
       const ended = this.#results.get(rowIndex);
       const result = ended ?? failures.get(key)?.pop();
-      if (!ended) requiredAmount += row.amount + this.context.fee;
       const isPaid = ended?.status === "completed";
       const similarPayment = !isPaid && this.#history.findSimilarPayment(row);
       return {

@@ -1,10 +1,9 @@
 // Reads a batch's payments from the ledgers into a BatchPlan (docs/client.md, "Batches").
-import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { BatchHistory } from "./batch-history.js";
-import type { BatchPlan, RowFields } from "./batch-plan.js";
+import { type BatchPlan, getRowKey, type RowFields } from "./batch-plan.js";
 import { type HistoryPage, MAX_PAGE_ENTRIES } from "./history-reader.js";
-import { computePartId, deriveId } from "./ids.js";
+import { computePartId } from "./ids.js";
+import { isClaim, LegacyClaims } from "./legacy-claims.js";
 import { LookupWindow } from "./lookup-window.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
 import type { Answer_Outcome, Result, ResultProof } from "./schema.generated.js";
@@ -12,10 +11,8 @@ import { type CallOptions, runWithOptions } from "./timeouts.js";
 import { getDebit, getProvenHeader, isPosting } from "./verification.js";
 import type { WalletReader } from "./wallet-reader.js";
 
-const CLAIM_MEMO = /^(claim|release) ([0-9a-f]{12}) ([0-9]{1,9}) ([0-9a-f]{64})$/;
-
 export interface ReadContext {
-  wallet: Pick<WalletReader, "getHistory" | "readStatement">;
+  wallet: Pick<WalletReader, "address" | "getHistory" | "readStatement">;
   outcomes: Pick<
     OutcomeReader,
     "completeOutcome" | "fetchOutcome" | "fetchRefundHeight" | "findOutcome" | "requireUpdate"
@@ -29,11 +26,8 @@ interface Attempt {
   isReviewed?: boolean;
 }
 
-function hashRows(rows: RowFields[]): string {
-  const lines = rows.map(
-    ({ recipient, amount, memo }) => `${recipient}:${amount}:${bytesToHex(utf8ToBytes(memo))}`,
-  );
-  return bytesToHex(sha256(utf8ToBytes(lines.sort().join(","))));
+function isFailure({ status }: RequestResult): boolean {
+  return status !== "completed" && status !== "unknown";
 }
 
 function findPayment(result: Result, recipient: string): RowFields | undefined {
@@ -51,13 +45,16 @@ export class BatchReader {
   readonly earlierFailures: Attempt[] = [];
   /** The index of the first part that the plan lacks. */
   partCount = 0;
-  claimCount = 0;
+  readonly claims: LegacyClaims;
   /** The result of a part that was rejected after reviewedHeight, which ends the open rows. */
   unreviewedRejection?: RequestResult;
   /** From then on each new slot ends an equal row at once, whatever its result turns out to be. */
   isSending = false;
   readonly #window: LookupWindow;
   readonly #absentIds = new Set<string>();
+  readonly #pendingFailures = new Map<number, RequestResult>();
+  /** By row key, the debits of concurrent runs that have ended no row, and are not known to have failed. */
+  readonly #unassignedResults = new Map<string, RequestResult[]>();
   #unknownDebits: Attempt[] = [];
   #hasUnassignedSlot = false;
   #historyCursor: bigint;
@@ -74,6 +71,7 @@ export class BatchReader {
   ) {
     context.outcomes.requireUpdate(firstPage.height);
     history.recordBatchTime(firstPage.timeMillis);
+    this.claims = new LegacyClaims(plan, firstPage);
     this.#window = new LookupWindow(options);
     this.#historyCursor = firstPage.sequence;
     this.#maxBalance = firstPage.balance;
@@ -83,7 +81,8 @@ export class BatchReader {
     // An absence covers only earlier chain heights, so it must be past a debit in the history.
     const debitHeight = this.history.debitHeights.get(id);
     const bound = debitHeight === undefined ? this.firstPage.chainHeight : debitHeight + 1n;
-    const outcome = await this.context.outcomes.findOutcome(id, bound, signal);
+    const { outcomes } = this.context;
+    const outcome = await outcomes.findOutcome(id, this.isSending ? "current" : bound, signal);
     if (outcome) this.history.recordBatchTime(getProvenHeader(outcome.proof.header).timeMillis);
     return outcome;
   }
@@ -112,7 +111,8 @@ export class BatchReader {
     }
     for (const row of part.request.action.rows) {
       const { id } = row;
-      if (this.plan.isUsed(id)) continue;
+      if (isClaim(row)) this.claims.addClaimRow(row);
+      if (isClaim(row) || this.plan.isUsed(id)) continue;
       const rowIndex = this.#addSlot(id, row);
       // Once a part is sent, the caller needs the other rows' results.
       const recordUnknown = (cause: unknown) =>
@@ -161,7 +161,14 @@ export class BatchReader {
     if (result.status === "unknown") this.#unknownDebits.push(attempt);
     else if (result.status !== "completed") this.#recordFailure(attempt);
     else if (!this.isSending) this.endRow(result);
-    if (rowIndex !== undefined) this.onRowResult(rowIndex, result);
+    if (rowIndex !== undefined) this.reportRow(rowIndex, result);
+    else if (this.isSending && !isFailure(result)) {
+      const key = getRowKey(attempt.payment);
+      this.#unassignedResults
+        .set(key, this.#unassignedResults.get(key) ?? [])
+        .get(key)
+        ?.push(result);
+    }
   }
 
   #recordFailure(attempt: Attempt): void {
@@ -172,27 +179,49 @@ export class BatchReader {
   /** Gives a slot's result to an open row that equals it, if there is one. */
   endRow(result: RequestResult): void {
     const rowIndex = this.plan.assignRow(result.id);
-    if (rowIndex !== undefined) this.onRowResult(rowIndex, result);
+    if (rowIndex !== undefined) this.reportRow(rowIndex, result);
   }
 
-  /** Returns the chain height from which no signature of a client without parts has other rows. */
-  async readClaims(): Promise<bigint> {
-    const { batchUuid, rows } = this.plan;
-    const conflictingExpiries = new Map<string, bigint>();
-    for (; ; this.claimCount++) {
-      const record = (await this.#findRecord(deriveId(batchUuid, `claim:${this.claimCount}`)))
-        ?.result;
-      if (!record) break;
-      if (record.kind !== "rejection" || record.request.action.kind !== "transfer") continue;
-      const [, kind, nonce = "", count, digest] = CLAIM_MEMO.exec(record.request.action.memo) ?? [];
-      if (kind === "release") conflictingExpiries.delete(nonce);
-      else if (kind && hashRows(rows.slice(0, Number(count))) !== digest)
-        conflictingExpiries.set(nonce, record.request.expiry);
+  /** Keeps a failure for reportFailures, because another run may retry its row. */
+  reportRow(rowIndex: number, result: RequestResult): void {
+    if (isFailure(result)) this.#pendingFailures.set(rowIndex, result);
+    else this.onRowResult(rowIndex, result);
+  }
+
+  /**
+   * Reads the slots of the failed rows' recipients again. A row that another run has retried gets
+   * that result, and any other its failure, or unknown if the read fails.
+   */
+  async reportFailures(): Promise<void> {
+    await this.#window.drainLookups();
+    const failures = this.#pendingFailures;
+    if (failures.size === 0) return;
+    const getRow = (rowIndex: number) => this.plan.rows[rowIndex] as RowFields;
+    try {
+      const page = await this.context.wallet.getHistory({ ...this.options, limit: 0 });
+      this.context.outcomes.requireUpdate(page.height);
+      this.#absentIds.clear();
+      await this.readSlots(new Map(Array.from(failures.keys(), (i) => [getRow(i).recipient, 1])));
+    } catch (cause) {
+      await this.#window.drainLookups();
+      for (const [rowIndex, { id }] of failures)
+        failures.set(rowIndex, { id, status: "unknown", cause });
     }
-    return [...conflictingExpiries.values()].reduce(
-      (height, expiry) => (expiry < height ? height : expiry + 1n),
-      0n,
-    );
+    for (const [rowIndex, failure] of failures)
+      this.onRowResult(
+        rowIndex,
+        this.#unassignedResults.get(getRowKey(getRow(rowIndex)))?.shift() ?? failure,
+      );
+  }
+
+  /** Returns whether the log has grown. */
+  async readClaims(): Promise<boolean> {
+    const earlierCount = this.claims.recordCount;
+    while (true) {
+      const record = await this.#findRecord(this.claims.nextId);
+      if (!record) return this.claims.recordCount > earlierCount;
+      this.claims.addRecord(record);
+    }
   }
 
   /**
@@ -221,15 +250,11 @@ export class BatchReader {
 
   /** Adds the slots that have an outcome to the plan. */
   async readSlotIds(slots: { id: string; recipient: string }[]): Promise<void> {
-    const { outcomes } = this.context;
     for (const { id, recipient } of slots) {
       if (this.plan.isUsed(id)) continue;
       if (this.#window.isFull) await this.#window.waitForRoom();
       this.#window.startLookup(
-        (signal) =>
-          this.isSending
-            ? outcomes.findOutcome(id, "current", signal)
-            : this.#findOutcome(id, signal),
+        (signal) => this.#findOutcome(id, signal),
         async (outcome, signal) => {
           if (!outcome) return void this.#absentIds.add(id);
           const payment = findPayment(outcome.proof.result, recipient);
@@ -290,9 +315,5 @@ export class BatchReader {
     this.#hasUnassignedSlot = false;
     await this.resolveUnknownDebits();
     return this.plan.findUnmatchedPayment();
-  }
-
-  awaitLookups(): Promise<void> {
-    return this.#window.awaitLookups();
   }
 }

@@ -97,7 +97,7 @@ export class ConflictError extends Error {
   override name = "ConflictError";
 }
 
-/** A client of release 0.3.0 has left the batch unfinished with other rows, which may still apply. */
+/** A client of release 0.3.0 has begun the batch with other rows, which may still apply. */
 export class BatchInUseError extends ConflictError {
   override name = "BatchInUseError";
   /** Batches with different ids never wait for each other. */
@@ -105,7 +105,7 @@ export class BatchInUseError extends ConflictError {
 
   constructor(readonly remainingBlocks: bigint) {
     super(
-      `an earlier release left this batch unfinished with other rows, which may still be paid: repeat it with those rows, or wait ${remainingBlocks} blocks`,
+      `an earlier release has begun this batch with other rows, which may still be paid: repeat it with those rows, or wait ${remainingBlocks} blocks`,
     );
   }
 }

@@ -61,6 +61,12 @@ export class LookupWindow {
     this.#lookups.add(lookup);
   }
 
+  /** As awaitLookups, after the caller has handled a failure. */
+  async drainLookups(): Promise<void> {
+    await Promise.all(this.#lookups);
+    this.#failure = undefined;
+  }
+
   async awaitLookups(): Promise<void> {
     await Promise.all(this.#lookups);
     if (this.#failure) throw this.#failure.error;

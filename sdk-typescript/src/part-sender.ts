@@ -12,9 +12,11 @@ import type { RequestSender } from "./request-sender.js";
 import type { Action_Row, ProblemCode, ResultProof } from "./schema.generated.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
 
-const MAX_PART_ROWS = 256;
+/** Without the part's claim. */
+const MAX_PART_ROWS = 255;
 
 export interface SendContext {
+  wallet: { address: string };
   sender: Pick<RequestSender, "commitAction">;
   fee: bigint;
 }
@@ -31,7 +33,6 @@ export class PartSender {
     private readonly plan: BatchPlan,
     private readonly reader: BatchReader,
     private readonly options: CallOptions,
-    private readonly onRowResult: (rowIndex: number, result: RequestResult) => void,
   ) {}
 
   /** Gives every open row a result. An error would discard those of the rows that are paid. */
@@ -40,6 +41,7 @@ export class PartSender {
     reader.isSending = true;
     try {
       while (plan.hasOpenRows) {
+        reader.claims.requireNoConflict();
         const payment = await reader.findNewUnmatchedPayment();
         if (payment) throw new ChangedRowError(payment.amount, payment.memo, payment.recipient);
         if (reader.unreviewedRejection) this.#closeRows(reader.unreviewedRejection);
@@ -48,8 +50,7 @@ export class PartSender {
     } catch (cause) {
       this.#closeRows({ id: plan.batchUuid, status: "unknown", cause });
     }
-    // Only the lookup of a conflict can fail, and that has closed the rows above.
-    await reader.awaitLookups().catch(() => {});
+    await reader.reportFailures();
   }
 
   async #sendNextPart(): Promise<void> {
@@ -73,6 +74,7 @@ export class PartSender {
     } catch (cause) {
       if (hasProblemCode(cause, "too_large")) this.#maxRowCount = rows.length >> 1;
       else if (hasProblemCode(cause, "conflict")) {
+        if (await reader.readClaims()) return;
         await reader.readSlotIds(rows);
         this.#isConflictRefuted = !rows.some(({ id }) => plan.isUsed(id));
       } else if (hasProblemCode(cause, "destination_unavailable")) {
@@ -94,11 +96,12 @@ export class PartSender {
   }
 
   /** Returns the outcome of the next part's id, which may be that of any run's request. */
-  async #commitPart(rows: Action_Row[], endingCodes: ProblemCode[], signal: AbortSignal) {
-    const { sender, fee } = this.context;
-    for (const { id } of rows)
+  async #commitPart(paymentRows: Action_Row[], endingCodes: ProblemCode[], signal: AbortSignal) {
+    const { wallet, sender, fee } = this.context;
+    for (const { id } of paymentRows)
       if (needsMarker(id))
         await sender.commitAction(computeMarkerId(id), { kind: "cancel" }, [], signal);
+    const rows = [...paymentRows, this.reader.claims.createClaimRow(wallet.address, this.#nonce)];
     const outcome = await sender.commitAction(
       computePartId(this.plan.batchUuid, this.reader.partCount),
       { kind: "multi_transfer", rows, maxFee: fee, nonce: this.#nonce, isAtomic: false },
@@ -109,6 +112,6 @@ export class PartSender {
   }
 
   #closeRows(result: RequestResult, ledger?: number): void {
-    for (const rowIndex of this.plan.closeRows(ledger)) this.onRowResult(rowIndex, result);
+    for (const rowIndex of this.plan.closeRows(ledger)) this.reader.reportRow(rowIndex, result);
   }
 }

@@ -169,7 +169,11 @@ test("batches.json: the claim of an earlier release refuses other rows until it 
   const createClaimedLedger = (...kinds: string[]) => {
     const ledger = new MemoryLedger();
     for (const [index, kind] of kinds.entries()) {
-      const record = { kind: "transfer", memo: `${kind} 0123456789ab 2 ${digest}` } as Action;
+      const record = {
+        kind: "transfer",
+        memo: `${kind} 0123456789ab 2 ${digest}`,
+        recipient,
+      } as Action;
       ledger.applyAction(index === 0 ? id : deriveId(batchUuid, `claim:${index}`), record);
     }
     return ledger;
@@ -182,6 +186,75 @@ test("batches.json: the claim of an earlier release refuses other rows until it 
   await reviewRows(createClaimedLedger("claim", "release"), [SALARY]);
   ledger.chainHeight++;
   assert.deepEqual(await sendRows(ledger, [SALARY]), ["completed"]);
+});
+
+for (const kinds of [["claim"], ["claim", "release"]]) {
+  test(`an earlier release's ${kinds.join(" and ")} after the review stops only other rows`, async () => {
+    const sendAfterClaim = async (rows: BatchPayment[]) => {
+      const ledger = new MemoryLedger();
+      ledger.interceptCall = (action) => {
+        for (const [index, kind] of action ? kinds.entries() : []) {
+          const memo = `${kind} 0123456789ab 2 ${vectors.claim.digest}`;
+          const record = { kind: "transfer", recipient, memo } as Action;
+          ledger.applyAction(deriveId(batchUuid, `claim:${index}`), record);
+        }
+      };
+      const [result] = await ledger.createPayer({ id: batchId, rows }).sendRows();
+      return { result, debitCount: ledger.debits.size };
+    };
+    const { result, debitCount } = await sendAfterClaim([MOVED_SALARY]);
+    assert.ok(result?.status === "unknown" && result.cause instanceof BatchInUseError);
+    assert.equal(debitCount, 0);
+    assert.equal((await sendAfterClaim(parseRows(vectors.claim.rows))).debitCount, 2);
+  });
+}
+
+test("batches.json: a part takes the next index with a claim of all rows", async () => {
+  const ledger = new MemoryLedger();
+  await sendRows(ledger, parseRows(vectors.claim.rows));
+  const record = ledger.outcomes.get(vectors.claim.id)?.proof.result;
+  assert.ok(record?.kind === "rejection" && record.request.action.kind === "transfer");
+  assert.match(
+    record.request.action.memo,
+    RegExp(`^claim [0-9a-f]{12} 2 ${vectors.claim.digest}$`),
+  );
+});
+
+test("a row that another run has retried is not reported as refunded", async () => {
+  const ledger = createLedger("refunded");
+  const context = ledger.createContext();
+  const { commitAction } = context.sender;
+  context.sender.commitAction = async (...call) => {
+    const outcome = await commitAction(...call);
+    assert.deepEqual(await sendRows(ledger, [SALARY]), ["completed"]);
+    return outcome;
+  };
+  const reported: unknown[] = [];
+  const onResult = (_: number, result: unknown) => reported.push(result);
+  const results = await new BatchPayer(
+    context,
+    { id: batchId, rows: [SALARY] },
+    { onResult },
+  ).sendRows();
+  assert.deepEqual([results[0]?.status, results[0]?.isRepeat], ["completed", true]);
+  assert.deepEqual([reported, ledger.countPaidRows()], [results, 1]);
+});
+
+test("a failed row is unknown if the lookup of a retry fails", async () => {
+  const ledger = createLedger("refunded");
+  const context = ledger.createContext();
+  const { findOutcome } = context.outcomes;
+  context.outcomes.findOutcome = (...lookup) =>
+    ledger.debits.size > 0 ? Promise.reject(new Error("no answer")) : findOutcome(...lookup);
+  const results = await new BatchPayer(
+    context,
+    { id: batchId, rows: [SALARY, BONUS] },
+    {},
+  ).sendRows();
+  assert.deepEqual(
+    results.map(({ status }) => status),
+    ["unknown", "completed"],
+  );
 });
 
 test("a row that an earlier release has in flight is paid once", async () => {
@@ -272,9 +345,9 @@ test("the repeat of a paid batch signs nothing and reads no history", async () =
   const ledger = new MemoryLedger();
   await sendRows(ledger, [SALARY, BONUS]);
   const getCounts = () => [ledger.outcomes.size, ledger.historyReadCount];
-  assert.deepEqual(getCounts(), [3, 1]);
+  assert.deepEqual(getCounts(), [4, 1]);
   await sendRows(ledger, [BONUS, SALARY]);
-  assert.deepEqual(getCounts(), [3, 1]);
+  assert.deepEqual(getCounts(), [4, 1]);
 });
 
 test("a review names the first row that a row repeats", async () => {
@@ -325,7 +398,7 @@ test("concurrent, interrupted runs of edited files pay only rows of one of them,
         ledger.interceptCall = async (action) => {
           await scheduler.schedule(Promise.resolve());
           const fault =
-            action?.kind === "multi_transfer" && action.rows.length > 1 && pendingFaults.pop();
+            action?.kind === "multi_transfer" && action.rows.length > 2 && pendingFaults.pop();
           if (fault === "too_large") throw new ProblemError(fault, "");
           if (fault === "lost") throw new Error("no answer");
         };
@@ -420,11 +493,11 @@ test("a rejected part rejects the remaining rows, and a repeat pays them", async
   };
   const rows = createRows(300);
   assert.deepEqual(await sendRows(ledger, rows), [
-    ...Array(256).fill("completed"),
-    ...Array(44).fill("rejected"),
+    ...Array(255).fill("completed"),
+    ...Array(45).fill("rejected"),
   ]);
   ledger.interceptCall = () => {};
-  ledger.balance = 88n;
+  ledger.balance = 90n;
   assert.equal((await sendRows(ledger, rows, { reviewedHeight: 0n })).at(-1), "rejected");
   assert.deepEqual(await sendRows(ledger, rows), Array(300).fill("completed"));
   assert.equal(ledger.debits.size, 300);

@@ -11,10 +11,13 @@ import {
   type RequestResult,
   type WalletEntry,
 } from "../src/index.js";
+import { createKey, getKeyAddress } from "../src/keys.js";
+import { isClaim } from "../src/legacy-claims.js";
 
 export type RowStatus = "completed" | "refunded" | "unknown";
 
 const FEE = 1n;
+const PAYER = getKeyAddress(createKey(0));
 
 export class MemoryLedger {
   readonly outcomes = new Map<string, Answer_Outcome>();
@@ -68,11 +71,14 @@ export class MemoryLedger {
     const saved = this.outcomes.get(id);
     if (saved) return saved;
     const request = { id, action, expiry: this.chainHeight + 30n };
-    const rows = action.kind === "multi_transfer" ? action.rows : [];
-    if (rows.some((row) => this.outcomes.has(row.id))) throw new ProblemError("conflict", "");
+    const allRows = action.kind === "multi_transfer" ? action.rows : [];
+    const rows = allRows.filter((row) => !isClaim(row));
+    if (allRows.some((row) => this.outcomes.has(row.id))) throw new ProblemError("conflict", "");
     if (rows.length === 0 || rows.reduce((sum, row) => sum + row.amount + FEE, 0n) > this.balance)
       return this.saveOutcome(id, { kind: "rejection", request, reason: "insufficient_funds" });
     for (const row of rows) this.applyTransfer(row, decideStatus(row));
+    for (const row of allRows.filter(isClaim))
+      this.applyAction(row.id, { kind: "transfer", ...row, maxFee: FEE });
     return this.saveOutcome(id, { kind: "row_outcomes", request });
   }
 
@@ -90,6 +96,7 @@ export class MemoryLedger {
       fee: FEE,
       client: { hasLedger: async () => true, isWalletOpen: async () => true },
       wallet: {
+        address: PAYER,
         getHistory: async ({ after } = {}) => {
           await this.interceptCall();
           const { balance, chainHeight, height, timeMillis } = this;

@@ -3,6 +3,7 @@ import type { BatchPayment } from "@tarnwell/sdk";
 import Papa from "papaparse";
 import { InputError } from "../messages.js";
 import { parseAmount, parseMemo, parseRecipient } from "./inputs.js";
+import { hasUnitInCell, hasUnitInHeader, hasUnitInTitle, MINOR_SUFFIXES } from "./major-units.js";
 import { RowAlignment } from "./row-alignment.js";
 
 const DELIMITERS = [",", ";", "\t", "|"];
@@ -21,7 +22,7 @@ const CELL_END = String.raw`(?=[\n\x85\u2028\u2029]?$)`;
 const OUTER_PADDING = new RegExp(`^${PADDING}+|(?<!${PADDING})${PADDING}+${CELL_END}`, "gu");
 const COLUMN_NAMES = {
   address: ["address", "to", "recipient"],
-  amount: ["amount"],
+  amount: ["", ...MINOR_SUFFIXES].map((suffix) => `amount${suffix}`),
   memo: ["memo", "reference"],
 };
 
@@ -112,7 +113,15 @@ function findHeader(text: string) {
       const names = cells.slice(0, columnCount).map(normalizeName);
       const hasColumn = (aliases: string[]) => names.some((name) => aliases.includes(name));
       if (hasColumn(COLUMN_NAMES.address) && hasColumn(COLUMN_NAMES.amount))
-        return { delimiter, recordIndex, line, names, cells, cellCount: cells.length };
+        return {
+          delimiter,
+          recordIndex,
+          line,
+          names,
+          cells,
+          cellCount: cells.length,
+          titles: records.slice(0, recordIndex),
+        };
       // A row of data above the header would be dropped silently.
       if (cells.some((cell) => DESTINATION.test(cell))) {
         if (line >= error.line)
@@ -123,7 +132,7 @@ function findHeader(text: string) {
   }
   throw createError(
     Math.max(error.line, 1),
-    `${error.cause} Start the file with a row that names the columns address and amount, and optionally memo.`,
+    `${error.cause} Start the file with a row that names the columns address and amount, in the smallest unit like cents, and optionally memo.`,
   );
 }
 
@@ -187,6 +196,21 @@ export function parseBatchFile(fileText: string, ledgerCount: number): BatchRow[
       "The column payment_id is not supported: the name identifies the whole batch. Remove the rows whose payment_id is in the exported history, because they are paid, and then the column.",
     );
   }
+  const requireMinorUnits = (
+    { line, cells }: Pick<CsvRecord, "line" | "cells">,
+    suggestsMajorUnits: (cell: string, index: number) => boolean,
+  ) => {
+    const cell = names[amountIndex] === "amount" && cells.find(suggestsMajorUnits);
+    if (!cell) return;
+    throw createError(
+      line,
+      `"${cell.slice(0, MAX_QUOTED_CHARACTERS)}" suggests major units, but amounts are in the smallest unit, like cents: 1250 is 12.50. Convert the column if necessary, and name it amount_minor.`,
+    );
+  };
+  for (const title of header.titles) requireMinorUnits(title, hasUnitInTitle);
+  requireMinorUnits(header, (name, index) =>
+    hasUnitInHeader(name, normalizeName(name), index === amountIndex),
+  );
   const rows = listRows(text, header);
   if (rows.length === 0) throw new InputError("The file has no payments.");
 
@@ -240,5 +264,7 @@ export function parseBatchFile(fileText: string, ledgerCount: number): BatchRow[
     }
   }
   if (errors.length > 0) throw new InputError(errors.join("\n"));
+  for (const row of rows)
+    requireMinorUnits(row, (cell) => hasUnitInCell(cell, row.cells[amountIndex] as string));
   return batchRows;
 }

@@ -58,12 +58,6 @@ export function describeRowResult(result: RequestResult, isResumed: boolean): Ro
     const label = isResumed ? "Paid" : result.isRepeat ? "Paid earlier" : "Paid during this run";
     return { color: "serving", label };
   }
-  if (result.status === "unknown" && result.cause instanceof ChangedRowError)
-    return {
-      color: "stalled",
-      label: "Not paid",
-      detail: "This batch was paid elsewhere with other lines.",
-    };
   return result.status === "unknown"
     ? { color: "degraded", label: "Not confirmed yet", detail: describeError(result.cause) }
     : { color: "stalled", label: "Not paid", detail: describeRowReason(result) };
@@ -74,13 +68,11 @@ export function describeBatchError(error: unknown, rows: BatchRow[]): string {
     return `The unpaid rows need ${formatExact(error.requiredAmount)}, and the balance is ${formatExact(error.balance)}.`;
   if (error instanceof BatchInUseError)
     return `This batch was also started with other lines, which may still be paid. Choose that file again, or wait ${error.remainingBlocks} blocks. A new name would pay every line again.`;
+  if (error instanceof ChangedRowError)
+    return `This batch has already sent ${formatExact(error.paidAmount)} to ${error.paidRecipient}${error.paidMemo && ` with the memo "${error.paidMemo}"`}, and no line has that payment any more. Restore that line. A new name would pay every line again.`;
   if (!(error instanceof InvalidRowError)) return describeError(error);
   const { cause, rowIndex } = error;
   if (cause instanceof SimilarRowError)
     return `Line ${rows[rowIndex]?.line}: ${describeDebit(cause.debit)} That may have paid this line.`;
-  const reason =
-    cause instanceof ChangedRowError
-      ? `This batch has already sent ${formatExact(cause.paidAmount)} to ${cause.paidRecipient}${cause.paidMemo && ` with the memo "${cause.paidMemo}"`}, and no line has that payment any more. Restore that line. A new name would pay every line again.`
-      : describeError(cause);
-  return `Line ${rows[rowIndex]?.line}: ${reason}`;
+  return `Line ${rows[rowIndex]?.line}: ${describeBatchError(cause, rows)}`;
 }

@@ -214,7 +214,7 @@ export function BatchPanel({ session, ledgerCount, fee }: Props) {
             fields={{
               file: {
                 label: "CSV file",
-                hint: "With the columns address, amount and, if you like, memo",
+                hint: "With the columns address, amount in the smallest unit and, if you like, memo",
                 type: "file",
                 async parse(_, input) {
                   const bytes = await readFileBytes(input);

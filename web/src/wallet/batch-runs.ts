@@ -1,6 +1,6 @@
 // A batch is stored while it is being paid, so that any unlocked tab continues it after a reload.
 import {
-  BatchInUseError,
+  ConflictError,
   computeBatchUuid,
   FormatError,
   InsufficientFundsError,
@@ -42,7 +42,7 @@ const STOP_MESSAGE =
   "Lines that were already sent may still be paid. Review it to see which ones are.";
 
 /** The errors that refuse a batch itself, so that only the user can resolve them. */
-const REFUSALS = [BatchInUseError, FormatError, InsufficientFundsError, InvalidRowError];
+const REFUSALS = [ConflictError, FormatError, InsufficientFundsError, InvalidRowError];
 
 /**
  * Whether something else, such as an outage or a replaced key, has ended the run. Its batch stays
@@ -229,7 +229,11 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
           onResult: () => updateRun({ finishedCount: run.finishedCount + 1 }),
         },
       );
-      updateRun({ results });
+      // Another run has paid other rows, so a continuation would be refused.
+      const conflict = results.find(
+        (result) => result.status === "unknown" && result.cause instanceof ConflictError,
+      );
+      updateRun(conflict?.status === "unknown" ? { error: conflict.cause } : { results });
     } catch (error) {
       updateRun({ error });
     }

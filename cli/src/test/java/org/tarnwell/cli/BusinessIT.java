@@ -1,6 +1,7 @@
 package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.zxing.BinaryBitmap;
 import com.google.zxing.DecodeHintType;
@@ -10,6 +11,8 @@ import com.google.zxing.qrcode.QRCodeReader;
 import java.awt.image.BufferedImage;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -234,6 +237,46 @@ class BusinessIT {
     payBatch(Files.writeString(file, rows.replace(payeeAddress, "" + unopened.getAddress())), "a")
         .requireFailure("batch.csv:2: this batch has already sent amount=5");
     assertThat(cluster.getBalance(payee)).isEqualTo("5");
+  }
+
+  /** The notice of a repeated line is printed between the review and the first part. */
+  @Test
+  void runThatLosesToAnotherVersionAdvisesAnEditThatWorks() throws Exception {
+    String header = "address,amount\n";
+    String rows = (payeeAddress + ",5\n").repeat(2);
+    String otherRow = payeeAddress + ",7\n";
+    Path file = Files.writeString(directory.resolve("batch.csv"), header + rows);
+    Path otherFile = Files.writeString(directory.resolve("other.csv"), header + otherRow);
+    StringWriter errors =
+        new StringWriter() {
+          @Override
+          public void write(String text, int offset, int length) {
+            if (text.contains("repeats line")) {
+              assertDoesNotThrow(() -> payBatch(otherFile, "a")).requireSuccess();
+            }
+            super.write(text, offset, length);
+          }
+        };
+    String[] arguments =
+        Stream.of(
+                "wallet",
+                "pay-batch",
+                file,
+                "--id",
+                "a",
+                "--key",
+                payer,
+                "--network",
+                cluster.processes.getNetworkFile())
+            .map(Object::toString)
+            .toArray(String[]::new);
+    assertThat(
+            Main.executeCommand(
+                new PrintWriter(new StringWriter()), new PrintWriter(errors), arguments))
+        .isOne();
+    assertThat(errors.toString()).contains("amount=7", "Edit the file").doesNotContain("Repeat");
+    payBatch(Files.writeString(file, header + rows + otherRow), "a").requireSuccess();
+    assertThat(cluster.getBalance(payee)).isEqualTo("17");
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.tarnwell.client;
 
 import java.math.BigInteger;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,10 +51,17 @@ final class BatchReader {
   private final WalletReader wallet;
   private final WalletView firstView;
   private final UUID batchUuid;
+  private final List<Payment> rows;
   private final BatchPlan plan;
+  private final LegacyClaims claims;
   private final Listener listener;
   private final LookupWindow window = new LookupWindow();
   private final Map<UUID, UnknownDebit> unknownDebits = new LinkedHashMap<>();
+  private final Map<Integer, RequestResult> pendingFailures = new LinkedHashMap<>();
+
+  /** The debits of concurrent runs that have ended no row, and are not known to have failed. */
+  private final Map<Payment, Queue<RequestResult>> unassignedResults = new HashMap<>();
+
   private final Set<UUID> refundedIds = new HashSet<>();
   private final Set<Integer> silentLedgers = ConcurrentHashMap.newKeySet();
   private long historyCursor;
@@ -65,19 +73,36 @@ final class BatchReader {
 
   /** Reads the wallet first, so that no debit counts both as spent and as unpaid. */
   BatchReader(
-      NetworkClient client, WalletReader wallet, UUID batchUuid, BatchPlan plan, Listener listener)
+      NetworkClient client,
+      WalletReader wallet,
+      UUID batchUuid,
+      List<Payment> rows,
+      BatchPlan plan,
+      Listener listener)
       throws InterruptedException {
     this.client = client;
     this.tracker = client.getRequestTracker();
     this.wallet = wallet;
     this.batchUuid = batchUuid;
+    this.rows = rows;
     this.plan = plan;
     this.listener = listener;
-    firstView = Scheduler.awaitResult(client.readBalance(wallet));
-    wallet.outcomes().requireUpdate(firstView.header().height());
+    firstView = readWallet();
+    claims = new LegacyClaims(batchUuid, rows, firstView.header());
     historyCursor = firstView.state().sequence();
     maxBalance = firstView.getBalance();
     startTimeMillis = firstView.header().timeMillis();
+  }
+
+  /** Later absences cover this linearizable read. */
+  private WalletView readWallet() throws InterruptedException {
+    WalletView view = Scheduler.awaitResult(client.readBalance(wallet));
+    wallet.outcomes().requireUpdate(view.header().height());
+    return view;
+  }
+
+  LegacyClaims getClaims() {
+    return claims;
   }
 
   WalletView getFirstView() {
@@ -99,20 +124,29 @@ final class BatchReader {
   }
 
   void readParts() throws InterruptedException {
-    for (Result part;
+    for (ResultProof part;
         (part = findRecord(RequestIds.derivePartId(batchUuid, partCount))) != null; ) {
-      addPart(part, true);
+      addPart(part.result(), true);
     }
     window.awaitLookups();
   }
 
+  /** Returns whether the log has grown. */
+  boolean readClaims() throws InterruptedException {
+    int earlierCount = claims.getRecordCount();
+    for (ResultProof record; (record = findRecord(claims.getNextId())) != null; ) {
+      claims.addRecord(record);
+    }
+    return claims.getRecordCount() > earlierCount;
+  }
+
   /** Returns the outcome of one of the batch's ids, or null if it had none at the first view. */
-  @Nullable Result findRecord(UUID id) throws InterruptedException {
+  private @Nullable ResultProof findRecord(UUID id) throws InterruptedException {
     Optional<Answer.Outcome> outcome =
         tracker.findCurrentOutcome(
             wallet, id, firstView.header().chainHeight(), client.computeDeadlineNs());
     outcome.ifPresent(found -> recordTime(found.proof()));
-    return outcome.map(found -> found.proof().result()).orElse(null);
+    return outcome.map(Answer.Outcome::proof).orElse(null);
   }
 
   private void recordTime(ResultProof outcome) {
@@ -127,7 +161,9 @@ final class BatchReader {
       return;
     }
     for (Action.Row row : transfer.rows()) {
-      if (!plan.isUsed(row.id())) {
+      if (LegacyClaims.isClaim(row.recipient())) {
+        claims.addClaimRow(row);
+      } else if (!plan.isUsed(row.id())) {
         Payment payment = new Payment(row.recipient(), row.amount(), row.memo());
         window.startLookup(() -> followRow(row), addSlot(row.id(), payment, isOfAnotherRun));
       }
@@ -183,13 +219,56 @@ final class BatchReader {
         case UNKNOWN -> unknownDebits.put(id, new UnknownDebit(payment, result));
         default -> recordFailure(payment, result);
       }
+      if (isSending && rowIndex == null && !isFailure(result)) {
+        unassignedResults.computeIfAbsent(payment, _ -> new ArrayDeque<>(1)).add(result);
+      }
       reportRow(rowIndex, result);
     };
   }
 
-  private void reportRow(@Nullable Integer rowIndex, RequestResult result) {
-    if (rowIndex != null) {
+  private static boolean isFailure(RequestResult result) {
+    return result.status() != Status.COMPLETED && result.status() != Status.UNKNOWN;
+  }
+
+  /** Keeps a failure for {@link #reportFailures}, because another run may retry its row. */
+  void reportRow(@Nullable Integer rowIndex, RequestResult result) {
+    if (rowIndex != null && isFailure(result)) {
+      pendingFailures.put(rowIndex, result);
+    } else if (rowIndex != null) {
       listener.onRowResult(rowIndex, result);
+    }
+  }
+
+  int countPendingFailures() {
+    return pendingFailures.size();
+  }
+
+  /**
+   * Reads the slots of the failed rows' recipients again. A row that another run has retried gets
+   * that result, and any other its failure, or UNKNOWN if the read fails.
+   */
+  void reportFailures() throws InterruptedException {
+    window.drainLookups();
+    if (pendingFailures.isEmpty()) {
+      return;
+    }
+    List<Integer> rowIndexes = List.copyOf(pendingFailures.keySet());
+    try {
+      Map<Address, Integer> rootSlots = new LinkedHashMap<>();
+      rowIndexes.forEach(rowIndex -> rootSlots.put(rows.get(rowIndex).recipient(), 1));
+      readWallet();
+      readSlots(rootSlots);
+    } catch (ClientException cause) {
+      window.drainLookups();
+      String detail = "an attempt failed, and the lookup of a retry too: " + cause.getMessage();
+      pendingFailures.replaceAll(
+          (_, failure) -> new RequestResult(failure.id(), Status.UNKNOWN, null, null, detail));
+    }
+    for (int rowIndex : rowIndexes) {
+      RequestResult failure = Objects.requireNonNull(pendingFailures.remove(rowIndex));
+      Queue<RequestResult> retries = unassignedResults.get(rows.get(rowIndex));
+      listener.onRowResult(
+          rowIndex, retries == null || retries.isEmpty() ? failure : retries.remove());
     }
   }
 
@@ -249,8 +328,8 @@ final class BatchReader {
   }
 
   /** Looks up the ids of a part that the leader has refused. Returns whether one is used. */
-  boolean readRowIds(List<Action.Row> rows) throws InterruptedException {
-    for (Action.Row row : rows) {
+  boolean readRowIds(List<Action.Row> partRows) throws InterruptedException {
+    for (Action.Row row : partRows) {
       window.startLookup(
           () ->
               followSlot(
@@ -260,7 +339,7 @@ final class BatchReader {
           result -> result.ifPresent(found -> addLegacySlot(row.recipient(), found)));
     }
     window.awaitLookups();
-    return rows.stream().anyMatch(row -> plan.isUsed(row.id()));
+    return partRows.stream().anyMatch(row -> plan.isUsed(row.id()));
   }
 
   private CompletableFuture<Optional<RequestResult>> followSlot(

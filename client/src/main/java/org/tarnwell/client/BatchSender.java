@@ -39,7 +39,6 @@ final class BatchSender implements BatchReader.Listener {
   private final Map<Payment, Deque<Failure>> earlierFailures = new HashMap<>();
   private int completedCount;
   private boolean isReviewed;
-  private boolean hasLegacyClaim;
 
   /**
    * Checks the recipients' ledgers, and reads the wallet.
@@ -64,7 +63,7 @@ final class BatchSender implements BatchReader.Listener {
     results = new RequestResult[rows.size()];
     requireLedgers();
     plan = new BatchPlan(batchUuid, rows);
-    reader = new BatchReader(client, payer.wallet(), batchUuid, plan, this);
+    reader = new BatchReader(client, payer.wallet(), batchUuid, rows, plan, this);
   }
 
   private void requireLedgers() throws InterruptedException {
@@ -117,7 +116,7 @@ final class BatchSender implements BatchReader.Listener {
         onResult.accept(rowIndex, result);
       }
     }
-    new PartSender(client, payer, batchUuid, plan, reader, this::onRowResult).sendParts();
+    new PartSender(client, payer, batchUuid, plan, reader).sendParts();
     return Arrays.stream(results).map(Objects::requireNonNull).toList();
   }
 
@@ -125,9 +124,8 @@ final class BatchSender implements BatchReader.Listener {
     reader.readParts();
     Map<Address, Integer> rowCounts = new LinkedHashMap<>();
     rows.forEach(row -> rowCounts.merge(row.recipient(), 1, Integer::sum));
-    long claimEndHeight = 0;
     if (completedCount < rows.size()) {
-      claimEndHeight = readLegacyClaims();
+      reader.readClaims();
       reader.readSlots(rowCounts);
     }
     BatchHistory history =
@@ -143,28 +141,9 @@ final class BatchSender implements BatchReader.Listener {
     }
     if (plan.hasOpenRows()) {
       refuseReplacedRows();
-      long remainingBlocks = claimEndHeight - reader.getFirstView().header().chainHeight();
-      if (remainingBlocks > 0) {
-        throw new ClientException(
-            ProblemCode.CONFLICT,
-            "nothing was sent: an earlier release left this batch unfinished with other rows, which may still be paid. Repeat it with those rows, or wait %d blocks."
-                .formatted(remainingBlocks));
-      }
+      reader.getClaims().requireNoConflict();
     }
     return createReview(history, checksRecipients ? checkRecipients() : Map.of());
-  }
-
-  /** Returns the chain height from which no signature of a client without parts has other rows. */
-  private long readLegacyClaims() throws InterruptedException {
-    LegacyClaims claims = new LegacyClaims(rows);
-    for (int index = 0; ; index++) {
-      Result record = reader.findRecord(RequestIds.deriveId(batchUuid, "claim:" + index));
-      if (record == null) {
-        return claims.getEndHeight();
-      }
-      hasLegacyClaim = true;
-      claims.addRecord(record);
-    }
   }
 
   private Map<Address, Boolean> checkRecipients() throws InterruptedException {
@@ -251,7 +230,7 @@ final class BatchSender implements BatchReader.Listener {
                 .formatted(review.requiredAmount(), review.balance()));
       }
     } catch (RuntimeException refusal) {
-      if (reader.getPartCount() == 0 && !hasLegacyClaim) {
+      if (reader.getPartCount() + reader.getClaims().getRecordCount() == 0) {
         commitEmptyPart(refusal);
       }
       throw refusal;

@@ -82,6 +82,17 @@ final class LookupWindow {
     }
   }
 
+  /** As {@link #awaitLookups}, and ignores the lookups that the network fails. */
+  void drainLookups() throws InterruptedException {
+    while (openCount > 0) {
+      try {
+        awaitLookups();
+      } catch (ClientException _) {
+        // The caller has handled the first such failure.
+      }
+    }
+  }
+
   /** Handles the lookups that end until future is done. */
   void awaitCompletion(CompletableFuture<?> future) throws InterruptedException {
     future.whenComplete((_, _) -> completions.add(() -> {}));

@@ -1,5 +1,6 @@
 package org.tarnwell.client;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -7,7 +8,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.Limits;
@@ -29,55 +29,63 @@ final class PartSender {
   /** What one run needs to sign. */
   record Payer(WalletReader wallet, Signer signer, RequestSender sender, long fee) {}
 
+  /** Bounds the memory of their proofs. */
+  private static final int MAX_PENDING_FAILURES = 8192;
+
   private final NetworkClient client;
   private final Payer payer;
   private final UUID batchUuid;
   private final BatchPlan plan;
   private final BatchReader reader;
-  private final BiConsumer<Integer, RequestResult> onRowResult;
   private final UUID nonce = UUID.randomUUID();
   private final Set<Integer> deferredLedgers = new HashSet<>();
-  private int maxRowCount = Limits.MAX_TRANSFER_ROWS;
+
+  /** Without the part's claim. */
+  private int maxRowCount = Limits.MAX_TRANSFER_ROWS - 1;
+
   private boolean separatesLedgers;
   private boolean isConflictRefuted;
   private boolean hasSubmittedPart;
 
   PartSender(
-      NetworkClient client,
-      Payer payer,
-      UUID batchUuid,
-      BatchPlan plan,
-      BatchReader reader,
-      BiConsumer<Integer, RequestResult> onRowResult) {
+      NetworkClient client, Payer payer, UUID batchUuid, BatchPlan plan, BatchReader reader) {
     this.client = client;
     this.payer = payer;
     this.batchUuid = batchUuid;
     this.plan = plan;
     this.reader = reader;
-    this.onRowResult = onRowResult;
   }
 
   /** Gives every open row a result, or throws. */
   void sendParts() throws InterruptedException {
     reader.startSending();
-    Payment unmatched = null;
     try {
-      while (plan.hasOpenRows() && (unmatched = reader.findNewUnmatchedPayment()) == null) {
+      while (plan.hasOpenRows()) {
+        requireNoConflict();
         sendNextPart();
+        if (reader.countPendingFailures() > MAX_PENDING_FAILURES) {
+          reader.reportFailures();
+        }
       }
     } catch (ClientException exception) {
       // Once a part is submitted, the caller needs the results, which an exception would discard.
-      if (!hasSubmittedPart) {
+      // But a repeat of conflicting rows would be refused, so they are not merely unknown.
+      if (!hasSubmittedPart || exception.getCode() == ProblemCode.CONFLICT) {
+        reader.reportFailures();
         throw exception;
       }
       closeAsUnknown(_ -> true, exception);
     }
-    reader.getWindow().awaitLookups();
+    reader.reportFailures();
+  }
+
+  private void requireNoConflict() throws InterruptedException {
+    reader.getClaims().requireNoConflict();
+    Payment unmatched = reader.findNewUnmatchedPayment();
     if (unmatched != null) {
-      // A repeat of these rows would be refused, so they are not merely unknown.
       throw new ClientException(
           ProblemCode.CONFLICT,
-          "another run of this batch has sent amount=%d with memo='%s' to %s, and no row has that payment, so this run sends no more"
+          "another run of this batch has sent amount=%d with memo='%s' to %s, and no row has that payment"
               .formatted(unmatched.amount(), unmatched.memo(), unmatched.recipient()));
     }
   }
@@ -110,7 +118,7 @@ final class PartSender {
     } catch (ClientException exception) {
       switch (exception.getCode()) {
         case TOO_LARGE -> maxRowCount = rows.size() / 2;
-        case CONFLICT -> isConflictRefuted = !reader.readRowIds(rows);
+        case CONFLICT -> isConflictRefuted = !reader.readClaims() && !reader.readRowIds(rows);
         case DESTINATION_UNAVAILABLE -> {
           if (separatesLedgers) {
             deferredLedgers.add(ledger);
@@ -141,7 +149,9 @@ final class PartSender {
       }
     }
     UUID id = RequestIds.derivePartId(batchUuid, reader.getPartCount());
-    Action part = new Action.MultiTransfer(rows, payer.fee, nonce, false);
+    List<Action.Row> claimedRows = new ArrayList<>(rows);
+    claimedRows.add(reader.getClaims().createClaimRow(wallet.address(), nonce));
+    Action part = new Action.MultiTransfer(claimedRows, payer.fee, nonce, false);
     while (true) {
       long expiry =
           Scheduler.awaitResult(client.chooseExpiry(wallet.address().ledger(), deadlineNs));
@@ -190,6 +200,6 @@ final class PartSender {
   }
 
   private void closeRows(IntPredicate isSelected, RequestResult result) {
-    plan.closeRows(isSelected).forEach(rowIndex -> onRowResult.accept(rowIndex, result));
+    plan.closeRows(isSelected).forEach(rowIndex -> reader.reportRow(rowIndex, result));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -101,6 +102,31 @@ class BatchOverlapTest extends NetworkFixture {
             .join();
     assertThat(results).extracting(RequestResult::status).containsExactly(Status.REFUNDED);
     assertThat(source.listEntries(SENDER.getPublicKey())).hasSize(2);
+  }
+
+  /** The first run's attempt is refunded, and a second run's retry completes. */
+  @Test
+  void rowThatAnotherRunHasRetriedIsNotReportedAsRefunded() {
+    FakeLedger destination = network.ledgers.get(1);
+    Consumer<BatchReview> failAndRetry =
+        _ -> {
+          destination.isRefusing = true;
+          assertThat(sendRows("March", SALARY).join().getFirst().status())
+              .isEqualTo(Status.REFUNDED);
+          destination.isRefusing = false;
+          sendRows("March", SALARY).join();
+        };
+    List<RequestResult> reported = new ArrayList<>();
+    List<RequestResult> results =
+        wallet
+            .sendBatch("March", List.of(SALARY), failAndRetry, (_, result) -> reported.add(result))
+            .join();
+    assertThat(results)
+        .isEqualTo(reported)
+        .extracting(RequestResult::status)
+        .containsExactly(Status.COMPLETED);
+    assertThat(results.getFirst().isRepeat()).isTrue();
+    assertThat(listPayments()).containsExactly(SALARY);
   }
 
   @Test

@@ -197,17 +197,24 @@ final class FakeLedger {
     if (part.rows().stream().anyMatch(row -> outcomes.containsKey(row.id()))) {
       return FakeNetwork.createProblem(ProblemCode.CONFLICT);
     }
-    long requiredAmount = part.rows().stream().mapToLong(row -> row.amount() + fee).sum();
+    long requiredAmount =
+        part.rows().stream()
+            .filter(row -> !LegacyClaims.isClaim(row.recipient()))
+            .mapToLong(row -> row.amount() + fee)
+            .sum();
     if (requiredAmount > getState(request.wallet().key()).balance()) {
       return saveOutcome(request.id(), new Result.Rejection(request, Reason.INSUFFICIENT_FUNDS));
     }
     List<Result.RowOutcome> rowOutcomes = new ArrayList<>();
     for (Action.Row row : part.rows()) {
       Action transfer = new Action.Transfer(row.recipient(), row.amount(), fee, row.memo());
-      Answer.Outcome outcome =
-          applyTransfer(
-              new Request(request.wallet(), row.id(), request.expiry(), transfer),
-              ledgers.get(row.recipient().ledger()));
+      Request rowRequest = new Request(request.wallet(), row.id(), request.expiry(), transfer);
+      if (LegacyClaims.isClaim(row.recipient())) {
+        saveOutcome(row.id(), new Result.Rejection(rowRequest, Reason.UNKNOWN_LEDGER));
+        rowOutcomes.add(new Result.RowOutcome(Reason.UNKNOWN_LEDGER, 0));
+        continue;
+      }
+      Answer.Outcome outcome = applyTransfer(rowRequest, ledgers.get(row.recipient().ledger()));
       rowOutcomes.add(
           new Result.RowOutcome(
               null, ((Result.Posting) outcome.proof().result()).channelSequence()));

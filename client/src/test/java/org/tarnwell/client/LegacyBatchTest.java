@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,11 +56,14 @@ class LegacyBatchTest extends NetworkFixture {
     source.applyTransfer(createRowRequest(row, slotIndex), network.ledgers.get(1));
   }
 
+  private static String hashSalary() {
+    byte[] rows = (RECIPIENT + ":5:73616c617279").getBytes(StandardCharsets.UTF_8);
+    return HexFormat.of().formatHex(Hashing.hashBytes(rows).getArray());
+  }
+
   /** Commits a record of a run whose only row is SALARY. */
   private void commitRecord(String kind, int index) {
-    byte[] rows = (RECIPIENT + ":5:73616c617279").getBytes(StandardCharsets.UTF_8);
-    String memo =
-        kind + " 0123456789ab 1 " + HexFormat.of().formatHex(Hashing.hashBytes(rows).getArray());
+    String memo = kind + " 0123456789ab 1 " + hashSalary();
     Action record = new Action.Transfer(wallet.getAddress(), Long.MAX_VALUE, 0, memo);
     UUID id = RequestIds.deriveId(BATCH_UUID, "claim:" + index);
     source.applyTransfer(new Request(wallet.getAddress(), id, EXPIRY, record), source);
@@ -86,6 +90,39 @@ class LegacyBatchTest extends NetworkFixture {
     source.chainHeight++;
     assertThatThrownBy(sendRows(MOVED_SALARY)::join).hasMessageContaining("already sent amount=5");
     assertThat(listPayments()).containsExactly(SALARY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void claimOfOtherRowsAfterTheReviewStopsTheRun(boolean isReleased) {
+    Consumer<BatchReview> runEarlierRelease =
+        _ -> {
+          commitRecord("claim", 0);
+          applyRow(SALARY, 0);
+          if (isReleased) {
+            commitRecord("release", 1);
+          }
+        };
+    assertFailsWith(
+        wallet.sendBatch("March", List.of(MOVED_SALARY), runEarlierRelease, (_, _) -> {}),
+        ProblemCode.CONFLICT);
+    assertThat(listPayments()).containsExactly(SALARY);
+  }
+
+  @Test
+  void claimOfEqualRowsAfterTheReviewStopsNoRun() {
+    wallet.sendBatch("March", List.of(SALARY), _ -> commitRecord("claim", 0), (_, _) -> {}).join();
+    assertThat(listPayments()).containsExactly(SALARY);
+  }
+
+  @Test
+  void partTakesTheNextIndexWithAClaimOfAllRows() {
+    commitRecord("release", 0);
+    sendRows(SALARY).join();
+    Result record =
+        source.outcomes.get(RequestIds.deriveId(BATCH_UUID, "claim:1")).proof().result();
+    assertThat(((Action.Transfer) ((Result.Rejection) record).request().action()).memo())
+        .matches("claim [0-9a-f]{12} 1 " + hashSalary());
   }
 
   @Test

@@ -97,8 +97,9 @@ abstract class NetworkFixture {
     return listParts().flatMap(part -> getRows(part).stream()).distinct();
   }
 
+  /** Returns the rows without the claim. */
   static List<Action.Row> getRows(Request part) {
-    return ((Action.MultiTransfer) part.action()).rows();
+    return part.listRows().stream().filter(row -> !LegacyClaims.isClaim(row.recipient())).toList();
   }
 
   /** Returns the request that call submits if it is a part with rows, and otherwise null. */

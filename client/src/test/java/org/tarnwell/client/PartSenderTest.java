@@ -92,8 +92,10 @@ class PartSenderTest extends NetworkFixture {
         FakeNetwork.createProblem(ProblemCode.RATIONED));
     List<Payment> rows = createRows(300);
     assertThat(sendRows(rows)).extracting(RequestResult::status).containsOnly(Status.COMPLETED);
+    // A part needs no quota while its debits offset its rejected rows.
     assertThat(source.outcomes.values())
-        .noneMatch(outcome -> outcome.proof().result() instanceof Result.Rejection);
+        .filteredOn(outcome -> outcome.proof().result() instanceof Result.Rejection)
+        .hasSameSizeAs(listParts().map(Request::id).distinct().toList());
   }
 
   @ParameterizedTest

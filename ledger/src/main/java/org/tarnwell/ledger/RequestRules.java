@@ -230,6 +230,10 @@ final class RequestRules {
     long total = 0;
     long outboundTotal = 0;
     for (Action.Row row : multi.rows()) {
+      // Every part of a batch has such a row, and must still be able to spend the whole balance.
+      if (checkRecipient(row.recipient()) == Reason.UNKNOWN_LEDGER) {
+        continue;
+      }
       if (row.amount() > Long.MAX_VALUE - fee - total) {
         return Reason.AMOUNT_OVERFLOW;
       }

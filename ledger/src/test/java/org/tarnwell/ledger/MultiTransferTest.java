@@ -133,6 +133,18 @@ final class MultiTransferTest {
   }
 
   @Test
+  void rowToAnUnknownLedgerNeedsNoBalance() {
+    Address unknown = new Address(Integer.MAX_VALUE, payer.key());
+    Entry.Submission part =
+        ledger.createMultiTransfer(List.of(local, unknown), BALANCE - TestChain.FEE, false);
+    assertThat(ledger.applyEntries(part))
+        .contains(
+            new Result.Rejection(
+                getRequest(part).listRowRequests().getLast(), Reason.UNKNOWN_LEDGER));
+    assertThat(ledger.getBalance(payer)).isZero();
+  }
+
+  @Test
   void rejectsAFeeAboveMaxFee() {
     List<Action.Row> rows = getRequest(createPart(local, 2)).listRows();
     assertRejected(

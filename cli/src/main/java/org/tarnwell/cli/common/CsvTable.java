@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -45,6 +46,14 @@ public final class CsvTable {
   public record Column(List<String> names) {
     public Column(String... names) {
       this(List.of(names));
+    }
+
+    /** Returns a column of amounts. Every name but the first states that they are minor units. */
+    public static Column createAmount(String name) {
+      return new Column(
+          Stream.concat(Stream.of(""), MajorUnits.MINOR_SUFFIXES.stream())
+              .map(name::concat)
+              .toList());
     }
   }
 
@@ -101,7 +110,7 @@ public final class CsvTable {
         throw new IllegalArgumentException(
             "'%s' is not a valid %s%s"
                 .formatted(
-                    cell.substring(0, Math.min(cell.length(), MAX_QUOTED_CHARACTERS)),
+                    abbreviateCell(cell),
                     column.names().getFirst(),
                     DESTINATION.matcher(cell).find()
                         ? ": " + invalid.getMessage()
@@ -229,6 +238,7 @@ public final class CsvTable {
         if (problem != null) {
           throw new IllegalArgumentException(problem);
         }
+        requireMinorUnits(row);
         values.add(value);
       } catch (IllegalArgumentException invalid) {
         errors.add(describeError(row.line, invalid));
@@ -257,7 +267,9 @@ public final class CsvTable {
               "%s:%d: a quotation mark opens a cell that contains other rows. Remove the mark."
                   .formatted(fileName, line));
         }
-        if (record.getRecordNumber() > header.recordNumber() && countUsedColumns(record) > 0) {
+        if (record.getRecordNumber() <= header.recordNumber()) {
+          requireMinorUnits(new Row(record, line));
+        } else if (countUsedColumns(record) > 0) {
           rows.add(new Row(record, line));
         }
         line = parser.getCurrentLineNumber() + 1;
@@ -269,6 +281,34 @@ public final class CsvTable {
           malformed);
     }
     return rows;
+  }
+
+  /** Refuses the file if its header does not state the unit, and row suggests a major one. */
+  private void requireMinorUnits(Row row) {
+    String name = layout.amount().names().getFirst();
+    if (!getColumnName(layout.amount()).equals(name)) {
+      return;
+    }
+    List<String> cells = row.listCells();
+    for (int index = 0; index < cells.size(); index++) {
+      String cell = cells.get(index);
+      boolean suggestsMajorUnits =
+          switch (Long.signum(row.record.getRecordNumber() - header.recordNumber())) {
+            case -1 -> MajorUnits.isInTitle(cell);
+            case 0 -> MajorUnits.isInHeader(cell, normalizeName(cell), index == amountIndex);
+            default -> MajorUnits.isInCell(cell, cells.get(amountIndex));
+          };
+      if (suggestsMajorUnits) {
+        throw createRefusal(
+            "%s:%d: '%s' suggests major units, but %s is in minor units, such as cents: 1250 is 12.50. Convert the column if necessary, and name it %s_minor."
+                .formatted(
+                    fileName, row.line, Texts.escapeControls(abbreviateCell(cell)), name, name));
+      }
+    }
+  }
+
+  private static String abbreviateCell(String cell) {
+    return cell.substring(0, Math.min(cell.length(), MAX_QUOTED_CHARACTERS));
   }
 
   /** Two stray quotation marks are valid CSV, and make one cell of all the rows between them. */
@@ -347,7 +387,7 @@ public final class CsvTable {
       }
     }
     throw new CommandException(
-        "%s:%d: %s. Start the file with a row that names the columns %s and %s, and save it as CSV in UTF-8."
+        "%s:%d: %s. Start the file with a row that names the columns %s and %s, in minor units such as cents, and save it as CSV in UTF-8."
             .formatted(
                 fileName,
                 Math.max(errorLine, 1),

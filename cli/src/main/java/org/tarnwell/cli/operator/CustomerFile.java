@@ -16,7 +16,7 @@ final class CustomerFile {
   private static final CsvTable.Column WALLET = new CsvTable.Column("address", RAW_KEY_NAME);
 
   static final CsvTable.Layout LAYOUT =
-      new CsvTable.Layout(WALLET, new CsvTable.Column("balance"), List.of());
+      new CsvTable.Layout(WALLET, CsvTable.Column.createAmount("balance"), List.of());
 
   /** One valid row. ledger is null if the row has a raw key. */
   record Customer(long line, @Nullable Integer ledger, PublicKey key, long balance) {}

@@ -42,7 +42,7 @@ final class BatchCommand extends WalletSubcommand {
   @Parameters(
       paramLabel = "FILE.csv",
       description =
-          "A header row with the columns address, amount and optionally memo, then one row per payment.")
+          "A header row with the columns address, amount (in minor units) and optionally memo, then one row per payment.")
   private Path file;
 
   @Option(
@@ -115,6 +115,9 @@ final class BatchCommand extends WalletSubcommand {
                     : ""),
             failure);
       }
+      if (isConflict(failure)) {
+        throw new CommandException("nothing was sent: " + Errors.describeError(failure), failure);
+      }
       if (!dryRun
           && failure.getCause() instanceof ClientException cause
           && cause.getCode() == ProblemCode.TIMEOUT) {
@@ -124,6 +127,11 @@ final class BatchCommand extends WalletSubcommand {
       }
       throw failure;
     }
+  }
+
+  private static boolean isConflict(CompletionException failure) {
+    return failure.getCause() instanceof ClientException cause
+        && cause.getCode() == ProblemCode.CONFLICT;
   }
 
   private BatchFile readBatchFile() throws IOException {
@@ -211,12 +219,17 @@ final class BatchCommand extends WalletSubcommand {
           .join();
       return List.of(results);
     } catch (CompletionException failure) {
-      if (!hasNewResult.get()) {
+      boolean isConflict = isConflict(failure);
+      if (!hasNewResult.get() && !(isConflict && isReviewed.get())) {
         throw failure;
       }
       throw new CommandException(
-          "the batch stopped early (%s). Repeat the command with the same --id."
-              .formatted(Errors.describeError(failure)),
+          "the batch stopped early (%s). %s"
+              .formatted(
+                  Errors.describeError(failure),
+                  isConflict
+                      ? "Two versions of this batch were run at once. Edit the file so that it has every payment of both that was sent, check it with --dry-run, and then run it with the same --id. A new --id would pay its rows again."
+                      : "Repeat the command with the same --id."),
           failure);
     }
   }

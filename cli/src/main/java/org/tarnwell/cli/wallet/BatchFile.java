@@ -20,7 +20,8 @@ record BatchFile(List<BatchFile.Row> rows) {
   private static final CsvTable.Column PAYMENT_ID = new CsvTable.Column("payment_id");
 
   static final CsvTable.Layout LAYOUT =
-      new CsvTable.Layout(RECIPIENT, new CsvTable.Column("amount"), List.of(MEMO, PAYMENT_ID));
+      new CsvTable.Layout(
+          RECIPIENT, CsvTable.Column.createAmount("amount"), List.of(MEMO, PAYMENT_ID));
 
   record Row(long line, Payment payment) {}
 
