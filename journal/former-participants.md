@@ -17,22 +17,35 @@ in its archive only when a client or a peer read that update, so its word that i
 
 ## Design
 
-**The pass.** `HistoryScrubber` reads every update from the genesis to the height that was certified when it started. It checks the hash chain,
-each body's hash and each results root. It verifies a certificate at most every 64 updates, and 256 updates without a valid one are a defect.
+**The pass.** `HistoryPass` reads every update from the genesis to the height that was certified when it started, on a background thread and past the node's cache of
+archive groups. It checks the hash chain, each body's hash and each results root. It verifies a certificate at most every 64 updates, and 256 updates without a valid one are a defect.
 A damaged group goes to `UpdateRepair`, as one that a client met. A pass that met damage confirms nothing, even after the repair: the next one does.
-Damage that a wallet or an audit meets after a pass invalidates it too, or a former participant that is started to repair the history would delete its copy.
-Damage that nobody has read since the pass does not delay the deletion.
 
-Passes start 100 blocks apart, and pause 200 times as long as they work, or 15 times while a former participant waits. The position is stored, because a pass over
-a large ledger outlasts a process. It lives in the store that it describes, so a lost disk loses it too. The rate of a pass was not measured.
+`HistoryScrubber` starts its passes 100 blocks apart, and pauses 200 times as long as it works. Its position is stored, because a pass over a large ledger outlasts a process.
+
+**What a statement rests on.** At first it was the scrubber's last pass, and that could lose the history. The pass could be weeks old, and only damage that a wallet or an audit had met withdrew it.
+A former participant that was started to repair every member's copy would delete its own instead. Each reader that hid damage had needed its own patch.
+
+| Option | Verdict |
+| --- | --- |
+| Report damage from each reader | Misses the next reader, and all unread damage. Rejected. |
+| A maximum age for the scrubber's pass | A pass over a terabyte lasts over a month, so any fixed age is too long for a small ledger or too short for a large one. Rejected. |
+| One pass per poll, which waits for it | The first member's statement ages while the last member reads, or backfills. Rejected. |
+| Passes on request, without a gap while requests arrive | Chosen. |
+
+`HistoryConfirmer` starts its own pass, with pauses of 15 times its work, when a request arrives. A pass of under half a block answers the requests that it has, and nothing later.
+A longer one is followed at once by the next, during which the member answers. So every row was read during this poll, or at most about two passes ago, and a shorter bound needs only a faster pass.
+Nothing of it is stored: a restart, or 30 blocks without a request, discards it. The store counts each ledger's reads that met damage, through whatever view, and a statement needs an unchanged count.
+
+The simulator had hidden all this: its disk returned a damaged row to every reader except `readUnlessDamaged`. It now omits the row from a tolerant view, and ends the process at any other read, as the server does.
 
 **The poll.** Once per block, `LedgerPurger` asks the members with a new nonce, and deletes in the event that brings the last needed statement. Nothing
 is remembered between polls, so no statement is older than a block. Collecting statements first and asking again would add a round and no assurance.
 
-The request names a height above the former's own head. A pass through that height began after the former had left, so heights replace a timestamp.
+The request names a height above the former's own head, which the pass must cover.
 The statement also names the member's update at the former's certified height. If it differs, a declared loss has voided what the former holds, and it keeps its copy.
 
-Any operator can ask, so a member starts an early pass at most once per epoch.
+A member reads only for an operator that once took part in the ledger, and whose update it holds. Such an operator can keep a sixteenth of a background thread busy.
 
 | What may still need the copy | Rule |
 | --- | --- |
@@ -49,4 +62,5 @@ unlinks the ledger's archive files. A restart repeats it while the marker exists
 - Archive files now belong to one ledger, so a flush syncs one file per active ledger instead of one.
 - The files of format 3 hold all ledgers and are not converted, so their space does not return.
 - After the deletion, the history survives only as long as one participant's disk or backup does.
+- A pass reads through the kernel's page cache, which can hide a bad sector under data that was used recently. Direct I/O is not available on every file system.
 - A copy with a long run of missing certificates never confirms, and nothing fetches them.

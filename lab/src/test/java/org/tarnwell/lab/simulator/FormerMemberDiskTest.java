@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
@@ -122,11 +126,108 @@ class FormerMemberDiskTest {
     assertThat(answers).hasSameSizeAs(participants);
 
     scenario.world.getNetwork().getDropFilters().remove(filter);
-    scenario.simulation.runBlocks(10);
+    scenario.simulation.runUntil("the deletion", 10, () -> !isStored());
 
-    assertThat(isStored()).as("the last intact copy").isTrue();
     assertThat(participants).allMatch(node -> getDisk(node).getDamagedKeys().isEmpty());
     scenario.finishScenario();
+  }
+
+  /** Lets the members finish their passes, while their statements are lost. */
+  private SimulatedNetwork.MessageFilter delayDeletion() {
+    List<PeerMessage.HistoryHeld> statements =
+        scenario.recordMessages(PeerMessage.HistoryHeld.class);
+    SimulatedNetwork.MessageFilter filter =
+        scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.HistoryHeld);
+    redrawSeat();
+    scenario.simulation.runBlocks(45);
+    assertThat(statements).isNotEmpty();
+    return filter;
+  }
+
+  /** Damages the same row of every current participant, and returns them. */
+  private List<Integer> damageAllCopies(Table table) {
+    Bytes key =
+        getDisk(1).listRows(table.createKey(0, paymentHeight), table.createKey(1)).getFirst().key();
+    List<Integer> participants = scenario.getEpoch().listParticipants();
+    participants.forEach(node -> getDisk(node).getDamagedKeys().add(key));
+    return participants;
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HEADER", "BODY", "RESULT_BLOCK"})
+  void unreadDamageIsRepairedFromTheLastCopyBeforeItsDeletion(Table table) {
+    SimulatedNetwork.MessageFilter filter = delayDeletion();
+    damageAllCopies(table);
+    scenario.simulation.runBlocks(0.1);
+    scenario.world.getNetwork().getDropFilters().remove(filter);
+
+    scenario.simulation.runUntil("the deletion", 10, () -> !isStored());
+
+    assertThat(scenario.listMembers()).allMatch(node -> getDisk(node).getDamagedKeys().isEmpty());
+    scenario.finishScenario();
+  }
+
+  /**
+   * Slow disks make a pass outlast a poll, so the members sign for the previous pass while the next
+   * one runs.
+   */
+  @Test
+  void damageThatOnlyAFetchMetWithdrawsTheStatement() {
+    delayDeletion();
+    int member = scenario.listMembers().getFirst();
+    scenario.world.getNode(member).addSyncDelayMicros(EventLoop.BLOCK_MICROS * 6 / 10);
+    scenario.simulation.runBlocks(5);
+    List<Integer> signers = new ArrayList<>();
+    scenario
+        .world
+        .getNetwork()
+        .getDropFilters()
+        .addFirst(
+            (sender, _, message) ->
+                message instanceof PeerMessage.HistoryHeld
+                    && sender == member
+                    && signers.add(sender));
+    List<PeerMessage.ConfirmHistory> requests =
+        scenario.recordMessages(PeerMessage.ConfirmHistory.class);
+    scenario.simulation.runUntil("a poll", 2, () -> !requests.isEmpty());
+    PeerMessage.ConfirmHistory request = requests.getLast();
+    signers.clear();
+    scenario.injectMessage(1, member, request);
+    scenario.simulation.runBlocks(0.002);
+    assertThat(signers).isNotEmpty();
+
+    getDisk(member).getDamagedKeys().add(Bytes.wrapArray(Table.BODY.createKey(0, paymentHeight)));
+    scenario.injectMessage(0, member, new PeerMessage.FetchUpdates(0, paymentHeight));
+    scenario.simulation.runBlocks(0.002);
+    signers.clear();
+    scenario.injectMessage(1, member, request);
+    scenario.simulation.runUntil(
+        "the repair", 5, () -> !signers.isEmpty() || getDisk(member).getDamagedKeys().isEmpty());
+
+    assertThat(signers).isEmpty();
+    scenario.simulation.runUntil("a new statement", 5, () -> !signers.isEmpty());
+  }
+
+  @Test
+  void operatorThatNeverTookPartGetsNoStatement() {
+    List<PeerMessage.ConfirmHistory> requests =
+        scenario.recordMessages(PeerMessage.ConfirmHistory.class);
+    List<PeerMessage.HistoryHeld> statements =
+        scenario.recordMessages(PeerMessage.HistoryHeld.class);
+    delayDeletion();
+    int stranger =
+        IntStream.range(2, 8)
+            .filter(node -> new LedgerLog(getDisk(node), 0).getState().headHeight() == 0)
+            .findFirst()
+            .orElseThrow();
+
+    scenario.injectMessage(
+        stranger,
+        scenario.listMembers().getFirst(),
+        requests.stream().filter(request -> request.ledger() == 0).toList().getLast());
+    scenario.simulation.runBlocks(3);
+
+    assertThat(statements).noneMatch(held -> held.statement().recipient() == stranger);
   }
 
   @Test
@@ -158,8 +259,7 @@ class FormerMemberDiskTest {
     int requestCount = requests.size();
     scenario.simulation.runUntil("a new poll", 2, () -> requests.size() > requestCount);
     PeerMessage.ConfirmHistory request = requests.getLast();
-    LedgerLog log = new LedgerLog(getDisk(1), 0);
-    UpdateId own = Objects.requireNonNull(log.findHeader(request.height())).header().computeId();
+    UpdateId own = request.update();
     UpdateId other = new UpdateId(0, own.epoch(), own.height(), UpdateId.createOrigin(0).hash());
     HistoryStatement valid = new HistoryStatement(1, request.nonce(), own, request.minHeight());
     List<Integer> members = scenario.listMembers();

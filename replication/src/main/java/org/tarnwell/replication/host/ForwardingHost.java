@@ -3,6 +3,7 @@ package org.tarnwell.replication.host;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
@@ -56,6 +57,11 @@ public abstract class ForwardingHost implements NodeHost {
   @Override
   public void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback) {
     host.verifySignatures(checks, callback);
+  }
+
+  @Override
+  public <T> void runInBackground(Function<Store, T> task, Consumer<T> callback) {
+    host.runInBackground(task, callback);
   }
 
   @Override

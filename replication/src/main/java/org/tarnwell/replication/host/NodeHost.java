@@ -3,6 +3,7 @@ package org.tarnwell.replication.host;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
@@ -46,6 +47,14 @@ public interface NodeHost {
    * Checks signatures, on any cores. Bit i is set if check i passed. Callbacks run in any order.
    */
   void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback);
+
+  /**
+   * Runs task on a spare core, and passes its result to callback. Callbacks run in any order. task
+   * may use only immutable values and its argument: a tolerant view of the store that bypasses the
+   * node's caches, holds all writes before the last completed {@link #syncStore}, and may see later
+   * ones appear.
+   */
+  <T> void runInBackground(Function<Store, T> task, Consumer<T> callback);
 
   /** Announces a registry row: every known one at start, then each change. */
   void updatePeer(OperatorRecord operator);

@@ -40,6 +40,11 @@ public interface Store {
     return reader.get();
   }
 
+  /** Returns how many reads, through any view, have met a damaged row of ledger's updates. */
+  default long getDamageCount(int ledger) {
+    return 0;
+  }
+
   /** Returns tolerant views, for this event, of the damaged stores that this one has replaced. */
   default List<Store> listQuarantinedStores() {
     return List.of();

@@ -182,11 +182,11 @@ public sealed interface PeerMessage {
   /**
    * A former participant asks a member for {@link HistoryHeld}.
    *
-   * @param height that of the update which the statement must name
+   * @param update the one that the statement must name
    * @param minHeight the least verified height that the sender accepts
    */
   @Tag(110)
-  record ConfirmHistory(int ledger, long nonce, long height, long minHeight)
+  record ConfirmHistory(int ledger, long nonce, UpdateId update, long minHeight)
       implements PeerMessage {}
 
   @Tag(111)

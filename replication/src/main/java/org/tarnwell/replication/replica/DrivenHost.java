@@ -3,9 +3,11 @@ package org.tarnwell.replication.replica;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.replication.host.ForwardingHost;
 import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.host.Store;
 
 /** A host whose callbacks each end with finishEvent, so that no part has to call the driver. */
 final class DrivenHost extends ForwardingHost {
@@ -34,5 +36,10 @@ final class DrivenHost extends ForwardingHost {
   @Override
   public void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback) {
     host.verifySignatures(checks, passed -> runEvent(() -> callback.accept(passed)));
+  }
+
+  @Override
+  public <T> void runInBackground(Function<Store, T> task, Consumer<T> callback) {
+    host.runInBackground(task, result -> runEvent(() -> callback.accept(result)));
   }
 }

@@ -31,7 +31,7 @@ public final class LedgerPurger {
    * One round of requests.
    *
    * @param update this node's newest certified update
-   * @param minHeight above this node's head, so that a pass through it began after the node left
+   * @param minHeight above this node's head, so that the members' copies cover all of this one
    */
   private record Poll(
       int epoch,
@@ -136,7 +136,7 @@ public final class LedgerPurger {
     polls.put(ledger, poll);
     context.broadcastMessage(
         epoch.listMembers(),
-        new PeerMessage.ConfirmHistory(ledger, poll.nonce(), update.height(), poll.minHeight()));
+        new PeerMessage.ConfirmHistory(ledger, poll.nonce(), update, poll.minHeight()));
   }
 
   public void onStatement(int peer, PeerMessage.HistoryHeld answer) {

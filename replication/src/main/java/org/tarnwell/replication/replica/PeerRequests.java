@@ -86,9 +86,11 @@ public final class PeerRequests {
                   replica == null ? null : replica.parts.divergedChannels.compareChannel(request));
       case PeerMessage.WriteLock write -> witness.onWrite(peer, write.lock());
       case PeerMessage.ReadLock read -> witness.onRead(peer, read);
-      case PeerMessage.ConfirmHistory request ->
-          respondAfterSync(
-              peer, () -> replica == null ? null : replica.scrubber.createStatement(peer, request));
+      case PeerMessage.ConfirmHistory request -> {
+        if (replica != null && admitRequest(peer)) {
+          replica.confirmer.onRequest(peer, request);
+        }
+      }
       case PeerMessage.FetchKey _ ->
           sendResponse(peer, () -> context.macKeys().createResponse(peer));
       case PeerMessage.KeyGrant grant -> context.macKeys().onResponse(peer, grant.key());

@@ -27,6 +27,7 @@ import org.tarnwell.replication.log.RefusedPayments;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.ViewCertificate;
 import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.sync.HistoryConfirmer;
 import org.tarnwell.replication.sync.HistoryScrubber;
 
 /**
@@ -41,7 +42,8 @@ public final class Replica {
   private static final int MIN_LIMITING_LOAD_PERCENT = 60;
 
   final ReplicaParts parts;
-  final HistoryScrubber scrubber;
+  final HistoryConfirmer confirmer;
+  private final HistoryScrubber scrubber;
   private final EvidenceTrimmer trimmer;
   private final ReplacedStoreCheck replacedStores;
   private final NodeContext context;
@@ -62,6 +64,7 @@ public final class Replica {
     log = parts.log;
     sessions = parts.sessions;
     scrubber = new HistoryScrubber(context.withHost(host), log);
+    confirmer = new HistoryConfirmer(context.withHost(host), log);
     trimmer = new EvidenceTrimmer(context, log);
     replacedStores = new ReplacedStoreCheck(context.store(), id);
     router = new MessageRouter(parts);
@@ -123,10 +126,7 @@ public final class Replica {
     parts.calls.handleCall(client, call, reply);
   }
 
-  /**
-   * Reads the update at height. If it is damaged, that starts its repair and invalidates the last
-   * pass of the {@link HistoryScrubber}.
-   */
+  /** Reads the update at height, which starts its repair if it is damaged. */
   public void checkUpdate(long height) {
     LedgerLog storage = parts.log.getStorage();
     storage.getDamagedUpdates().readIfIntact(() -> storage.findUpdate(height));

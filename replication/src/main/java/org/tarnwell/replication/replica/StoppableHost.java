@@ -3,9 +3,11 @@ package org.tarnwell.replication.replica;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.replication.host.ForwardingHost;
 import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.host.Store;
 
 /** A host whose pending callbacks can be cancelled, as a crash of the process would. */
 final class StoppableHost extends ForwardingHost {
@@ -38,5 +40,10 @@ final class StoppableHost extends ForwardingHost {
   @Override
   public void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback) {
     host.verifySignatures(checks, passed -> runCallback(() -> callback.accept(passed)));
+  }
+
+  @Override
+  public <T> void runInBackground(Function<Store, T> task, Consumer<T> callback) {
+    host.runInBackground(task, result -> runCallback(() -> callback.accept(result)));
   }
 }

@@ -23,7 +23,6 @@ public final class DamagedUpdates {
   private final int ledger;
   private final NavigableSet<Long> heights = new TreeSet<>();
   private long unservedHeight;
-  private boolean hasMetDamage;
 
   public DamagedUpdates(Store store, LedgerLog log, int ledger) {
     this.store = store;
@@ -44,15 +43,8 @@ public final class DamagedUpdates {
         });
   }
 
-  /** Returns whether a read has met damage since the last call. */
-  public boolean takeHasMetDamage() {
-    boolean result = hasMetDamage;
-    hasMetDamage = false;
-    return result;
-  }
-
-  private void recordHeight(long height) {
-    hasMetDamage = true;
+  /** Requests the repair of the update at height, if it is damaged. */
+  public void recordHeight(long height) {
     if (heights.size() < MAX_RECORDED_HEIGHTS) {
       heights.add(height);
     }

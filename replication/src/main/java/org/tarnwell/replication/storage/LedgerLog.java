@@ -334,6 +334,17 @@ public final class LedgerLog {
     return updates.isEmpty() ? null : updates.getFirst();
   }
 
+  /**
+   * Returns the update without its {@link RecentEvidence}, which another thread may be deleting.
+   */
+  public @Nullable Update findArchivedUpdate(long height) {
+    SignedHeader header = findArchivedHeader(height);
+    UpdateBody body = rows.findRow(UpdateBody.class, Table.BODY.createKey(ledger, height));
+    return header == null || body == null
+        ? null
+        : new Update(header.header(), header.signature(), body);
+  }
+
   /** Returns a stored update with its results. */
   public ExecutedUpdate loadResults(Update update) {
     return new ExecutedUpdate(update, results.listResults(update.header().height()));

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tarnwell.protocol.api.BlockPage;
@@ -30,6 +31,7 @@ import org.tarnwell.replication.host.NodeFactory;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.server.admin.AdminListeners;
 import org.tarnwell.server.chain.ChainApi;
@@ -68,6 +70,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   private final Path dataDirectory;
   private final PeerTransport transport;
   private final SignatureVerifier verifier;
+  private final BackgroundExecutor background;
   private final CredentialCache credentials;
   private final TransactionSubmitter submitter;
   private final AccountReader accountReader;
@@ -108,6 +111,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
         new PeerTransport(
             loop, limits.getPeerThreads(), settings.signer(), settings.verifier(), this);
     this.verifier = new SignatureVerifier(loop, settings.verifier(), limits.getVerifierThreads());
+    this.background = new BackgroundExecutor(loop, store, CORE_COUNT);
     this.credentials = new CredentialCache(loop, settings.verifier(), verifier);
     this.loadMeter = new LoadMeter(loop);
     HttpConnector connector =
@@ -344,6 +348,11 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   }
 
   @Override
+  public <T> void runInBackground(Function<Store, T> task, Consumer<T> callback) {
+    background.runTask(task, callback);
+  }
+
+  @Override
   public void updatePeer(OperatorRecord operator) {
     transport.updatePeer(operator);
     transport.connectPeer(operator.id());
@@ -401,6 +410,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
 
   @Override
   public void close() {
+    background.close();
     verifier.close();
     transport.close();
     apiThreads.close();

@@ -23,6 +23,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.tarnwell.protocol.encoding.BinaryWriter;
 import org.tarnwell.replication.storage.Table;
+import org.tarnwell.server.storage.GroupCache.GroupId;
 
 /**
  * The append-only files that hold updates, each those of one ledger. Values are written once, in
@@ -48,7 +49,6 @@ final class ArchiveFiles implements AutoCloseable {
   private static final int SMALL_UPDATE_BYTES = 2048;
 
   private static final int UPDATE_KEY_BYTES = Table.PREFIX_BYTES + Long.BYTES;
-  private static final int CACHED_GROUPS = 64;
   private static final int MAX_IDLE_READERS = 16;
   private static final int POINTER_BYTES = 5 * Integer.BYTES;
 
@@ -72,13 +72,10 @@ final class ArchiveFiles implements AutoCloseable {
     }
   }
 
-  private record GroupId(int fileNumber, int offset, int length, boolean restoresHashes) {}
-
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and the array is never modified.
   private record Member(byte[] key, int offset, int length) {}
 
   private final Path directory;
-  private final LinkedHashMap<GroupId, byte[]> groups = new LinkedHashMap<>(16, 0.75f, true);
 
   /** By file number, least recently used first. A channel is absent while a thread reads it. */
   private final LinkedHashMap<Integer, FileChannel> idleReaders = new LinkedHashMap<>();
@@ -292,32 +289,20 @@ final class ArchiveFiles implements AutoCloseable {
     return grown;
   }
 
-  byte[] readValue(byte[] key, byte[] pointer) throws IOException {
+  byte[] readValue(byte[] key, byte[] pointer, GroupCache cache) throws IOException {
     ByteBuffer fields = ByteBuffer.wrap(pointer);
     GroupId id =
         new GroupId(
             fields.getInt(), fields.getInt(), fields.getInt(), key[0] == Table.HEADER.ordinal());
-    byte[] content;
-    synchronized (groups) {
-      content = groups.get(id);
-    }
+    byte[] content = cache.findGroup(id);
     if (content == null) {
       content = readGroup(id);
-      cacheGroup(id, content);
+      if (content.length <= GROUP_BYTES + DerivedHashes.ROW_PREFIX_BYTES) {
+        cache.putGroup(id, content);
+      }
     }
     int offset = fields.getInt();
     return Arrays.copyOfRange(content, offset, offset + fields.getInt());
-  }
-
-  private void cacheGroup(GroupId id, byte[] content) {
-    if (content.length <= GROUP_BYTES + DerivedHashes.ROW_PREFIX_BYTES) {
-      synchronized (groups) {
-        groups.put(id, content);
-        if (groups.size() > CACHED_GROUPS) {
-          groups.pollFirstEntry();
-        }
-      }
-    }
   }
 
   private byte[] readGroup(GroupId id) throws IOException {

@@ -56,6 +56,7 @@ final class Database implements AutoCloseable {
   private final WriteOptions syncedWrite;
   private final RocksDB rocks;
   private final ArchiveFiles archive;
+  private final GroupCache sharedCache = new GroupCache();
 
   /** Null only in a store that is not writable. */
   private final @Nullable BatchCounter batchCounter;
@@ -179,7 +180,7 @@ final class Database implements AutoCloseable {
         try (RocksIterator iterator = rocks.newIterator(families.get(index), readOptions)) {
           for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
             if (isPointerFamily && Table.isArchiveKey(iterator.key())) {
-              archive.readValue(iterator.key(), iterator.value());
+              archive.readValue(iterator.key(), iterator.value(), sharedCache);
             }
           }
           iterator.status();
@@ -323,19 +324,27 @@ final class Database implements AutoCloseable {
     return sumProperty("rocksdb.size-all-mem-tables") + options.cache.getUsage();
   }
 
+  GroupCache getSharedCache() {
+    return sharedCache;
+  }
+
   byte @Nullable [] readValue(byte[] key) {
+    return readValue(key, sharedCache);
+  }
+
+  byte @Nullable [] readValue(byte[] key, GroupCache cache) {
     try {
       byte[] stored = rocks.get(getFamily(key), key);
-      return stored == null ? null : resolveValue(key, stored);
+      return stored == null ? null : resolveValue(key, stored, cache);
     } catch (RocksDBException exception) {
       throw translateException(exception);
     }
   }
 
-  private byte[] resolveValue(byte[] key, byte[] stored) {
+  private byte[] resolveValue(byte[] key, byte[] stored, GroupCache cache) {
     try {
       return Table.isArchiveKey(key) && !marker.isOldVersion()
-          ? archive.readValue(key, stored)
+          ? archive.readValue(key, stored, cache)
           : stored;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -347,8 +356,13 @@ final class Database implements AutoCloseable {
    * whether it visited the whole range.
    */
   boolean visitRows(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    return visitRows(fromKey, toKey, sharedCache, visitor);
+  }
+
+  boolean visitRows(
+      byte[] fromKey, byte[] toKey, GroupCache cache, BiPredicate<byte[], byte[]> visitor) {
     BiPredicate<byte[], byte[]> resolver =
-        (key, stored) -> visitor.test(key, resolveValue(key, stored));
+        (key, stored) -> visitor.test(key, resolveValue(key, stored, cache));
     // A key's first byte selects its column family.
     byte[] startKey = fromKey;
     int firstByte = fromKey.length == 0 ? -1 : Byte.toUnsignedInt(fromKey[0]);

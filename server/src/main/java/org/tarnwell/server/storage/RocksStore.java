@@ -2,6 +2,7 @@ package org.tarnwell.server.storage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -76,7 +78,8 @@ public final class RocksStore implements Store, AutoCloseable {
   private boolean writesOverdue;
 
   private boolean unsyncedInEngine;
-  private String lastToleratedDamage = "";
+  private final Map<Integer, Long> damageCounts = new ConcurrentHashMap<>();
+  private volatile String lastToleratedDamage = "";
   private int abortableReaderCount;
 
   /** Opens or creates the store; throws {@link CorruptStoreException} if synced data is damaged. */
@@ -210,13 +213,19 @@ public final class RocksStore implements Store, AutoCloseable {
     }
   }
 
-  /** Unless the failure is tolerated, stops the loop even if the state machine catches it. */
+  /**
+   * Unless the failure is tolerated, stops the loop even if the state machine catches it.
+   * Thread-safe with isTolerant.
+   */
   private void handleReadFailure(RuntimeException exception, byte[] key, boolean isTolerant) {
     if ((!isTolerant && abortableReaderCount == 0)
         || !(exception instanceof CorruptStoreException)
         || !Table.isArchiveKey(key)) {
       loop.reportFailure(exception);
       throw exception;
+    }
+    if (key.length >= Table.PREFIX_BYTES) {
+      damageCounts.merge(ByteBuffer.wrap(key).getInt(1), 1L, Long::sum);
     }
     String damage = String.valueOf(exception.getMessage());
     if (!damage.equals(lastToleratedDamage)) {
@@ -247,6 +256,16 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public Store getTolerantView() {
     return tolerantView;
+  }
+
+  @Override
+  public long getDamageCount(int ledger) {
+    return damageCounts.getOrDefault(ledger, 0L);
+  }
+
+  /** Returns a view for one task of {@code NodeHost.runInBackground}. Thread-safe. */
+  public Store createBackgroundView() {
+    return new BackgroundView();
   }
 
   @Override
@@ -283,6 +302,51 @@ public final class RocksStore implements Store, AutoCloseable {
     @Override
     public List<Row> scanRange(byte[] fromKey, byte[] toKey, int limit) {
       return scanRows(fromKey, toKey, limit, true);
+    }
+  }
+
+  /** Omits the write buffer, and neither fills the shared cache nor lets it hide damage. */
+  private final class BackgroundView implements ReadOnlyStore {
+    private final GroupCache cache = new GroupCache();
+
+    @Override
+    public byte @Nullable [] getValue(byte[] key) {
+      try {
+        return engine.readValue(key, cache);
+      } catch (RuntimeException exception) {
+        tolerateDamage(exception, key);
+        return null;
+      }
+    }
+
+    @Override
+    public List<Row> scanRange(byte[] fromKey, byte[] toKey, int limit) {
+      List<Row> rows = new ArrayList<>();
+      try {
+        if (limit > 0 && Arrays.compareUnsigned(fromKey, toKey) < 0) {
+          engine.visitRows(
+              fromKey,
+              toKey,
+              cache,
+              (key, value) ->
+                  rows.add(new Row(Bytes.wrapArray(key), Bytes.wrapArray(value)))
+                      && rows.size() < limit);
+        }
+      } catch (RuntimeException exception) {
+        tolerateDamage(exception, fromKey);
+      }
+      return rows;
+    }
+
+    private void tolerateDamage(RuntimeException exception, byte[] key) {
+      handleReadFailure(exception, key, true);
+      // A repair skips the rows that the loop can read.
+      engine.getDatabase().getSharedCache().clearGroups();
+    }
+
+    @Override
+    public long getDamageCount(int ledger) {
+      return RocksStore.this.getDamageCount(ledger);
     }
   }
 

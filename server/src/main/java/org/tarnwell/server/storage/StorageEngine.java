@@ -102,6 +102,10 @@ final class StorageEngine implements AutoCloseable {
   }
 
   byte @Nullable [] readValue(byte[] key) {
+    return readValue(key, database.getSharedCache());
+  }
+
+  byte @Nullable [] readValue(byte[] key, GroupCache cache) {
     try {
       for (LogSegment segment : segments) {
         LogSegment.Extent extent = segment.extents.get(key);
@@ -116,7 +120,7 @@ final class StorageEngine implements AutoCloseable {
           return segment.requireIntact(extent, value);
         }
       }
-      return database.readValue(key);
+      return database.readValue(key, cache);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -124,9 +128,14 @@ final class StorageEngine implements AutoCloseable {
 
   /** Visits the rows with fromKey <= key < toKey in order, until visitor returns false. */
   void visitRows(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    visitRows(fromKey, toKey, database.getSharedCache(), visitor);
+  }
+
+  void visitRows(
+      byte[] fromKey, byte[] toKey, GroupCache cache, BiPredicate<byte[], byte[]> visitor) {
     // The database's iterator may be older than a flush, so the segments are listed first.
     RecentRows recent = new RecentRows(List.copyOf(segments), fromKey, visitor);
-    if (database.visitRows(fromKey, toKey, recent::visitThrough)) {
+    if (database.visitRows(fromKey, toKey, cache, recent::visitThrough)) {
       recent.visitBefore(toKey);
     }
   }

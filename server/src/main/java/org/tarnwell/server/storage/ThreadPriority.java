@@ -6,7 +6,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 
 /** Sets the scheduler's priority of a thread, which Thread.setPriority does not on Linux. */
-final class ThreadPriority {
+public final class ThreadPriority {
   /** A quarter of a contended core: enough for a flush to keep up with a saturated node. */
   private static final int NICE_INCREMENT = 5;
 
@@ -14,7 +14,7 @@ final class ThreadPriority {
 
   /** Applies to the calling thread only. */
   @SuppressWarnings("restricted")
-  static void lowerPriority() {
+  public static void lowerPriority() {
     Linker linker = Linker.nativeLinker();
     try {
       int _ =

@@ -57,7 +57,7 @@ class ArchiveFilesTest {
     }
     try (ArchiveFiles archive = new ArchiveFiles(directory, fileRows)) {
       for (Map.Entry<byte[], byte[]> row : rows.entrySet()) {
-        assertThat(archive.readValue(row.getKey(), pointers.get(row.getKey())))
+        assertThat(archive.readValue(row.getKey(), pointers.get(row.getKey()), new GroupCache()))
             .isEqualTo(row.getValue());
       }
     }
@@ -120,7 +120,7 @@ class ArchiveFilesTest {
       damaged[offset] ^= (byte) 0x80;
       Files.write(file, damaged);
       try (ArchiveFiles archive = new ArchiveFiles(directory, fileRows)) {
-        assertThatThrownBy(() -> archive.readValue(key, pointers.get(key)))
+        assertThatThrownBy(() -> archive.readValue(key, pointers.get(key), new GroupCache()))
             .isInstanceOf(CorruptStoreException.class);
       }
     }
@@ -165,7 +165,7 @@ class ArchiveFilesTest {
             .array();
 
     try (ArchiveFiles archive = new ArchiveFiles(directory, Map.of(1, row))) {
-      assertThat(archive.readValue(Table.HEADER.createKey(0, 1), pointer))
+      assertThat(archive.readValue(Table.HEADER.createKey(0, 1), pointer, new GroupCache()))
           .isEqualTo(Arrays.copyOfRange(content, 100, 300));
       assertThat(archive.releaseFiles(0)).as("all ledgers share the file").isEmpty();
     }

@@ -21,6 +21,8 @@ import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.WitnessSet;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.replication.host.DiskLevel;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -60,6 +62,7 @@ public final class FaultInjector {
           () ->
               restartAfterExit(
                   node.getId(), world.getRandom().nextDouble(0.5, 4), CRASH_RESTART_MICROS));
+      node.setCorruptionListener(() -> quarantineDisk(node));
     }
   }
 
@@ -135,6 +138,38 @@ public final class FaultInjector {
         "slow_disk node=" + node + " delayMicros=" + delayMicros,
         blocks,
         sign -> world.getNode(node).addSyncDelayMicros(sign * delayMicros));
+  }
+
+  /** Leaves node only the free space of level. Overlapping faults end with the first. */
+  public void fillDisk(int node, DiskLevel level, double blocks) {
+    model.markImpaired(node);
+    SimulatedDisk disk = world.getNode(node).getDisk();
+    injectFault(
+        "fill_disk node=" + node + " level=" + level,
+        blocks,
+        sign -> disk.setDiskLevel(sign > 0 ? level : DiskLevel.NORMAL));
+  }
+
+  /**
+   * Damages node's stored row with key. The node may give up its store for that, so the fault model
+   * must allow the loss of its disk.
+   */
+  public void damageRow(int node, Bytes key) {
+    if (!stopped && model.canFail(node)) {
+      world.logEvent("fault", "damage node=" + node + " key=" + key);
+      model.markImpaired(node);
+      world.getNode(node).getDisk().getDamagedKeys().add(key);
+    }
+  }
+
+  /** Restarts node with an empty store beside its damaged one, as the server does. */
+  private void quarantineDisk(SimulatedNode node) {
+    SimulatedDisk replacement = new SimulatedDisk();
+    replacement.addQuarantinedStore(node.getDisk());
+    model.markImpaired(node.getId());
+    model.recordDiskLoss(node.getId(), CRASH_RESTART_MICROS);
+    node.replaceDisk(replacement, false);
+    world.getLoop().scheduleTask(CRASH_RESTART_MICROS, () -> addDowntime(node.getId(), 0));
   }
 
   /**

@@ -1,9 +1,12 @@
 package org.tarnwell.lab.simulator.runtime;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -20,12 +23,23 @@ public final class SimulatedDisk implements Store {
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and the arrays are never modified.
   private record Undo(long event, byte[] key, byte @Nullable [] previousValue) {}
 
+  /** Aborts a read of a damaged row of an update. */
+  static final class DamagedRowException extends RuntimeException {
+    private final byte[] key;
+
+    DamagedRowException(byte[] key) {
+      super("key=" + Bytes.wrapArray(key) + " is damaged");
+      this.key = key;
+    }
+  }
+
   private final SortedRows rows = new SortedRows();
   private final ArrayDeque<Undo> unsyncedWrites = new ArrayDeque<>();
   private final List<Store> quarantinedStores = new ArrayList<>();
   private final RowPool pool;
   private final Set<Bytes> damagedKeys = new HashSet<>();
-  private byte @Nullable [] readDamagedKey;
+  private final Map<Integer, Long> damageCounts = new HashMap<>();
+  private final Store tolerantView = new TolerantView();
   private long currentEvent;
   private long writtenBytes;
   private DiskLevel diskLevel = DiskLevel.NORMAL;
@@ -40,13 +54,84 @@ public final class SimulatedDisk implements Store {
 
   @Override
   public byte @Nullable [] getValue(byte[] key) {
-    if (!damagedKeys.isEmpty() && damagedKeys.contains(Bytes.wrapArray(key))) {
-      readDamagedKey = key;
+    if (!damagedKeys.isEmpty() && isDamagedUpdateRow(Bytes.wrapArray(key))) {
+      countDamage(key);
+      throw new DamagedRowException(key);
     }
     return rows.findValue(key);
   }
 
-  /** Returns the keys whose lookups in {@link #readUnlessDamaged} fail until they are written. */
+  private boolean isDamagedUpdateRow(Bytes key) {
+    return damagedKeys.contains(key) && Table.isArchiveKey(key.getArray());
+  }
+
+  private void countDamage(byte[] key) {
+    damageCounts.merge(ByteBuffer.wrap(key).getInt(1), 1L, Long::sum);
+  }
+
+  @Override
+  public long getDamageCount(int ledger) {
+    return damageCounts.getOrDefault(ledger, 0L);
+  }
+
+  @Override
+  public Store getTolerantView() {
+    return tolerantView;
+  }
+
+  private final class TolerantView implements Store {
+    @Override
+    public byte @Nullable [] getValue(byte[] key) {
+      return SimulatedDisk.this.<byte @Nullable []>readUnlessDamaged(
+          () -> SimulatedDisk.this.getValue(key), _ -> null);
+    }
+
+    @Override
+    public List<Row> scanRange(byte[] fromKey, byte[] toKey, int limit) {
+      return takeIntactRows(rows.listRows(fromKey, toKey, limit));
+    }
+
+    @Override
+    public void putValue(byte[] key, byte[] value) {
+      throw new UnsupportedOperationException("the view is read-only");
+    }
+
+    @Override
+    public void deleteKey(byte[] key) {
+      throw new UnsupportedOperationException("the view is read-only");
+    }
+
+    @Override
+    public boolean mayHaveLostWrite(byte[] key) {
+      return SimulatedDisk.this.mayHaveLostWrite(key);
+    }
+
+    @Override
+    public long getDamageCount(int ledger) {
+      return SimulatedDisk.this.getDamageCount(ledger);
+    }
+  }
+
+  /** Returns the rows with fromKey <= key < toKey, damaged or not, without counting as a read. */
+  public List<Row> listRows(byte[] fromKey, byte[] toKey) {
+    return rows.listRows(fromKey, toKey, Integer.MAX_VALUE);
+  }
+
+  /** Returns the rows before the first damaged one. */
+  private List<Row> takeIntactRows(List<Row> found) {
+    for (int index = 0; index < found.size() && !damagedKeys.isEmpty(); index++) {
+      if (isDamagedUpdateRow(found.get(index).key())) {
+        countDamage(found.get(index).key().getArray());
+        return found.subList(0, index);
+      }
+    }
+    return found;
+  }
+
+  /**
+   * Returns the keys that are damaged until they are written. As in the server's store, a read of
+   * such a row of an update stops the node, unless the reader tolerates damage.
+   */
   public Set<Bytes> getDamagedKeys() {
     return damagedKeys;
   }
@@ -59,9 +144,11 @@ public final class SimulatedDisk implements Store {
   @Override
   public <T extends @Nullable Object> T readUnlessDamaged(
       Supplier<T> reader, Function<byte[], T> onDamage) {
-    readDamagedKey = null;
-    T result = reader.get();
-    return readDamagedKey == null ? result : onDamage.apply(readDamagedKey);
+    try {
+      return reader.get();
+    } catch (DamagedRowException damage) {
+      return onDamage.apply(damage.key);
+    }
   }
 
   @Override
@@ -77,6 +164,9 @@ public final class SimulatedDisk implements Store {
 
   @Override
   public void deleteKey(byte[] key) {
+    if (!damagedKeys.isEmpty()) {
+      damagedKeys.remove(Bytes.wrapArray(key));
+    }
     unsyncedWrites.add(new Undo(currentEvent, key, rows.replaceValue(key, null)));
   }
 
@@ -84,15 +174,15 @@ public final class SimulatedDisk implements Store {
   public List<Row> scanRange(byte[] fromKey, byte[] toKey, int limit) {
     List<Row> found = rows.listRows(fromKey, toKey, limit);
     // The real store also reports the start of the scan, and not the damaged key.
-    if (!damagedKeys.isEmpty() && found.stream().map(Row::key).anyMatch(damagedKeys::contains)) {
-      readDamagedKey = fromKey;
+    if (takeIntactRows(found).size() < found.size()) {
+      throw new DamagedRowException(fromKey);
     }
     return found;
   }
 
   @Override
   public List<Store> listQuarantinedStores() {
-    return List.copyOf(quarantinedStores);
+    return quarantinedStores.stream().map(Store::getTolerantView).toList();
   }
 
   /** Keeps replaced, and the stores that it replaced, as a restore in the old directory does. */
@@ -151,6 +241,14 @@ public final class SimulatedDisk implements Store {
   void syncThrough(long event) {
     while (!unsyncedWrites.isEmpty() && unsyncedWrites.getFirst().event() <= event) {
       unsyncedWrites.removeFirst();
+    }
+  }
+
+  /** Discards the writes of an event that has failed. */
+  void abortEvent() {
+    while (!unsyncedWrites.isEmpty() && unsyncedWrites.getLast().event() == currentEvent) {
+      Undo undo = unsyncedWrites.removeLast();
+      rows.replaceValue(undo.key(), undo.previousValue());
     }
   }
 

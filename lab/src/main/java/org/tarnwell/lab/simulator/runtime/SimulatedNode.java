@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.byzantine.ByzantineNode;
@@ -28,11 +29,13 @@ import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** One operator's machine: a disk, and the process that currently runs on it. */
 public final class SimulatedNode {
   private static final int MAX_BLOCKS_PER_PAGE = 64;
+  private static final long BACKGROUND_TASK_MICROS = 2000;
   private static final long MAX_SKEW_MILLIS = 2000;
   private static final Answer CONNECTION_CLOSED =
       Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, "the connection is closed");
@@ -55,6 +58,7 @@ public final class SimulatedNode {
   private Collusion collusion = Collusion.UNRESTRICTED;
   private @Nullable Interceptor interceptor;
   private Runnable exitListener = () -> {};
+  private Runnable corruptionListener = () -> {};
   private int startCount;
   private int pauseCount;
   private long extraSyncMicros;
@@ -336,6 +340,11 @@ public final class SimulatedNode {
     exitListener = listener;
   }
 
+  /** Sets what runs after a read of a damaged row has ended the process. */
+  public void setCorruptionListener(Runnable listener) {
+    corruptionListener = listener;
+  }
+
   /** Runs input as one event of the current process, if there is one. */
   public void postInput(Consumer<ByzantineNode> input) {
     NodeProcess current = process;
@@ -384,6 +393,7 @@ public final class SimulatedNode {
     private final ByzantineNode node;
     private long lastSyncMicros;
     private long verifierBusyUntilMicros;
+    private long backgroundBusyUntilMicros;
     private long syncedBytes = disk.getWrittenBytes();
     private boolean fetchingBlocks;
     private boolean exitRequested;
@@ -411,7 +421,15 @@ public final class SimulatedNode {
     private void runEvent(Runnable task) {
       disk.beginEvent();
       thread.chargeTime(cpuCosts.eventMicros());
-      task.run();
+      try {
+        task.run();
+      } catch (SimulatedDisk.DamagedRowException damage) {
+        disk.abortEvent();
+        logEvent("store_corrupt", -1, String.valueOf(damage.getMessage()));
+        killNode();
+        world.getLoop().scheduleTask(0, corruptionListener);
+        return;
+      }
       if (exitRequested) {
         crashNode();
         exitListener.run();
@@ -538,6 +556,14 @@ public final class SimulatedNode {
               - getLoopMicros()
               + world.drawLatencyMicros(world.getTopology().verifyLatencyMicros()),
           () -> callback.accept(passed));
+    }
+
+    @Override
+    public <T> void runInBackground(Function<Store, T> task, Consumer<T> callback) {
+      T result = task.apply(disk.getTolerantView());
+      backgroundBusyUntilMicros =
+          Math.max(backgroundBusyUntilMicros, getLoopMicros()) + BACKGROUND_TASK_MICROS;
+      scheduleTask(backgroundBusyUntilMicros - getLoopMicros(), () -> callback.accept(result));
     }
 
     @Override

@@ -1,0 +1,57 @@
+package org.tarnwell.server.node;
+
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.tarnwell.replication.host.Store;
+import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.storage.RocksStore;
+import org.tarnwell.server.storage.ThreadPriority;
+
+/** Runs the tasks of {@code NodeHost.runInBackground}, at a lower priority than the core loop. */
+final class BackgroundExecutor implements AutoCloseable {
+  private static final int MAX_THREADS = 4;
+
+  private final CoreLoop loop;
+  private final RocksStore store;
+  private final ExecutorService pool;
+  private volatile boolean isClosed;
+
+  BackgroundExecutor(CoreLoop loop, RocksStore store, int coreCount) {
+    this.loop = loop;
+    this.store = store;
+    ThreadFactory threads = Thread.ofPlatform().daemon().name("background-", 0).factory();
+    pool =
+        Executors.newFixedThreadPool(
+            Math.clamp(coreCount - 1, 1, MAX_THREADS),
+            worker ->
+                threads.newThread(
+                    () -> {
+                      ThreadPriority.lowerPriority();
+                      worker.run();
+                    }));
+  }
+
+  <T> void runTask(Function<Store, T> task, Consumer<T> callback) {
+    pool.execute(
+        () -> {
+          try {
+            if (!isClosed) {
+              T result = task.apply(store.createBackgroundView());
+              loop.postEvent(() -> callback.accept(result));
+            }
+          } catch (Throwable error) {
+            loop.reportFailure(error);
+          }
+        });
+  }
+
+  /** Waits for the running tasks, so that none reads a closed store. */
+  @Override
+  public void close() {
+    isClosed = true;
+    pool.close();
+  }
+}
