@@ -311,6 +311,12 @@ export interface Block {
   lostMembers?: LostMembers[];
   capacity?: CapacityRecords;
 }
+export interface BlockExtract {
+  blockHash: string;
+  version: number;
+  vaultEvents: VaultEvent[];
+  paidEntries: string[];
+}
 export interface CapacityChange {
   revision: bigint;
   settings: CapacitySettings;
@@ -329,6 +335,17 @@ export interface CapacitySettings {
   policy?: CapacityPolicy;
   operators: OperatorClass[];
   ledgers: LedgerLoad[];
+}
+export interface Checkpoint {
+  fromHeight: bigint;
+  lastBlock: SignedBlock;
+  operators: OperatorRecord[];
+  ledgers: LedgerRecord[];
+  epochs: EpochRecord[];
+  witnessSets: WitnessSet[];
+  lostMembers: LostMembers[];
+  resignedOperators: number[];
+  parameters?: NetworkParameters;
 }
 export interface Configuration {
   ledger: number;
@@ -376,6 +393,11 @@ export interface EpochRequest {
   kind: EpochRequest_Kind;
 }
 export type EpochRequest_Kind = "resign" | "renew";
+export interface ExtractPage {
+  ledger: number;
+  fromHeight: bigint;
+  extracts: BlockExtract[];
+}
 export interface FraudVerdict {
   invalidUpdate: UpdateId;
   isProposerOnly?: boolean;
@@ -530,6 +552,14 @@ export interface SignedAccusation {
 }
 export interface SignedBlock {
   block: Block;
+  signature: string;
+}
+export interface SignedCheckpoint {
+  checkpoint: Checkpoint;
+  signature: string;
+}
+export interface SignedExtractPage {
+  page: ExtractPage;
   signature: string;
 }
 export interface SignedLoadReport {
@@ -1166,10 +1196,12 @@ export interface Schema {
   "Accusation": Accusation;
   "Accusation.Kind": Accusation_Kind;
   "Block": Block;
+  "BlockExtract": BlockExtract;
   "CapacityChange": CapacityChange;
   "CapacityPolicy": CapacityPolicy;
   "CapacityRecords": CapacityRecords;
   "CapacitySettings": CapacitySettings;
+  "Checkpoint": Checkpoint;
   "Configuration": Configuration;
   "EndorsedBase": EndorsedBase;
   "EndorsedConfiguration": EndorsedConfiguration;
@@ -1178,6 +1210,7 @@ export interface Schema {
   "EpochRecord.State": EpochRecord_State;
   "EpochRequest": EpochRequest;
   "EpochRequest.Kind": EpochRequest_Kind;
+  "ExtractPage": ExtractPage;
   "FraudVerdict": FraudVerdict;
   "LedgerCapacity": LedgerCapacity;
   "LedgerLoad": LedgerLoad;
@@ -1204,6 +1237,8 @@ export interface Schema {
   "SignedAcceptance": SignedAcceptance;
   "SignedAccusation": SignedAccusation;
   "SignedBlock": SignedBlock;
+  "SignedCheckpoint": SignedCheckpoint;
+  "SignedExtractPage": SignedExtractPage;
   "SignedLoadReport": SignedLoadReport;
   "SignedReport": SignedReport;
   "StakeEvent": StakeEvent;
@@ -1324,7 +1359,7 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "Block" | "CapacityChange" | "Configuration" | "Endorsement" | "EpochRequest" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "CreditTotal" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "CreditTotal" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
 
 export type Definition =
   | {
@@ -1398,10 +1433,12 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Accusation": {"domain":80,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["accuser","accuser","int"],["accused","accused","int"],["kind","kind","Accusation.Kind"],["expiry","expiry","long"]]},
   "Accusation.Kind": {"constants":["silence","censorship","stall","absence"]},
   "Block": {"domain":18,"fields":[["height","height","long"],["parent","parent","hash"],["timestampMs","timestamp_ms","long"],["transactions","transactions","Transaction[]"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["outcomes","outcomes","TakeoverOutcome[]"],["vaultEvents","vault_events","VaultEvent[]"],["stakeEvents","stake_events","StakeEvent[]"],["poolBalance","pool_balance","long"],["deferredLedgers","deferred_ledgers","int[]"],["parameters","parameters","NetworkParameters?"],["version","version","int"],["witnessSets","witness_sets","WitnessSet[]"],["lostMembers","lost_members","LostMembers[]"],["capacity","capacity","CapacityRecords?"]],"plainFieldCount":12,"formats":[1,1,1,1,1,1,1,1,1,1,1,1,2,3,4,4,4]},
+  "BlockExtract": {"fields":[["blockHash","block_hash","hash"],["version","version","int"],["vaultEvents","vault_events","VaultEvent[]"],["paidEntries","paid_entries","hash[]"]]},
   "CapacityChange": {"domain":160,"fields":[["revision","revision","long"],["settings","settings","CapacitySettings"]]},
   "CapacityPolicy": {"fields":[["classes","classes","Load[]"],["minPoolSize","min_pool_size","int"],["windowBlocks","window_blocks","int"]]},
   "CapacityRecords": {"fields":[["policy","policy","CapacityPolicy?"],["operators","operators","OperatorClass[]"],["ledgers","ledgers","LedgerCapacity[]"]]},
   "CapacitySettings": {"fields":[["policy","policy","CapacityPolicy?"],["operators","operators","OperatorClass[]"],["ledgers","ledgers","LedgerLoad[]"]]},
+  "Checkpoint": {"domain":130,"fields":[["fromHeight","from_height","long"],["lastBlock","last_block","SignedBlock"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["witnessSets","witness_sets","WitnessSet[]"],["lostMembers","lost_members","LostMembers[]"],["resignedOperators","resigned_operators","int[]"],["parameters","parameters","NetworkParameters?"]]},
   "Configuration": {"domain":15,"fields":[["ledger","ledger","int"],["previousEpoch","previous_epoch","int"],["epoch","epoch","int"],["operator","operator","int"],["members","members","SignedAcceptance[]"],["base","base","UpdateId?"]]},
   "EndorsedBase": {"fields":[["endorsement","endorsement","Endorsement"],["signatures","signatures","NodeSignature[]"]]},
   "EndorsedConfiguration": {"fields":[["configuration","configuration","Configuration"],["endorsements","endorsements","NodeSignature[]"],["operatorSignature","operator_signature","signature?"]]},
@@ -1410,6 +1447,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "EpochRecord.State": {"constants":["forming","registered","active","frozen","ended","cancelled"]},
   "EpochRequest": {"domain":81,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["signer","signer","int"],["kind","kind","EpochRequest.Kind"]]},
   "EpochRequest.Kind": {"constants":["resign","renew"]},
+  "ExtractPage": {"domain":131,"fields":[["ledger","ledger","int"],["fromHeight","from_height","long"],["extracts","extracts","BlockExtract[]"]]},
   "FraudVerdict": {"domain":13,"fields":[["invalidUpdate","invalid_update","UpdateId"],["isProposerOnly","is_proposer_only","boolean"]],"plainFieldCount":1,"formats":[1,2]},
   "LedgerCapacity": {"fields":[["ledger","ledger","int"],["peakLoad","peak_load","Load"],["seatClass","seat_class","int"],["relocating","relocating","boolean"]]},
   "LedgerLoad": {"fields":[["ledger","ledger","int"],["load","load","Load"]]},
@@ -1436,6 +1474,8 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "SignedAcceptance": {"fields":[["acceptance","acceptance","SeatAcceptance"],["signature","signature","signature"]]},
   "SignedAccusation": {"fields":[["accusation","accusation","Accusation"],["signature","signature","signature"]]},
   "SignedBlock": {"fields":[["block","block","Block"],["signature","signature","signature"]]},
+  "SignedCheckpoint": {"fields":[["checkpoint","checkpoint","Checkpoint"],["signature","signature","signature"]]},
+  "SignedExtractPage": {"fields":[["page","page","ExtractPage"],["signature","signature","signature"]]},
   "SignedLoadReport": {"fields":[["report","report","LoadReport"],["signature","signature","signature"]]},
   "SignedReport": {"fields":[["report","report","Report"],["signature","signature","signature"]]},
   "StakeEvent": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["kind","kind","StakeEvent.Kind"],["amount","amount","long"]]},

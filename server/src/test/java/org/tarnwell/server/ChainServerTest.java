@@ -187,6 +187,7 @@ class ChainServerTest {
                 null,
                 null,
                 "other-journal",
+                null,
                 null));
         fixture.launchChain();
         int height = blocks.size();

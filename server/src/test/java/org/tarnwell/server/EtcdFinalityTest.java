@@ -49,7 +49,8 @@ class EtcdFinalityTest extends ChainFinalityContract {
             null,
             null,
             null,
-            etcd.getConfig()));
+            etcd.getConfig(),
+            null));
     Callable<LoopThread> runSecondProcess =
         () -> {
           LoopThread second = fixture.launchChain();

@@ -335,6 +335,7 @@ class NodeServerTest {
               null,
               null,
               null,
+              null,
               null));
       fixture.launchChain();
       for (int port : new int[] {fixture.apiPort, fixture.chainPort}) {

@@ -18,11 +18,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.protocol.api.Batch;
 import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.api.NodeHealth;
 import org.tarnwell.protocol.api.SignedFact;
+import org.tarnwell.protocol.chain.SignedCheckpoint;
+import org.tarnwell.protocol.chain.SignedExtractPage;
 import org.tarnwell.protocol.encoding.Shape;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.server.admin.AdminStatus;
+import org.tarnwell.server.chain.BaseResult;
 import org.tarnwell.server.chain.ChainRuntime;
 import org.tarnwell.server.chain.DeclarationResult;
 import org.tarnwell.server.chain.Overview;
@@ -72,6 +76,10 @@ class OpenApiTest {
             Batch.Item.class,
             SignedFact.class,
             BlockPage.class,
+            BaseResult.class,
+            HeldUpdate.class,
+            SignedCheckpoint.class,
+            SignedExtractPage.class,
             ProblemDocument.class,
             Liveness.class,
             AdminStatus.class,

@@ -169,7 +169,8 @@ final class ServerFixture implements AutoCloseable {
             null,
             null,
             journalDirectory,
-            etcd));
+            etcd,
+            null));
   }
 
   /** Throws if a chain holds the lock of a file journal. */

@@ -134,7 +134,8 @@ final class NetworkWriter {
                 AUTHORITY_FILE,
                 null,
                 null,
-                etcd == null ? null : etcd.writeClient(host, files.directory()))));
+                etcd == null ? null : etcd.writeClient(host, files.directory()),
+                null)));
     return new ProcessRow(host.name(), List.of(host.port()), files.directory().toString());
   }
 

@@ -8,23 +8,27 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.BlockExtract;
 import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.Checkpoint;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.ExtractPage;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.LostMembers;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
-import org.tarnwell.protocol.chain.Transaction;
-import org.tarnwell.protocol.chain.Vacancy;
+import org.tarnwell.protocol.chain.SignedCheckpoint;
+import org.tarnwell.protocol.chain.SignedExtractPage;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Update;
@@ -33,7 +37,7 @@ import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
 
-/** A node's durable copy of the chain's records, built from verified blocks. */
+/** A node's durable copy of the chain's records, built from verified blocks and checkpoints. */
 public final class ChainView implements ChainReader {
   /** How many blocks are kept, for peers that cannot reach the chain and for its recovery. */
   private static final int RELAY_BLOCKS = 8640;
@@ -54,8 +58,8 @@ public final class ChainView implements ChainReader {
   /** The newest block. */
   public record Tip(long height, Hash hash, long poolBalance) {}
 
-  /** The hash of one block, which outlasts the block. */
-  public record BlockHash(Hash value) {}
+  /** The hash and the {@link Block#version} of one block, which outlast the block. */
+  public record BlockHash(Hash value, int version) {}
 
   /** One ledger's events in one block. */
   public record VaultEvents(List<VaultEvent> events) {}
@@ -66,6 +70,8 @@ public final class ChainView implements ChainReader {
   private final NavigableMap<Integer, OperatorRecord> operators = new TreeMap<>();
   private final NavigableMap<Integer, LedgerRecord> ledgers = new TreeMap<>();
   private final Map<Long, EpochRecord> epochs = new HashMap<>();
+  private final SkippedBlocks skippedBlocks;
+  private BiConsumer<Integer, Long> extractListener = (_, _) -> {};
   private Tip tip;
   private final long untrackedHeight;
   private NetworkParameters parameters;
@@ -77,6 +83,7 @@ public final class ChainView implements ChainReader {
     this.rows = new Rows(store);
     this.intactRows = new Rows(store.getTolerantView());
     this.settings = settings;
+    this.skippedBlocks = new SkippedBlocks(rows);
     Tip stored = rows.findRow(Tip.class, createTipKey());
     this.tip = stored == null ? new Tip(0, Hash.ZERO, 0) : stored;
     this.parameters =
@@ -104,52 +111,158 @@ public final class ChainView implements ChainReader {
       return false;
     }
     Hash hash = Hashing.hashRecord(block);
-    if (!isSignedByChain(hash, signed)) {
+    if (!isSignedByChain(hash, signed.signature())) {
       return false;
     }
+    prepareChange();
+    storeBlock(signed, hash);
+    return true;
+  }
+
+  /**
+   * Advances the tip to the checkpoint's last block, if the chain signed the checkpoint and it
+   * covers the tip's child. Returns whether it did. It cannot detect a tip on another branch.
+   */
+  boolean applyCheckpoint(SignedCheckpoint signed) {
+    Checkpoint checkpoint = signed.checkpoint();
+    long nextHeight = tip.height() + 1;
+    if (checkpoint.fromHeight() > nextHeight
+        || checkpoint.getHeight() < nextHeight
+        || !isSignedByChain(Hashing.hashRecord(checkpoint), signed.signature())) {
+      return false;
+    }
+    prepareChange();
+    storeRecords(
+        checkpoint.operators(), checkpoint.ledgers(), checkpoint.epochs(), checkpoint.parameters());
+    storeFreezeRecords(checkpoint.witnessSets(), checkpoint.lostMembers());
+    recordResignations(checkpoint.resignedOperators(), checkpoint.getHeight());
+    skippedBlocks.addSkipped(nextHeight, checkpoint.getHeight());
+    storeBlock(checkpoint.lastBlock(), Hashing.hashRecord(checkpoint.lastBlock().block()));
+    return true;
+  }
+
+  private void prepareChange() {
     if (!hasAppliedBlock) {
       hasAppliedBlock = true;
       recordEarlierResignations();
     }
-    for (OperatorRecord operator : block.operators()) {
-      operators.put(operator.id(), operator);
-      rows.putRow(OperatorRecord.class, Table.OPERATOR.createKey(operator.id()), operator);
+    if (tip.height() == untrackedHeight) {
+      rows.putRow(
+          Height.class, Table.BLOCK.createKey(UNTRACKED_HEIGHT_ROW), new Height(untrackedHeight));
     }
-    for (LedgerRecord ledger : block.ledgers()) {
-      ledgers.put(ledger.id(), ledger);
-      rows.putRow(LedgerRecord.class, Table.LEDGER.createKey(ledger.id()), ledger);
-    }
-    for (EpochRecord epoch : block.epochs()) {
-      cacheEpoch(epoch);
-      rows.putRow(EpochRecord.class, Table.EPOCH.createKey(epoch.ledger(), epoch.epoch()), epoch);
-    }
-    if (block.parameters() != null) {
-      parameters = block.parameters();
-      rows.putRow(NetworkParameters.class, Table.BLOCK.createKey(PARAMETERS_ROW), parameters);
-    }
-    recordFreezeRecords(block);
-    recordPayouts(block);
-    recordResignations(block.ledgers(), block.height());
-    block.vaultEvents().stream()
-        .collect(Collectors.groupingBy(VaultEvent::ledger))
+  }
+
+  /** A {@link Checkpoint} or a {@link BlockExtract} must carry all that this stores. */
+  private void storeBlock(SignedBlock signed, Hash hash) {
+    Block block = signed.block();
+    storeRecords(block.operators(), block.ledgers(), block.epochs(), block.parameters());
+    storeFreezeRecords(block.witnessSets(), block.lostMembers());
+    recordResignations(BlockChanges.listResignedOperators(block.ledgers(), this), block.height());
+    BlockChanges.groupTransfers(block)
         .forEach(
-            (ledger, events) ->
-                rows.putRow(
-                    VaultEvents.class,
-                    Table.VAULT_EVENTS.createKey(ledger, block.height()),
-                    new VaultEvents(events)));
+            (ledger, transfers) ->
+                storeTransfers(
+                    ledger, block.height(), transfers.vaultEvents(), transfers.paidEntries()));
     rows.putRow(SignedBlock.class, createBlockKey(block.height()), signed);
-    rows.putRow(
-        BlockHash.class,
-        Table.BLOCK.createKey(BLOCK_HASH_ROWS, block.height()),
-        new BlockHash(hash));
-    if (block.height() > RELAY_BLOCKS) {
-      rows.deleteRow(createBlockKey(block.height() - RELAY_BLOCKS));
+    storeBlockHash(block.height(), new BlockHash(hash, block.version()));
+    for (long height = Math.max(1, tip.height() + 1 - RELAY_BLOCKS);
+        height <= Math.min(tip.height(), block.height() - RELAY_BLOCKS);
+        height++) {
+      rows.deleteRow(createBlockKey(height));
     }
     tip = new Tip(block.height(), hash, block.poolBalance());
     tipTimestampMs = block.timestampMs();
     rows.putRow(Tip.class, createTipKey(), tip);
+  }
+
+  private void storeRecords(
+      List<OperatorRecord> newOperators,
+      List<LedgerRecord> newLedgers,
+      List<EpochRecord> newEpochs,
+      @Nullable NetworkParameters newParameters) {
+    for (OperatorRecord operator : newOperators) {
+      operators.put(operator.id(), operator);
+      rows.putRow(OperatorRecord.class, Table.OPERATOR.createKey(operator.id()), operator);
+    }
+    for (LedgerRecord ledger : newLedgers) {
+      ledgers.put(ledger.id(), ledger);
+      rows.putRow(LedgerRecord.class, Table.LEDGER.createKey(ledger.id()), ledger);
+    }
+    for (EpochRecord epoch : newEpochs) {
+      cacheEpoch(epoch);
+      rows.putRow(EpochRecord.class, Table.EPOCH.createKey(epoch.ledger(), epoch.epoch()), epoch);
+    }
+    if (newParameters != null) {
+      parameters = newParameters;
+      rows.putRow(NetworkParameters.class, Table.BLOCK.createKey(PARAMETERS_ROW), parameters);
+    }
+  }
+
+  private void storeTransfers(
+      int ledger, long height, List<VaultEvent> events, List<Hash> paidEntries) {
+    if (!events.isEmpty()) {
+      rows.putRow(
+          VaultEvents.class, Table.VAULT_EVENTS.createKey(ledger, height), new VaultEvents(events));
+    }
+    for (Hash entryHash : paidEntries) {
+      rows.putRow(Height.class, createPayoutKey(ledger, entryHash), new Height(height));
+    }
+  }
+
+  private void storeBlockHash(long height, BlockHash hash) {
+    rows.putRow(BlockHash.class, Table.BLOCK.createKey(BLOCK_HASH_ROWS, height), hash);
+  }
+
+  /** Stores a page up to the tip. Returns false unless the chain signed it. */
+  boolean applyExtracts(SignedExtractPage signed) {
+    ExtractPage page = signed.page();
+    long count = Math.min(page.extracts().size(), tip.height() - page.fromHeight() + 1);
+    if (count < 1 || !isSignedByChain(Hashing.hashRecord(page), signed.signature())) {
+      return false;
+    }
+    for (int index = 0; index < count; index++) {
+      BlockExtract extract = page.extracts().get(index);
+      long height = page.fromHeight() + index;
+      storeTransfers(page.ledger(), height, extract.vaultEvents(), extract.paidEntries());
+      storeBlockHash(height, new BlockHash(extract.blockHash(), extract.version()));
+    }
+    skippedBlocks.addFetched(page.ledger(), page.fromHeight(), page.fromHeight() + count - 1);
     return true;
+  }
+
+  /**
+   * Returns whether the view holds ledger's vault events and payouts, and the block hashes, within
+   * the inclusive bounds. Otherwise a read of them throws, and the node fetches them and then calls
+   * the replica's onChainAdvanced.
+   */
+  public boolean requestExtracts(int ledger, long fromHeight, long throughHeight) {
+    long missingHeight = findMissingExtract(ledger, fromHeight, throughHeight);
+    if (missingHeight != SkippedBlocks.NONE) {
+      extractListener.accept(ledger, missingHeight);
+    }
+    return missingHeight == SkippedBlocks.NONE;
+  }
+
+  /** listener gets the ledger and the lowest missing height of each unsatisfied request. */
+  void setExtractListener(BiConsumer<Integer, Long> listener) {
+    extractListener = listener;
+  }
+
+  long findMissingExtract(int ledger, long fromHeight, long throughHeight) {
+    LedgerRecord record = ledgers.get(ledger);
+    return record == null
+        ? SkippedBlocks.NONE
+        : skippedBlocks.findFirstMissing(
+            ledger, Math.max(fromHeight, record.createdAt()), throughHeight);
+  }
+
+  private void requireExtracts(int ledger, long fromHeight, long throughHeight) {
+    long missingHeight = findMissingExtract(ledger, fromHeight, throughHeight);
+    if (missingHeight != SkippedBlocks.NONE) {
+      throw new IllegalStateException(
+          "ledger=%d lacks the extract of height=%d, which a checkpoint has replaced"
+              .formatted(ledger, missingHeight));
+    }
   }
 
   /** Returns the timestamp of the newest block that this process has applied, or 0. */
@@ -161,18 +274,17 @@ public final class ChainView implements ChainReader {
   boolean isConflicting(SignedBlock signed) {
     return signed.block().height() == tip.height() + 1
         && hasOtherParent(signed.block())
-        && isSignedByChain(Hashing.hashRecord(signed.block()), signed);
+        && isSignedByChain(Hashing.hashRecord(signed.block()), signed.signature());
   }
 
   private boolean hasOtherParent(Block block) {
     return tip.height() > 0 && !block.parent().equals(tip.hash());
   }
 
-  private boolean isSignedByChain(Hash hash, SignedBlock signed) {
+  private boolean isSignedByChain(Hash hash, Signature signature) {
     return settings
         .verifier()
-        .verifySignature(
-            new SignatureCheck(settings.network().chainKey(), hash, signed.signature()));
+        .verifySignature(new SignatureCheck(settings.network().chainKey(), hash, signature));
   }
 
   /**
@@ -180,7 +292,7 @@ public final class ChainView implements ChainReader {
    * kept blocks for its own.
    */
   private void recordEarlierResignations() {
-    recordResignations(ledgers.values(), tip.height());
+    recordResignations(BlockChanges.listResignedOperators(ledgers.values(), this), tip.height());
     for (OperatorRecord operator : operators.values()) {
       if (operator.key().equals(settings.signer().getPublicKey())
           && operator.seatCount() > 0
@@ -191,22 +303,18 @@ public final class ChainView implements ChainReader {
             height--) {
           SignedBlock kept = intactRows.findRow(SignedBlock.class, createBlockKey(height));
           if (kept != null) {
-            recordResignations(kept.block().ledgers(), height);
+            recordResignations(
+                BlockChanges.listResignedOperators(kept.block().ledgers(), this), height);
           }
         }
       }
     }
   }
 
-  private void recordResignations(Collection<LedgerRecord> records, long height) {
-    for (LedgerRecord ledger : records) {
-      Vacancy vacancy = ledger.vacancy();
-      if (vacancy != null && vacancy.cause() == Vacancy.Cause.RESIGNATION) {
-        int operator =
-            Objects.requireNonNull(findEpoch(ledger.id(), ledger.currentEpoch())).operator();
-        rows.putRow(
-            Height.class, Table.BLOCK.createKey(RESIGNATION_ROWS, operator), new Height(height));
-      }
+  private void recordResignations(List<Integer> resignedOperators, long height) {
+    for (int operator : resignedOperators) {
+      rows.putRow(
+          Height.class, Table.BLOCK.createKey(RESIGNATION_ROWS, operator), new Height(height));
     }
   }
 
@@ -215,14 +323,14 @@ public final class ChainView implements ChainReader {
     return rows.hasRow(Table.BLOCK.createKey(RESIGNATION_ROWS, operator));
   }
 
-  private void recordFreezeRecords(Block block) {
-    for (WitnessSet witnessSet : block.witnessSets()) {
+  private void storeFreezeRecords(List<WitnessSet> witnessSets, List<LostMembers> lostMembers) {
+    for (WitnessSet witnessSet : witnessSets) {
       rows.putRow(
           WitnessSet.class,
           createEpochRowKey(WITNESS_SET_ROWS, witnessSet.ledger(), witnessSet.epoch()),
           witnessSet);
     }
-    for (LostMembers lost : block.lostMembers()) {
+    for (LostMembers lost : lostMembers) {
       rows.putRow(
           LostMembers.class,
           createEpochRowKey(LOST_MEMBER_ROWS, lost.ledger(), lost.epoch()),
@@ -247,28 +355,6 @@ public final class ChainView implements ChainReader {
 
   private static byte[] createEpochRowKey(int rowKind, int ledger, int epoch) {
     return Table.BLOCK.createKey(rowKind, createEpochKey(ledger, epoch));
-  }
-
-  private void recordPayouts(Block block) {
-    if (tip.height() == untrackedHeight) {
-      rows.putRow(
-          Height.class, Table.BLOCK.createKey(UNTRACKED_HEIGHT_ROW), new Height(untrackedHeight));
-    }
-    for (Transaction transaction : block.transactions()) {
-      byte[] key =
-          switch (transaction) {
-            case Transaction.Withdrawal withdrawal ->
-                createPayoutKey(
-                    withdrawal.proof().header().getHeader().ledger(),
-                    withdrawal.proof().result().computeHash());
-            case Transaction.ApprovePayout payout ->
-                createPayoutKey(payout.ledger(), payout.entry().computeHash());
-            default -> null;
-          };
-      if (key != null) {
-        rows.putRow(Height.class, key, new Height(block.height()));
-      }
-    }
   }
 
   /** Returns whether a block above {@link #getUntrackedHeight} paid the WITHDRAWAL entry. */
@@ -304,13 +390,20 @@ public final class ChainView implements ChainReader {
     return epoch.registeredAt() > firstTipHeight;
   }
 
-  /** Returns a few kept blocks from fromHeight on. */
+  /** Returns a few consecutive kept blocks from fromHeight on. */
   public List<SignedBlock> listBlocks(long fromHeight) {
     if (fromHeight < 1 || fromHeight > tip.height()) {
       return List.of();
     }
-    return rows.scanRows(
-        SignedBlock.class, createBlockKey(fromHeight), createBlockKey(fromHeight + 8), 8);
+    List<SignedBlock> blocks = new ArrayList<>();
+    for (SignedBlock kept :
+        rows.scanRows(
+            SignedBlock.class, createBlockKey(fromHeight), createBlockKey(fromHeight + 8), 8)) {
+      if (kept.block().height() == fromHeight + blocks.size()) {
+        blocks.add(kept);
+      }
+    }
+    return blocks;
   }
 
   /** Omits the blocks that would exceed maxBytes in total, but never the first. */
@@ -332,14 +425,21 @@ public final class ChainView implements ChainReader {
     if (height == tip.height()) {
       return tip.hash();
     }
+    BlockHash row = findHashRow(height);
+    return row == null ? null : row.value();
+  }
+
+  private @Nullable BlockHash findHashRow(long height) {
     BlockHash row =
         intactRows.findRow(BlockHash.class, Table.BLOCK.createKey(BLOCK_HASH_ROWS, height));
     if (row != null) {
-      return row.value();
+      return row;
     }
     // Releases before format 4 stored no hashes.
     SignedBlock kept = intactRows.findRow(SignedBlock.class, createBlockKey(height));
-    return kept == null ? null : Hashing.hashRecord(kept.block());
+    return kept == null
+        ? null
+        : new BlockHash(Hashing.hashRecord(kept.block()), kept.block().version());
   }
 
   /**
@@ -348,12 +448,13 @@ public final class ChainView implements ChainReader {
    */
   @Override
   public boolean conflictsWith(Update update) {
+    long height = update.header().chainHeight();
+    requireExtracts(update.header().ledger(), height, height);
     if (update.body().blockHash() != null) {
       return ChainReader.super.conflictsWith(update);
     }
-    SignedBlock kept =
-        intactRows.findRow(SignedBlock.class, createBlockKey(update.header().chainHeight()));
-    return kept != null && kept.block().version() >= 4;
+    BlockHash row = findHashRow(height);
+    return row != null && row.version() >= 4;
   }
 
   @Override
@@ -430,6 +531,7 @@ public final class ChainView implements ChainReader {
     if (throughHeight <= afterHeight) {
       return List.of();
     }
+    requireExtracts(ledger, afterHeight + 1, throughHeight);
     return rows
         .scanRows(
             VaultEvents.class,

@@ -384,6 +384,19 @@ public final class LedgerHead implements LogView {
     return ledger != null && log.getState().backfillHeight() == 0;
   }
 
+  /**
+   * Returns whether the node has all that an update after the head reads from the blocks through
+   * chainHeight. Otherwise it fetches that, and until then nothing may propose, execute or judge
+   * such an update.
+   */
+  public boolean requestExtracts(long chainHeight) {
+    long stateHeight = ledger == null ? 0 : ledger.getChainHeight();
+    return chainHeight < stateHeight
+        || context
+            .chain()
+            .requestExtracts(ledgerId, Math.min(stateHeight + 1, chainHeight), chainHeight);
+  }
+
   /** Returns whether the update after the head belongs to epoch. */
   public boolean isNextIn(EpochRecord epoch) {
     if (ledger == null) {

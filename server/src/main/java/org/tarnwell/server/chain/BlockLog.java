@@ -19,13 +19,14 @@ import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
-import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.SignatureScheme;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.replication.chain.CheckpointIndex;
 import org.tarnwell.server.journal.BlockJournal;
 import org.tarnwell.server.storage.RocksStore;
 import org.tarnwell.settlement.Chain;
@@ -43,6 +44,9 @@ public final class BlockLog {
   private static final byte[] SNAPSHOT_KEY = {'s'};
   private static final byte[] OVERVIEW_KEY = {'o'};
 
+  /** What a configuration, a test or a benchmark can replace. */
+  record Options(UptimeClock uptime, SignatureScheme scheme, CheckpointIndex.Schedule schedule) {}
+
   private final RocksStore store;
   private final BlockJournal journal;
   private final Chain chain;
@@ -52,6 +56,7 @@ public final class BlockLog {
   private final PublicKey chainKey;
   private final Verifier verifier;
   private final OverviewIndex overviewIndex = new OverviewIndex();
+  private final CheckpointIndex checkpoints;
   private final ParameterEdits parameterEdits;
   private final TipMarker tipMarker;
   private boolean isCurrent;
@@ -63,20 +68,15 @@ public final class BlockLog {
   private boolean isUpgradeInPlace;
 
   /** Restores the chain from store, or creates it at height 0. */
-  public BlockLog(RocksStore store, BlockJournal journal, Genesis genesis, Signer signer)
+  BlockLog(RocksStore store, BlockJournal journal, Genesis genesis, Signer signer, Options options)
       throws IOException {
-    this(store, journal, genesis, signer, new UptimeClock(UptimeClock.UPTIME_FILE));
-  }
-
-  BlockLog(
-      RocksStore store, BlockJournal journal, Genesis genesis, Signer signer, UptimeClock uptime)
-      throws IOException {
-    this.uptime = uptime;
+    this.uptime = options.uptime();
+    this.checkpoints = new CheckpointIndex(store, signer, options.schedule());
     this.store = store;
     this.genesis = genesis;
     this.journal = journal;
     this.chainKey = signer.getPublicKey();
-    this.verifier = new Verifier(Ed25519.SCHEME, genesis.networkId());
+    this.verifier = new Verifier(options.scheme(), genesis.networkId());
     this.parameterEdits = new ParameterEdits(store, genesis.getEffectiveParameters());
     Hash identity =
         Hashing.combineHashes(
@@ -105,7 +105,7 @@ public final class BlockLog {
       overviewIndex.addBlock(signed.block(), chain.getReader());
     }
     boolean isFromEarlierRelease = !parameterEdits.hasVersions();
-    parameterEdits.importVersions(streamBlocks());
+    parameterEdits.importVersions(this::streamParameterVersions);
     Block tip = readBlock(getHeight());
     clock.recordTimestamp(tip.timestampMs());
     // A crash can leave a block that is readable but not durable.
@@ -133,8 +133,29 @@ public final class BlockLog {
     return height;
   }
 
-  private Stream<Block> streamBlocks() {
-    return LongStream.rangeClosed(1, getHeight()).mapToObj(this::readBlock);
+  /** Returns the published parameters, oldest first. It reads only the blocks that no index has. */
+  private Stream<NetworkParameters> streamParameterVersions() {
+    return Stream.concat(
+        checkpoints.listParameterVersions().stream(),
+        LongStream.rangeClosed(checkpoints.getHeight() + 1, getHeight())
+            .mapToObj(height -> readBlock(height).parameters())
+            .filter(Objects::nonNull));
+  }
+
+  CheckpointIndex getCheckpoints() {
+    return checkpoints;
+  }
+
+  /**
+   * Indexes the next stored block that the checkpoints lack, as after a start or an upgrade.
+   * Returns false if there is none.
+   */
+  boolean indexNextBlock() {
+    boolean isBehind = checkpoints.getHeight() < getHeight();
+    if (isBehind) {
+      checkpoints.addBlock(readSignedBlock(checkpoints.getHeight() + 1), chain.getReader());
+    }
+    return isBehind;
   }
 
   /** Returns Hash.ZERO for height 0. */
@@ -143,8 +164,12 @@ public final class BlockLog {
   }
 
   Block readBlock(long height) {
+    return readSignedBlock(height).block();
+  }
+
+  private SignedBlock readSignedBlock(long height) {
     byte[] block = Objects.requireNonNull(store.getValue(createBlockKey(height)));
-    return Encoding.decodeValue(SignedBlock.class, block).block();
+    return Encoding.decodeValue(SignedBlock.class, block);
   }
 
   /** Returns whether the log ends with the last block that this host published since its boot. */
@@ -169,7 +194,7 @@ public final class BlockLog {
    */
   void markRestored() {
     markOutdated();
-    parameterEdits.recordRestore(streamBlocks());
+    parameterEdits.recordRestore(this::streamParameterVersions);
   }
 
   boolean isSignedByChain(SignedBlock signed) {
@@ -263,10 +288,13 @@ public final class BlockLog {
     return signed;
   }
 
-  private void storeBlock(SignedBlock signed) {
+  void storeBlock(SignedBlock signed) {
     long height = signed.block().height();
     store.putValue(createBlockKey(height), Encoding.encodeValue(SignedBlock.class, signed));
     overviewIndex.addBlock(signed.block(), chain.getReader());
+    if (checkpoints.getHeight() == height - 1) {
+      checkpoints.addBlock(signed, chain.getReader());
+    }
     clock.recordTimestamp(signed.block().timestampMs());
     if (height % SNAPSHOT_INTERVAL_BLOCKS == 1) {
       // The writes of one event are atomic, so the archive always matches the snapshot.

@@ -16,6 +16,8 @@ import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.api.SignedFact;
+import org.tarnwell.protocol.chain.SignedCheckpoint;
+import org.tarnwell.protocol.chain.SignedExtractPage;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -67,6 +69,8 @@ public final class ChainApi {
   void addRoutes(Router router) {
     Chain chain = log.getChain();
     router.addRoute("GET", "/v1/blocks", this::handleBlocks);
+    router.addRoute("GET", "/v1/checkpoint", this::handleCheckpoint);
+    router.addRoute("GET", "/v1/ledgers/{ledger}/extracts", this::handleExtracts);
     router.addRoute("POST", "/v1/transactions", this::handleTransaction);
     router.addRoute("GET", "/v1/overview", this::handleOverview);
     router.addRoute("GET", "/v1/operators/{operator}/reachability", this::handleReachability);
@@ -170,6 +174,35 @@ public final class ChainApi {
         exchange, "blocks " + fromHeight, BlockPage.class, () -> log.readPage(fromHeight));
   }
 
+  private void handleCheckpoint(Exchange exchange) {
+    long fromHeight = parseFromHeight(exchange);
+    respondCached(
+        exchange,
+        "checkpoint " + fromHeight,
+        SignedCheckpoint.class,
+        () -> requireFound(exchange, log.getCheckpoints().findCheckpoint(fromHeight)));
+  }
+
+  private void handleExtracts(Exchange exchange) {
+    int ledger = parseLedger(exchange);
+    long fromHeight = parseFromHeight(exchange);
+    requireFound(exchange, log.getChain().getReader().findLedger(ledger));
+    respondCached(
+        exchange,
+        "extracts " + ledger + " " + fromHeight,
+        SignedExtractPage.class,
+        () -> requireFound(exchange, log.getCheckpoints().findExtracts(ledger, fromHeight)));
+  }
+
+  private <T> T requireFound(Exchange exchange, @Nullable T value) {
+    if (value == null) {
+      throw new ApiException(
+          ProblemCode.NOT_FOUND,
+          "no record for path=" + exchange.getPath() + " at height=" + log.getHeight());
+    }
+    return value;
+  }
+
   private void handleTransaction(Exchange exchange) {
     Transaction transaction = exchange.parseBody(Transaction.class);
     admission.checkTransaction(transaction);
@@ -192,15 +225,7 @@ public final class ChainApi {
                 exchange.getPath(),
                 SignedFact.class,
                 () -> {
-                  ChainFact fact = lookup.apply(exchange);
-                  if (fact == null) {
-                    throw new ApiException(
-                        ProblemCode.NOT_FOUND,
-                        "no record for path="
-                            + exchange.getPath()
-                            + " at height="
-                            + log.getHeight());
-                  }
+                  ChainFact fact = requireFound(exchange, lookup.apply(exchange));
                   return new SignedFact(fact, signer.signRecord((Record) fact));
                 }));
   }

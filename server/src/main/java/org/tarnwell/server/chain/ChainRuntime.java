@@ -16,6 +16,7 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.server.admin.AdminListeners;
@@ -50,6 +51,8 @@ public final class ChainRuntime {
   /** In the data directory, it marks a restored store, which the genesis file may predate. */
   private static final String RESTORED_FILE = "restored";
 
+  private static final long INDEX_SLICE_NANOS = 10_000_000;
+
   private final CoreLoop loop;
   private final RocksStore store;
   private final BlockLog log;
@@ -76,7 +79,16 @@ public final class ChainRuntime {
         ConfigFiles.readSigner(configFile.resolveSibling(config.keyFile()), genesis.networkId());
     this.loop = loop;
     this.store = store;
-    this.log = new BlockLog(store, journal, genesis, signer);
+    this.log =
+        new BlockLog(
+            store,
+            journal,
+            genesis,
+            signer,
+            new BlockLog.Options(
+                new UptimeClock(UptimeClock.UPTIME_FILE),
+                Ed25519.SCHEME,
+                config.getCheckpointSchedule()));
     HttpConnector connector =
         new HttpConnector(
             loop,
@@ -142,8 +154,21 @@ public final class ChainRuntime {
             new JournalReplay(log, journal, signer),
             Files.exists(dataDirectory.resolve(NEW_NETWORK_FILE)),
             this::startProducing);
+    loop.deferEvent(this::indexBlocks);
     loop.deferEvent(recovery::startRound);
     Log.logInfo("chain_started", "height=" + log.getHeight() + " listen=" + config.listen());
+  }
+
+  /** After an upgrade that is every block, so it runs in slices beside the chain's other work. */
+  private void indexBlocks() {
+    long endNanos = System.nanoTime() + INDEX_SLICE_NANOS;
+    while (log.indexNextBlock()) {
+      if (System.nanoTime() - endNanos > 0) {
+        loop.runAfter(1, TimeUnit.MILLISECONDS, this::indexBlocks);
+        return;
+      }
+    }
+    Log.logInfo("checkpoints_indexed", "height=" + log.getHeight());
   }
 
   /** Until the log is known to be current, a fact or a tip height could be false. */

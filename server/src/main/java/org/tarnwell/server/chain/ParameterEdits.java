@@ -2,10 +2,9 @@ package org.tarnwell.server.chain;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Encoding;
@@ -40,9 +39,9 @@ final class ParameterEdits {
   }
 
   /** Release 0.3.0 stored no versions, so those in its blocks stand in. Reads blocks only then. */
-  void importVersions(Stream<Block> blocks) {
+  void importVersions(Supplier<Stream<NetworkParameters>> published) {
     if (versions.isEmpty()) {
-      blocks.map(Block::parameters).filter(Objects::nonNull).forEachOrdered(this::appendVersion);
+      published.get().forEachOrdered(this::appendVersion);
     }
   }
 
@@ -89,12 +88,9 @@ final class ParameterEdits {
   }
 
   /** The file beside a restored store can be from any host and any time, and partly edited. */
-  void recordRestore(Stream<Block> blocks) {
+  void recordRestore(Supplier<Stream<NetworkParameters>> published) {
     if (hasVersions() && !isProcessed()) {
-      blocks
-          .map(Block::parameters)
-          .filter(Objects::nonNull)
-          .forEachOrdered(this::excludePublishedValues);
+      published.get().forEachOrdered(this::excludePublishedValues);
     }
   }
 

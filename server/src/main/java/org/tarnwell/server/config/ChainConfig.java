@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.replication.chain.CheckpointIndex;
 
 /**
  * The configuration file of the chain (docs/configuration.md). Paths are relative to the file.
@@ -23,7 +24,8 @@ public record ChainConfig(
     @Nullable String certificateAuthorityFile,
     @Nullable List<Integer> lostOperators,
     @Nullable String journalDirectory,
-    @Nullable EtcdConfig journalEtcd) {
+    @Nullable EtcdConfig journalEtcd,
+    @Nullable Integer checkpointIntervalBlocks) {
   public static final int VERSION = 1;
 
   private static final String DEFAULT_JOURNAL_DIRECTORY = "journal";
@@ -35,6 +37,10 @@ public record ChainConfig(
     }
     if (dataDirectory.isBlank()) {
       throw new IllegalArgumentException("data_directory must not be empty");
+    }
+    if (checkpointIntervalBlocks != null && checkpointIntervalBlocks < 1) {
+      throw new IllegalArgumentException(
+          "checkpoint_interval_blocks=" + checkpointIntervalBlocks + " must be at least 1");
     }
     if (journalDirectory != null && journalEtcd != null) {
       throw new IllegalArgumentException("journal_directory and journal_etcd exclude each other");
@@ -54,7 +60,26 @@ public record ChainConfig(
   /** Creates a configuration without TLS and with default limits. */
   public ChainConfig(
       int version, String genesisFile, String keyFile, String dataDirectory, String listen) {
-    this(version, genesisFile, keyFile, dataDirectory, listen, null, null, null, null, null, null);
+    this(
+        version,
+        genesisFile,
+        keyFile,
+        dataDirectory,
+        listen,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null);
+  }
+
+  public CheckpointIndex.Schedule getCheckpointSchedule() {
+    CheckpointIndex.Schedule defaults = CheckpointIndex.Schedule.DEFAULT;
+    return checkpointIntervalBlocks == null
+        ? defaults
+        : new CheckpointIndex.Schedule(checkpointIntervalBlocks, defaults.maxEpochCount());
   }
 
   /** Applies only without journalEtcd. */

@@ -9,8 +9,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.client.KeyFile;
+import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.replication.chain.CheckpointIndex;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.journal.FileJournal;
 import org.tarnwell.server.journal.RecordCodec;
@@ -35,7 +37,8 @@ class HostSuspendTest {
               journal,
               new Genesis(1, Hash.ZERO, 1000, 50, 100, List.of(), List.of(), List.of()),
               signer,
-              new UptimeClock(uptimeFile));
+              new BlockLog.Options(
+                  new UptimeClock(uptimeFile), Ed25519.SCHEME, CheckpointIndex.Schedule.DEFAULT));
       log.startSigning();
       long beforeMs = log.appendBlock().block().timestampMs();
 

@@ -1,0 +1,16 @@
+package org.tarnwell.replication.chain;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.SignedCheckpoint;
+import org.tarnwell.protocol.chain.SignedExtractPage;
+
+/**
+ * The chain's {@link CheckpointIndex}, as a node reaches it. Each callback runs exactly once, as a
+ * later event, with an unverified answer, or with null if the chain has none or is unreachable.
+ */
+public interface CheckpointSource {
+  void fetchCheckpoint(long fromHeight, Consumer<@Nullable SignedCheckpoint> callback);
+
+  void fetchExtracts(int ledger, long fromHeight, Consumer<@Nullable SignedExtractPage> callback);
+}
