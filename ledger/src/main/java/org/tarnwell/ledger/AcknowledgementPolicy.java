@@ -48,13 +48,15 @@ final class AcknowledgementPolicy {
     return channel.getBacklog() < LedgerLimits.MAX_UPDATE_MESSAGES;
   }
 
-  static boolean canAcknowledge(Channel channel) {
-    return channel.getOwedCount() > 0 && canAnswer(channel);
+  static boolean canAcknowledge(LedgerState state, Channel channel) {
+    return channel.getOwedCount() > 0
+        && canAnswer(channel)
+        && !state.heldChannels.isHeld(channel.peer);
   }
 
   private static boolean isDue(
       LedgerState state, Channel channel, long liquidity, boolean isHeadroomShort) {
-    if (!canAcknowledge(channel)) {
+    if (!canAcknowledge(state, channel)) {
       return false;
     }
     long ageBlocks = state.chainHeight - channel.getOwedSince();

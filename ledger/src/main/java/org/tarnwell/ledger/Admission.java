@@ -7,7 +7,7 @@ public enum Admission {
   DUPLICATE,
   EXPIRED,
   EXPIRY_TOO_FAR,
-  /** The destination is frozen or too far behind, or the replay window is at its limit. */
+  /** The destination is frozen or too far behind, the replay window is full, or a repair is due. */
   DESTINATION_UNAVAILABLE,
   /** The entry does not fit in this update, but fits in an empty one. */
   UPDATE_FULL,
@@ -16,7 +16,9 @@ public enum Admission {
   UNAUTHORIZED,
   /** The request would move no money, and the quota of such results is used up. */
   RATIONED,
-  /** The delivery was proven at a later time than this update's. */
+  /**
+   * The delivery is later than this update or its channel is held, or the repair lacks headroom.
+   */
   DEFERRED,
   /** The id of a MultiTransfer is unused, but that of one of its rows is not. */
   ROW_ID_USED,

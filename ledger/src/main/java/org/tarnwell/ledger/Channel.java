@@ -74,6 +74,18 @@ final class Channel {
     return outbox.isEmpty() ? acknowledgedHead : outbox.getLast().head();
   }
 
+  long getSequence(boolean isOutbound) {
+    return isOutbound ? getOutboundSequence() : inboundSequence;
+  }
+
+  Hash getHead(boolean isOutbound) {
+    return isOutbound ? getOutboundHead() : inboundHead;
+  }
+
+  Hash getAcknowledgedHead() {
+    return acknowledgedHead;
+  }
+
   long getAcknowledgedSequence() {
     return acknowledgedSequence;
   }
@@ -90,6 +102,20 @@ final class Channel {
   /** Iterates over the outbox from its oldest message. */
   Iterator<ChannelMessage> iterateOutbound() {
     return outbox.stream().map(QueuedMessage::message).iterator();
+  }
+
+  /** Returns the value of the outbox's credits up to throughSequence. */
+  long sumCredits(long throughSequence) {
+    long sum = 0;
+    for (QueuedMessage queued : outbox) {
+      if (queued.message().sequence() > throughSequence) {
+        break;
+      }
+      if (queued.message().payload() instanceof ChannelMessage.Credit credit) {
+        sum += credit.amount();
+      }
+    }
+    return sum;
   }
 
   long getOwedCount() {
@@ -122,7 +148,12 @@ final class Channel {
 
   /** Appends a message that acknowledges every processed inbound message. */
   void sendMessage(ChannelMessage.Payload payload) {
-    enqueueMessage(new ChannelMessage(getOutboundSequence() + 1, inboundSequence, payload));
+    appendMessage(new ChannelMessage(getOutboundSequence() + 1, inboundSequence, payload));
+  }
+
+  /** As {@link #sendMessage}, for a message that is already numbered. */
+  void appendMessage(ChannelMessage message) {
+    enqueueMessage(message);
     owedCount = 0;
     owedValue = 0;
     owedSince = 0;

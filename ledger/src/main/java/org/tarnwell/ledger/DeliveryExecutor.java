@@ -39,12 +39,7 @@ final class DeliveryExecutor {
   void executeMessages(int source, List<ChannelMessage> messages, @Nullable Hash knownHead) {
     Channel channel = state.channels.editChannel(source);
     for (ChannelMessage message : messages) {
-      channel.advanceInbound();
-      // The refund precedes the message's acknowledgement, which covers the refused credit.
-      if (message.payload() instanceof ChannelMessage.Refund refund) {
-        applyRefund(channel, refund.creditSequence());
-      }
-      releaseAcknowledged(channel, message.acknowledged());
+      advanceChannel(channel, message);
       if (message.payload() instanceof ChannelMessage.Credit credit) {
         applyCredit(channel, message.sequence(), credit);
       }
@@ -56,6 +51,41 @@ final class DeliveryExecutor {
         channel.setInboundHead(Channel.extendHead(channel.getInboundHead(), message));
       }
     }
+  }
+
+  /** Repeats a message that a void update processed. That update's decision on a credit stands. */
+  void repeatMessage(Channel channel, ChannelMessage message, boolean isRefused) {
+    advanceChannel(channel, message);
+    channel.setInboundHead(Channel.extendHead(channel.getInboundHead(), message));
+    if (!(message.payload() instanceof ChannelMessage.Credit credit)) {
+      return;
+    }
+    if (isRefused) {
+      // The void reason is lost. If none applies now, the usual transient one stands in for it.
+      Reason reason =
+          checkCredit(channel.peer, state.wallets.findIndex(credit.recipient()), credit);
+      context.log.appendResult(
+          new Result.Refusal(
+              channel.peer, message.sequence(), reason == null ? Reason.NO_HEADROOM : reason));
+      return;
+    }
+    postCredit(channel, message.sequence(), state.wallets.openIfAbsent(credit.recipient()), credit);
+    RequestTerms terms = credit.terms();
+    if (terms != null
+        && state.paidRequests.canRepeatPayment(
+            terms, computeRequestId(terms, credit), state.timeMillis)) {
+      recordRequestPayment(channel, terms, credit);
+    }
+  }
+
+  /** Applies everything of message but its credit. */
+  private void advanceChannel(Channel channel, ChannelMessage message) {
+    channel.advanceInbound();
+    // The refund precedes the message's acknowledgement, which covers the refused credit.
+    if (message.payload() instanceof ChannelMessage.Refund refund) {
+      applyRefund(channel, refund.creditSequence());
+    }
+    releaseAcknowledged(channel, message.acknowledged());
   }
 
   private void applyCredit(Channel channel, long sequence, ChannelMessage.Credit credit) {
@@ -71,6 +101,15 @@ final class DeliveryExecutor {
       }
       return;
     }
+    postCredit(channel, sequence, recipientIndex, credit);
+    RequestTerms terms = credit.terms();
+    if (terms != null) {
+      recordRequestPayment(channel, terms, credit);
+    }
+  }
+
+  private void postCredit(
+      Channel channel, long sequence, int recipientIndex, ChannelMessage.Credit credit) {
     state.accounting.bookCredit(credit.amount());
     if (state.hasFormatFourRules()) {
       state.creditedAmount += credit.amount();
@@ -85,16 +124,17 @@ final class DeliveryExecutor {
         new Address(channel.peer, credit.sender()),
         sequence,
         credit.memo());
-    RequestTerms terms = credit.terms();
-    if (terms != null) {
-      context.recordRequestPayment(
-          terms,
-          new Result.RequestPayment(
-              credit.recipient(),
-              computeRequestId(terms, credit),
-              new Address(channel.peer, credit.sender()),
-              credit.id()));
-    }
+  }
+
+  private void recordRequestPayment(
+      Channel channel, RequestTerms terms, ChannelMessage.Credit credit) {
+    context.recordRequestPayment(
+        terms,
+        new Result.RequestPayment(
+            credit.recipient(),
+            computeRequestId(terms, credit),
+            new Address(channel.peer, credit.sender()),
+            credit.id()));
   }
 
   private UUID computeRequestId(RequestTerms terms, ChannelMessage.Credit credit) {

@@ -32,6 +32,9 @@ final class DeliveryRules {
         || !epoch.isLiveAt(chainHeight)) {
       return Admission.INVALID;
     }
+    if (state.heldChannels.isHeld(delivery.getSource())) {
+      return Admission.DEFERRED;
+    }
     Channel channel = state.channels.getChannel(delivery.getSource());
     int laterCount = delivery.laterMessages().size();
     if (proven.sequence() <= channel.getInboundSequence() + laterCount) {
@@ -67,7 +70,9 @@ final class DeliveryRules {
         return false;
       }
     }
-    return delivery.source() != state.ledgerId && !delivery.messages().isEmpty();
+    return delivery.source() != state.ledgerId
+        && !delivery.messages().isEmpty()
+        && !state.heldChannels.isHeld(delivery.source());
   }
 
   /**

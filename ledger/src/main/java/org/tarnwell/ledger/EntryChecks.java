@@ -11,6 +11,8 @@ import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.RepairStep;
+import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
@@ -44,7 +46,8 @@ public final class EntryChecks {
             : QuorumChecks.listChecksIgnoringEnd(delivery.proof().header().certificate(), epoch);
       }
       case Entry.Acknowledge _, Entry.Allocation _ -> List.of();
-      case Entry.PrunedDelivery _, Entry.ChannelRepair _ -> null;
+      case Entry.PrunedDelivery _ -> null;
+      case Entry.ChannelRepair repair -> RepairRules.listChecks(repair.step(), chain);
     };
   }
 
@@ -60,6 +63,8 @@ public final class EntryChecks {
     return switch (entry) {
       case Entry.Delivery delivery -> delivery.messages().size();
       case Entry.PrunedDelivery delivery -> delivery.messages().size();
+      case Entry.ChannelRepair(_, RepairStep.Messages step) ->
+          step.sent().size() + step.received().size();
       default -> 0;
     };
   }
@@ -76,22 +81,40 @@ public final class EntryChecks {
       case Entry.Submission submission ->
           (submission.request().batchPath() == null ? REQUEST_BYTES : BATCHED_REQUEST_BYTES)
               + (long) countRows(entry) * ROW_BYTES;
-      case Entry.PrunedDelivery delivery ->
-          PROOF_BYTES + delivery.messages().stream().mapToLong(EntryChecks::estimateBytes).sum();
-      case Entry.Acknowledge _, Entry.ChannelRepair _ -> REQUEST_BYTES;
+      case Entry.PrunedDelivery delivery -> PROOF_BYTES + estimateBytes(delivery.messages());
+      case Entry.Acknowledge _ -> REQUEST_BYTES;
+      case Entry.ChannelRepair repair -> PROOF_BYTES + estimateBytes(repair.step());
       case Entry.Allocation allocation ->
           (1L + allocation.wallets().size()) * OPENING_BALANCE_BYTES;
-      case Entry.Delivery delivery -> {
-        long bytes =
-            PROOF_BYTES
-                + (long) delivery.proof().header().ancestors().size() * HEADER_BYTES
-                + (long) delivery.laterMessages().size() * Hash.LENGTH;
-        for (ChannelMessage message : delivery.messages()) {
-          bytes += estimateBytes(message);
-        }
-        yield bytes;
-      }
+      case Entry.Delivery delivery ->
+          estimateBytes(delivery.proof(), delivery.laterMessages())
+              + estimateBytes(delivery.messages());
     };
+  }
+
+  private static long estimateBytes(RepairStep step) {
+    return switch (step) {
+      case RepairStep.Cursor cursor ->
+          cursor.voidHead() == null ? 0 : estimateBytes(cursor.voidHead(), cursor.laterMessages());
+      case RepairStep.Checkpoint checkpoint ->
+          (long) checkpoint.messageHashes().size() * Hash.LENGTH;
+      case RepairStep.Messages messages ->
+          estimateBytes(messages.sent()) + estimateBytes(messages.received());
+    };
+  }
+
+  private static long estimateBytes(ResultProof proof, List<Hash> laterMessages) {
+    return PROOF_BYTES
+        + (long) proof.header().ancestors().size() * HEADER_BYTES
+        + (long) laterMessages.size() * Hash.LENGTH;
+  }
+
+  private static long estimateBytes(List<ChannelMessage> messages) {
+    long bytes = 0;
+    for (ChannelMessage message : messages) {
+      bytes += estimateBytes(message);
+    }
+    return bytes;
   }
 
   static long estimateBytes(ChannelMessage message) {

@@ -13,10 +13,12 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.ChannelCursor;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.Entry;
@@ -107,14 +109,20 @@ public final class Ledger {
   }
 
   /**
-   * Starts the next proposal and books the vault events up to chainHeight.
+   * Starts the next proposal and books the vault events up to its chain height.
    *
+   * @param requestedChainHeight the update has {@link #getMinChainHeight} if that is higher
    * @param clockMillis Unix time; the update has the head's time if that is later
    * @param salt a value that only the ledger's participants will learn; null only for format 1
    */
   public UpdateBuilder beginUpdate(
-      int epoch, long chainHeight, long clockMillis, @Nullable Hash salt, ChainReader chain) {
+      int epoch,
+      long requestedChainHeight,
+      long clockMillis,
+      @Nullable Hash salt,
+      ChainReader chain) {
     requireStateAtHead();
+    long chainHeight = Math.max(requestedChainHeight, getMinChainHeight(epoch, chain));
     long timeMillis = Math.max(clockMillis, state.timeMillis);
     String violation = checkSuccessor(epoch, chainHeight, timeMillis, salt, chain);
     if (violation != null) {
@@ -249,6 +257,7 @@ public final class Ledger {
   /** Returns whether request's destination defers debits, whatever its wallet, signer and id. */
   public boolean isDestinationUnavailable(Request request, ChainReader chain) {
     return RequestRules.isBacklogFull(state, request)
+        || RepairRules.awaitsRepair(state, request)
         || !RequestRules.isDestinationServing(state, request, chain);
   }
 
@@ -263,9 +272,9 @@ public final class Ledger {
     return state.wallets.getKeys(wallet).canRead(key);
   }
 
-  /** Returns the liquidity that provider has posted and not released. */
+  /** Returns the liquidity that provider has posted, less what is released or advanced. */
   public long getLiquidity(PublicKey provider) {
-    return state.accounting.getDebt(provider);
+    return state.getReleasableLiquidity(provider);
   }
 
   /** Returns the headroom that the ledger's traffic needs, below which no liquidity is released. */
@@ -377,6 +386,86 @@ public final class Ledger {
     return AcknowledgementPolicy.listDuePeers(state, limit);
   }
 
+  /** Returns the ledgers whose channels await a repair, in ascending order. */
+  public List<Integer> listHeldPeers() {
+    return state.heldChannels.listHolds().stream().map(HeldChannels.Hold::peer).toList();
+  }
+
+  public boolean isChannelHeld(int peer) {
+    return state.heldChannels.isHeld(peer);
+  }
+
+  /** Returns the lowest chain height that the cursor of a held peer may state. */
+  public long getHeldAt(int peer) {
+    return state.heldChannels.getHold(peer).heldAt();
+  }
+
+  /** Returns null unless the channel is held and a cursor has shown that messages were lost. */
+  public @Nullable RepairTarget findRepairTarget(int peer) {
+    HeldChannels.Hold hold = state.heldChannels.findHold(peer);
+    return hold == null ? null : hold.findTarget();
+  }
+
+  /** Returns what a member of epoch signs for peer, once an update at chainHeight is certified. */
+  public ChannelCursor getCursor(int peer, int epoch, long chainHeight) {
+    Channel channel = state.channels.getChannel(peer);
+    return new ChannelCursor(
+        state.ledgerId,
+        epoch,
+        peer,
+        chainHeight,
+        channel.getInboundSequence(),
+        channel.getInboundHead(),
+        channel.getAcknowledgedSequence(),
+        channel.getAcknowledgedHead());
+  }
+
+  /** Returns what {@link UpdateBuilder#addEntry} would answer at the newest chain height. */
+  public Admission checkRepair(Entry.ChannelRepair repair, ChainReader chain) {
+    return RepairRules.checkRepair(state, repair, chain.getHeight(), chain);
+  }
+
+  /**
+   * Returns null unless the channel has a {@link #findRepairTarget}. The plan keeps the lists of
+   * untrusted messages and reads them by index. Each may begin earlier or end later than needed.
+   */
+  public @Nullable RepairPlan createRepairPlan(
+      int peer, List<ChannelMessage> sent, List<ChannelMessage> received) {
+    return RepairPlan.createPlan(state, peer, sent, received);
+  }
+
+  /** Returns the next step of plan if it would apply now, or null. */
+  public Entry.@Nullable ChannelRepair findRepairStep(RepairPlan plan, ChainReader chain) {
+    Entry.ChannelRepair repair = plan.createNextStep(state);
+    return repair != null && checkRepair(repair, chain) == Admission.APPLIED ? repair : null;
+  }
+
+  /** Returns the part of the reserves that the vault has paid out for void withdrawals. */
+  public long getDeficit() {
+    return state.advances.getDeficit();
+  }
+
+  /** Returns what wallet still owes of the advances for its repeated debits and withdrawals. */
+  public long getOwedAmount(PublicKey wallet) {
+    return state.advances.getOwedAmount(wallet);
+  }
+
+  /**
+   * Returns the chain height that the next update needs in epoch because of a declared base, or 0.
+   * Below it, a leader could reuse a sequence number before the channels are held.
+   */
+  public long getMinChainHeight(int epoch, ChainReader chain) {
+    EpochRecord record = epoch > headId.epoch() ? chain.findEpoch(state.ledgerId, epoch) : null;
+    return record != null
+            && record.registeredAt() > state.chainHeight
+            && chain
+                .listVaultEvents(state.ledgerId, state.chainHeight, record.registeredAt())
+                .stream()
+                .anyMatch(event -> event.kind() == VaultEvent.Kind.BASE_DECLARED)
+        ? record.registeredAt()
+        : 0;
+  }
+
   UpdateBuilder beginGenesisUpdate() {
     return new UpdateBuilder(this, UpdateStart.GENESIS, null, true);
   }
@@ -443,7 +532,13 @@ public final class Ledger {
           "chain at height=%d lacks chainHeight=%d or epoch=%d of ledger=%d"
               .formatted(chain.getHeight(), chainHeight, epoch, state.ledgerId));
     }
-    return null;
+    long minChainHeight = getMinChainHeight(epoch, chain);
+    return chainHeight < minChainHeight
+        ? "chainHeight="
+            + chainHeight
+            + " precedes a declared base, expected at least "
+            + minChainHeight
+        : null;
   }
 
   private void requireStateAtHead() {

@@ -159,9 +159,13 @@ final class LedgerAccounting {
     netPosition -= amount;
   }
 
+  boolean isCreditInRange(long amount) {
+    return amount > 0 && isSumInRange(drawnFromPool, Math.max(netPosition, 0), amount, 0);
+  }
+
   /** Returns why a credit of amount must be refused, or null. */
   @Nullable Reason checkCredit(long amount) {
-    if (amount <= 0 || !isSumInRange(drawnFromPool, Math.max(netPosition, 0), amount, 0)) {
+    if (!isCreditInRange(amount)) {
       return Reason.AMOUNT_OVERFLOW;
     }
     return amount > getCreditLimit() ? Reason.NO_HEADROOM : null;
@@ -212,6 +216,18 @@ final class LedgerAccounting {
     lowestCreditLimit = getLowestCreditLimit();
   }
 
+  /** Moves amount from the headroom to the balances; a negative amount moves it back. */
+  void bookAdvance(long amount) {
+    balances += amount;
+    lowestCreditLimit = getLowestCreditLimit();
+  }
+
+  /** Adds a deficit to the reserves, or with a negative amount removes it. */
+  void adjustReserves(long amount) {
+    reserves = Math.addExact(reserves, amount);
+    lowestCreditLimit = getLowestCreditLimit();
+  }
+
   Hash computeDebtsDigest() {
     if (cachedDebtsDigest == null) {
       cachedDebtsDigest = Hashing.hashRecord(new DebtList(listDebts()));
@@ -219,7 +235,7 @@ final class LedgerAccounting {
     return cachedDebtsDigest;
   }
 
-  /** LedgerAccounting a negative net position as payable and checks solvency. */
+  /** Books a negative net position as payable and checks solvency. */
   void closeUpdate() {
     if (netPosition < 0) {
       paidToPool = Math.subtractExact(paidToPool, netPosition);

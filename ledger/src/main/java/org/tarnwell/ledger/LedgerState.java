@@ -13,6 +13,7 @@ import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestKey;
 
 /** Everything that the state root commits to. */
 final class LedgerState {
@@ -38,7 +39,9 @@ final class LedgerState {
       @Since(2) long peakNetPosition,
       @Since(3) int upgradeFormat,
       @Since(3) @Nullable Hash paidRequestsDigest,
-      @Since(4) @Nullable Hash idHorizonDigest) {}
+      @Since(4) @Nullable Hash idHorizonDigest,
+      @Since(4) @Nullable Hash heldChannelsDigest,
+      @Since(4) @Nullable Hash advancesDigest) {}
 
   final int ledgerId;
   final WalletTable wallets = new WalletTable();
@@ -48,6 +51,8 @@ final class LedgerState {
   final Quotas quotas = new Quotas(this);
   final PaidRequests paidRequests = new PaidRequests(LedgerLimits.MAX_PAID_REQUESTS);
   final IdHorizon idHorizon = new IdHorizon();
+  final HeldChannels heldChannels = new HeldChannels();
+  final Advances advances = new Advances();
   long chainHeight;
 
   /** See {@link CreditTotal}. */
@@ -106,6 +111,20 @@ final class LedgerState {
     }
   }
 
+  /** Marks an id of a void update as used. The wallet may have used it again since. */
+  void consumeRepeatedId(PublicKey wallet, UUID id) {
+    UUID fingerprint = new RequestKey(wallet, id).computeFingerprint();
+    if (!replayWindow.containsFingerprint(fingerprint) && hasRoomForFingerprints(1)) {
+      addFingerprint(fingerprint);
+    }
+    idHorizon.recordId(wallet, id, timeMillis);
+  }
+
+  /** Returns the liquidity that provider has posted, less what is released or advanced. */
+  long getReleasableLiquidity(PublicKey provider) {
+    return Math.max(0, accounting.getDebt(provider) - advances.getGuaranteedAmount(provider));
+  }
+
   /** See {@link Ledger#mayHaveForgottenId}. */
   boolean mayHaveForgottenId(
       PublicKey wallet, UUID id, long nextChainHeight, long untilMillis, long nowMillis) {
@@ -142,7 +161,9 @@ final class LedgerState {
                 accounting.getPeakNetPosition(),
                 upgradeFormat,
                 paidRequests.computeDigest(),
-                hasFormatFourRules() ? idHorizon.computeDigest() : null));
+                hasFormatFourRules() ? idHorizon.computeDigest() : null,
+                heldChannels.computeDigest(),
+                advances.computeDigest()));
     rightChild =
         hasFormatFourRules()
             ? Hashing.combineHashes(

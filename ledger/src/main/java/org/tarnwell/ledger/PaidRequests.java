@@ -93,6 +93,16 @@ final class PaidRequests {
     return isFull() || isShareUsed ? Reason.LEDGER_FULL : null;
   }
 
+  /**
+   * Returns whether a repeated credit counts as the request's payment. The request may have expired
+   * since the void update.
+   */
+  boolean canRepeatPayment(RequestTerms terms, UUID id, long timeMillis) {
+    return terms.expires() <= timeMillis / 1000 + Limits.MAX_REQUEST_LIFETIME_SECONDS
+        && !containsId(computeHour(terms.expires()), id)
+        && !isFull();
+  }
+
   boolean isFull() {
     return rowCount >= capacity;
   }

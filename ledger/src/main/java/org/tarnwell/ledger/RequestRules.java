@@ -69,7 +69,7 @@ final class RequestRules {
         && findRejection(signed) != null) {
       return Admission.FUTURE_ID;
     }
-    if (isBacklogFull(state, request)) {
+    if (isBacklogFull(state, request) || RepairRules.awaitsRepair(state, request)) {
       return Admission.DESTINATION_UNAVAILABLE;
     }
     return isWithinQuotas(signed, fingerprint) ? Admission.APPLIED : Admission.RATIONED;
@@ -303,7 +303,7 @@ final class RequestRules {
   }
 
   private @Nullable Reason checkRelease(PublicKey provider, long balance, long amount) {
-    if (amount > state.accounting.getDebt(provider)) {
+    if (amount > state.getReleasableLiquidity(provider)) {
       return Reason.INSUFFICIENT_FUNDS;
     }
     long requiredHeadroom =

@@ -3,7 +3,9 @@ package org.tarnwell.ledger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Domain;
@@ -29,6 +31,9 @@ final class ResultLog {
   private final List<Result> redactedResults = new ArrayList<>();
   private final List<Hash> leaves = new ArrayList<>();
 
+  /** The indexes of the wallets that owe an advance and have had an inflow, in that order. */
+  private final Set<Integer> creditedDebtors = new LinkedHashSet<>();
+
   /** The wallets' net change, which must equal that of the accounted balances. */
   private long balanceChange;
 
@@ -47,6 +52,15 @@ final class ResultLog {
 
   long getBalanceChange() {
     return balanceChange;
+  }
+
+  List<Integer> removeCreditedDebtors() {
+    if (creditedDebtors.isEmpty()) {
+      return List.of();
+    }
+    List<Integer> walletIndexes = List.copyOf(creditedDebtors);
+    creditedDebtors.clear();
+    return walletIndexes;
   }
 
   MerkleTree createTree() {
@@ -100,6 +114,9 @@ final class ResultLog {
     appendResult(entry, salt == null ? entry : entry.redact(linkHash));
     state.wallets.updateWallet(walletIndex, balance, entry.sequence(), linkHash);
     balanceChange += change;
+    if (change > 0 && state.advances.findAdvance(wallet.key()) != null) {
+      creditedDebtors.add(walletIndex);
+    }
   }
 
   private @Nullable UUID deriveEntrySalt() {

@@ -53,4 +53,14 @@ record SnapshotChunk(int version, List<Item> items) {
   /** Follows the {@link Wallet} that it names. */
   @Tag(11)
   record FutureId(IdHorizon.FutureId value) implements Item {}
+
+  @Tag(12)
+  record Hold(HeldChannels.Hold value) implements Item {}
+
+  @Tag(13)
+  record Advance(Advances.Advance value) implements Item {}
+
+  /** Absent while it is 0. */
+  @Tag(14)
+  record Deficit(long amount) implements Item {}
 }

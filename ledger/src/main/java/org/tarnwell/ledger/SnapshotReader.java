@@ -102,6 +102,10 @@ public final class SnapshotReader {
         }
         state.idHorizon.raiseFutureId(futureId);
       }
+      case SnapshotChunk.Hold hold -> state.heldChannels.putHold(hold.value());
+      case SnapshotChunk.Advance(Advances.Advance advance) ->
+          state.advances.changeAdvance(advance.wallet(), advance.guarantor(), advance.amount());
+      case SnapshotChunk.Deficit deficit -> state.advances.setDeficit(deficit.amount());
       case SnapshotChunk.PaidRows paid -> readPaidRows(paid);
       case SnapshotChunk.Debt debt -> state.accounting.setDebt(debt.provider(), debt.amount());
       case SnapshotChunk.Wallet wallet -> readWallet(wallet);

@@ -25,6 +25,7 @@ public final class SnapshotWriter {
   private static final int ROW_WITH_KEYS_BYTES =
       ROW_BYTES + (3 + Limits.MAX_VIEW_KEYS) * PublicKey.LENGTH;
   private static final int CHANNEL_ITEM_BYTES = 320;
+  private static final int CHECKPOINT_BYTES = 48;
 
   private static final int ROWS_PER_ITEM = 1024;
 
@@ -53,6 +54,11 @@ public final class SnapshotWriter {
           Stream.of(
               new SnapshotChunk.FormatFourState(state.idHorizon.getTimes(), state.creditedAmount)));
       addSource(state.idHorizon.listFutureIds().stream().map(SnapshotChunk.FutureId::new));
+      addSource(state.heldChannels.listHolds().stream().map(SnapshotChunk.Hold::new));
+      addSource(state.advances.listAdvances().stream().map(SnapshotChunk.Advance::new));
+      if (state.advances.getDeficit() != 0) {
+        addSource(Stream.of(new SnapshotChunk.Deficit(state.advances.getDeficit())));
+      }
     }
     for (Channel channel : state.channels.getChannels()) {
       addSource(Stream.of(new SnapshotChunk.ChannelStart(channel.getState())));
@@ -118,10 +124,14 @@ public final class SnapshotWriter {
           SnapshotChunk.DrawLimit _,
           SnapshotChunk.Debt _,
           SnapshotChunk.FutureId _,
+          SnapshotChunk.Advance _,
+          SnapshotChunk.Deficit _,
           SnapshotChunk.UpgradeFormat _ ->
           ROW_BYTES;
       case SnapshotChunk.FormatFourState formatFour ->
           ROW_BYTES + formatFour.idTimes().buckets().size() * 2 * Long.BYTES;
+      case SnapshotChunk.Hold(HeldChannels.Hold hold) ->
+          CHANNEL_ITEM_BYTES + (hold.sent().size() + hold.received().size()) * CHECKPOINT_BYTES;
       case SnapshotChunk.PaidRows paid ->
           ROW_BYTES + paid.rows().size() * SnapshotChunk.PAID_ROW_BYTES;
       case SnapshotChunk.ChannelStart _, SnapshotChunk.Message _ -> CHANNEL_ITEM_BYTES;

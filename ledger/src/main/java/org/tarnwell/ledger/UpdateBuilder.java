@@ -18,6 +18,7 @@ import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.ReadNonce;
+import org.tarnwell.protocol.update.RepairStep;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.Action;
@@ -73,7 +74,7 @@ public final class UpdateBuilder {
       EpochRecord record = Objects.requireNonNull(chain.findEpoch(state.ledgerId, epoch));
       context = new UpdateContext(state, log, chain, record);
       if (chainHeight > state.chainHeight) {
-        context.advanceChainHeight(chainHeight);
+        context.advanceChainHeight(chainHeight, ledger.getHeadId());
       }
     }
   }
@@ -125,6 +126,17 @@ public final class UpdateBuilder {
       bytes -= EntryChecks.estimateBytes(delivery.messages().get(count)) - Hash.LENGTH;
     }
     return count;
+  }
+
+  /** Adds the next steps of plan that apply, up to one part of its messages, and counts them. */
+  public int addRepairSteps(RepairPlan plan) {
+    int stepCount = 0;
+    Entry.ChannelRepair repair = plan.createNextStep(state);
+    while (repair != null && addEntry(repair) == Admission.APPLIED) {
+      stepCount++;
+      repair = repair.step() instanceof RepairStep.Messages ? null : plan.createNextStep(state);
+    }
+    return stepCount;
   }
 
   public int getEntryCount() {
@@ -202,13 +214,27 @@ public final class UpdateBuilder {
   }
 
   private Admission applyEntry(UpdateContext context, Entry entry) {
-    return switch (entry) {
-      case Entry.Submission submission -> applyRequest(context, submission.request());
-      case Entry.Delivery delivery -> applyDelivery(context, delivery);
-      case Entry.PrunedDelivery delivery -> applyPrunedDelivery(context, delivery);
-      case Entry.Acknowledge acknowledge -> applyAcknowledge(context, acknowledge.source());
-      case Entry.Allocation _, Entry.ChannelRepair _ -> Admission.INVALID;
-    };
+    Admission admission =
+        switch (entry) {
+          case Entry.Submission submission -> applyRequest(context, submission.request());
+          case Entry.Delivery delivery -> applyDelivery(context, delivery);
+          case Entry.PrunedDelivery delivery -> applyPrunedDelivery(context, delivery);
+          case Entry.Acknowledge acknowledge -> applyAcknowledge(context, acknowledge.source());
+          case Entry.ChannelRepair repair -> applyRepair(context, repair);
+          case Entry.Allocation _ -> Admission.INVALID;
+        };
+    if (admission == Admission.APPLIED) {
+      context.advances.collectRepayments();
+    }
+    return admission;
+  }
+
+  private Admission applyRepair(UpdateContext context, Entry.ChannelRepair repair) {
+    Admission admission = RepairRules.checkRepair(state, repair, state.chainHeight, context.chain);
+    if (admission == Admission.APPLIED) {
+      new RepairExecutor(context).executeRepair(repair);
+    }
+    return admission;
   }
 
   private Admission applyRequest(UpdateContext context, SignedRequest request) {
@@ -253,7 +279,7 @@ public final class UpdateBuilder {
   }
 
   private Admission applyAcknowledge(UpdateContext context, int source) {
-    if (!AcknowledgementPolicy.canAcknowledge(state.channels.getChannel(source))) {
+    if (!AcknowledgementPolicy.canAcknowledge(state, state.channels.getChannel(source))) {
       return Admission.DUPLICATE;
     }
     context.sendMessage(source, new ChannelMessage.Acknowledgement());

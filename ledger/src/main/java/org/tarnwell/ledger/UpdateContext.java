@@ -8,9 +8,11 @@ import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.chain.VoidHead;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.RequestTerms;
@@ -27,6 +29,7 @@ final class UpdateContext {
   final LedgerRecord ledger;
 
   final RequestRules rules;
+  final AdvanceExecutor advances;
   private final int operatorIndex;
 
   private final long openingBalances;
@@ -40,17 +43,21 @@ final class UpdateContext {
     ledger = Objects.requireNonNull(chain.findLedger(state.ledgerId), "ledger record");
     operatorIndex = state.wallets.openIfAbsent(epoch.getAccountKey());
     rules = new RequestRules(state, chain, ledger, epoch);
+    advances = new AdvanceExecutor(state, log);
     openingBalances = state.accounting.getTotals().balances();
     state.accounting.beginUpdate();
   }
 
-  void advanceChainHeight(long chainHeight) {
+  void advanceChainHeight(long chainHeight, UpdateId parent) {
     long previousHeight = state.chainHeight;
     state.chainHeight = chainHeight;
     state.replayWindow.removeExpired(chainHeight);
     state.quotas.advanceBlocks(chainHeight - previousHeight);
     state.accounting.decayPeak(chainHeight - previousHeight);
-    chain.listVaultEvents(state.ledgerId, previousHeight, chainHeight).forEach(this::bookEvent);
+    for (VaultEvent event : chain.listVaultEvents(state.ledgerId, previousHeight, chainHeight)) {
+      bookEvent(event, parent);
+      advances.collectRepayments();
+    }
   }
 
   void earnFee(long fee) {
@@ -59,9 +66,12 @@ final class UpdateContext {
 
   /** Marks a payment request as paid by the preceding CREDIT. */
   void recordRequestPayment(RequestTerms terms, Result.RequestPayment payment) {
-    state.paidRequests.addRow(
-        PaidRequests.computeHour(terms.expires()),
-        new PaidRequests.Row(payment.requestId(), payment.payer().ledger()));
+    long hour = PaidRequests.computeHour(terms.expires());
+    // Only a repeated credit can pay a request of a past hour, which needs no row.
+    if (hour >= PaidRequests.computeHour(state.timeMillis / 1000)) {
+      state.paidRequests.addRow(
+          hour, new PaidRequests.Row(payment.requestId(), payment.payer().ledger()));
+    }
     log.appendResult(payment);
   }
 
@@ -81,6 +91,7 @@ final class UpdateContext {
   void closeUpdate(boolean scansChannels) {
     if (earnedFees > 0) {
       log.postEntry(operatorIndex, EntryType.FEE, earnedFees, 0, ResultLog.NO_ID, null, 0, "");
+      advances.collectRepayments();
     }
     List<Channel> channels = state.channels.getChannels();
     if (scansChannels) {
@@ -106,16 +117,21 @@ final class UpdateContext {
   }
 
   private void scanChannel(Channel channel) {
-    if (AcknowledgementPolicy.canAcknowledge(channel)
+    if (AcknowledgementPolicy.canAcknowledge(state, channel)
         && state.chainHeight - channel.getOwedSince() >= AcknowledgementPolicy.BACKSTOP_BLOCKS) {
       sendMessage(channel.peer, new ChannelMessage.Acknowledgement());
     }
-    if (channel.getBacklog() > 0) {
+    proveBacklog(channel);
+  }
+
+  /** Gives channel a ChannelHead result in this update, unless it is empty or held. */
+  void proveBacklog(Channel channel) {
+    if (channel.getBacklog() > 0 && !state.heldChannels.isHeld(channel.peer)) {
       appendedChannels.set(channel.index);
     }
   }
 
-  private void bookEvent(VaultEvent event) {
+  private void bookEvent(VaultEvent event, UpdateId parent) {
     switch (event.kind()) {
       case DEPOSIT -> {
         int walletIndex = state.wallets.openIfAbsent(Objects.requireNonNull(event.wallet()));
@@ -127,7 +143,31 @@ final class UpdateContext {
       case ADD_LIQUIDITY -> state.accounting.bookLiquidity(getAccount(event), event.amount());
       case FORFEIT_LIQUIDITY -> state.accounting.setDebt(getAccount(event), 0);
       case DRAW -> state.accounting.bookDraw(event.amount());
+      case BASE_DECLARED -> holdChannels(parent);
+      case VOID_WITHDRAWAL -> advances.repeatWithdrawal(event, getGuarantor(parent));
+      case REPAIR_APPROVED -> {
+        VoidHead voidHead = Objects.requireNonNull(event.voidHead());
+        state.heldChannels.approveHead(voidHead.peer(), voidHead.head());
+      }
     }
+  }
+
+  /** Holds the unused channels too, since a void update may have been the first to use one. */
+  private void holdChannels(UpdateId base) {
+    PublicKey guarantor = getGuarantor(base);
+    for (LedgerRecord peer = chain.findLedger(0);
+        peer != null && peer.createdAt() <= state.chainHeight;
+        peer = chain.findLedger(peer.id() + 1)) {
+      if (peer.id() != state.ledgerId) {
+        state.heldChannels.holdChannel(peer.id(), state.chainHeight, base, guarantor);
+      }
+    }
+  }
+
+  /** Returns the account of the operator whose epoch lost the updates after base. */
+  private PublicKey getGuarantor(UpdateId base) {
+    return Objects.requireNonNull(chain.findEpoch(state.ledgerId, Math.max(1, base.epoch())))
+        .getAccountKey();
   }
 
   private static PublicKey getAccount(VaultEvent event) {

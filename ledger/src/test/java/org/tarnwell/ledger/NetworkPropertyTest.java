@@ -43,9 +43,75 @@ final class NetworkPropertyTest {
     return IntStream.range(0, 20);
   }
 
+  static IntStream listLossSeeds() {
+    return IntStream.range(0, 60);
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void conservesValueAndCompletesEveryTransfer(int seed) {
+    createNetwork(seed);
+    for (int step = 0; step < 400; step++) {
+      TestLedger ledger = chooseElement(ledgers);
+      runRandomStep(ledger);
+      assertSolvent(ledger);
+    }
+    settleNetwork();
+    assertConserved();
+  }
+
+  /** Losses overlap: both ends of a channel lose updates, also during and after its repair. */
+  @ParameterizedTest
+  @MethodSource("listLossSeeds")
+  void conservesValueAndCompletesEveryTransferAfterLosses(int seed) {
+    createNetwork(seed);
+    for (int step = 0; step < 500; step++) {
+      TestLedger ledger = chooseElement(ledgers);
+      if (step > 50 && random.nextInt(40) == 0) {
+        loseUpdates(ledger);
+      } else if (random.nextInt(3) == 0
+          && ledger.operator.getHeadId().epoch() == chain.getCurrentEpoch(ledger.id)) {
+        repairChannel(ledger, chooseElement(ledgers));
+      }
+      runRandomStep(ledger);
+    }
+    chain.advanceBlocks(1);
+    for (TestLedger ledger : ledgers) {
+      PublicKey provider = chain.getOperatorKey(ledger.id);
+      chain.addEvent(ledger.id, VaultEvent.Kind.ADD_LIQUIDITY, 100_000, provider, null);
+      supply += 100_000;
+      ledger.applyEntries();
+    }
+    for (TestLedger ledger : ledgers) {
+      for (TestLedger peer : ledgers) {
+        repairChannel(ledger, peer);
+      }
+      assertThat(ledger.operator.listHeldPeers()).isEmpty();
+      assertThat(ledger.operator.getDeficit()).isZero();
+    }
+    settleNetwork();
+    assertConserved();
+  }
+
+  /** The vault has paid every withdrawal. The chain lists each void one once. */
+  private void loseUpdates(TestLedger ledger) {
+    List<Result> oldResults = List.copyOf(ledger.results);
+    ledger.rollBackTo(Math.max(2, ledger.updates.size() - random.nextInt(40)));
+    chain.declareBase(ledger.id);
+    for (Result result : oldResults.subList(ledger.results.size(), oldResults.size())) {
+      if (result instanceof Result.WalletEntry entry && entry.isPayableWithdrawal()) {
+        chain.addEvent(TestRepairs.createWithdrawalEvent(entry));
+      }
+    }
+  }
+
+  private void repairChannel(TestLedger ledger, TestLedger peer) {
+    if (ledger.operator.isChannelHeld(peer.id)) {
+      TestRepairs.repairChannel(ledger, peer);
+    }
+  }
+
+  private void createNetwork(int seed) {
     random = new SplittableRandom(seed);
     for (int id = 0; id < LEDGER_COUNT; id++) {
       long liquidity = id * 400L;
@@ -53,16 +119,17 @@ final class NetworkPropertyTest {
       supply += WALLET_COUNT * OPENING_BALANCE + liquidity;
     }
     ledgers.forEach(TestLedger::applyEntries);
-    for (int step = 0; step < 400; step++) {
-      TestLedger ledger = chooseElement(ledgers);
-      switch (random.nextInt(10)) {
-        case 0, 1 -> createBlock(ledger);
-        case 2 -> restoreMember(ledger);
-        default -> runRandomUpdate(ledger);
-      }
-      assertSolvent(ledger);
+  }
+
+  private void runRandomStep(TestLedger ledger) {
+    switch (random.nextInt(10)) {
+      case 0, 1 -> createBlock(ledger);
+      case 2 -> restoreMember(ledger);
+      default -> runRandomUpdate(ledger);
     }
-    settleNetwork();
+  }
+
+  private void assertConserved() {
     long total = 0;
     for (TestLedger ledger : ledgers) {
       Totals totals = ledger.operator.getTotals();
@@ -130,8 +197,12 @@ final class NetworkPropertyTest {
         assertThat(builder.addEntry(delivery) == Admission.APPLIED).isEqualTo(isDeliverable);
       } else {
         Entry.Submission request = createRandomRequest(ledger, peer);
-        assertThat(builder.addEntry(request)).isEqualTo(Admission.APPLIED);
-        assertThat(builder.addEntry(request)).isEqualTo(Admission.DUPLICATE);
+        if (RepairRules.awaitsRepair(ledger.operator.getState(), request.request().request())) {
+          assertThat(builder.addEntry(request)).isEqualTo(Admission.DESTINATION_UNAVAILABLE);
+        } else {
+          assertThat(builder.addEntry(request)).isEqualTo(Admission.APPLIED);
+          assertThat(builder.addEntry(request)).isEqualTo(Admission.DUPLICATE);
+        }
       }
     }
     for (int source : ledger.operator.listDueAcknowledgements(random.nextInt(2))) {
@@ -173,7 +244,7 @@ final class NetworkPropertyTest {
   private void settleNetwork() {
     for (int round = 0; round < 6; round++) {
       chain.advanceBlocks(AcknowledgementPolicy.BACKSTOP_BLOCKS);
-      ledgers.forEach(ledger -> chain.anchorHeader(ledger.operator.getHead()));
+      ledgers.forEach(ledger -> chain.anchorHead(ledger.operator.getHead()));
       ledgers.forEach(TestLedger::applyEntries);
       for (TestLedger source : ledgers) {
         for (int destination : source.headProofs.keySet()) {
@@ -217,6 +288,13 @@ final class NetworkPropertyTest {
                 awaitsFunds));
       }
     }
+    // A wallet without an entry has a salt as its head.
+    expected.replaceAll(
+        (key, wallet) ->
+            wallet.sequence() > 0
+                ? wallet
+                : new WalletState(
+                    key, wallet.balance(), 0, ledger.operator.findWallet(key).head()));
     for (WalletState wallet : expected.values()) {
       assertThat(ledger.member.getWalletPath(wallet.key()).computeRoot(Hashing.hashRecord(wallet)))
           .isEqualTo(ledger.operator.getHead().stateRoot());

@@ -51,16 +51,39 @@ final class TestChain implements ChainReader {
   /** Adds the event to the newest block, which no ledger may have executed yet. */
   void addEvent(
       int ledger, VaultEvent.Kind kind, long amount, PublicKey account, PublicKey wallet) {
-    events.add(new TimedEvent(height, new VaultEvent(ledger, kind, amount, account, wallet)));
+    addEvent(new VaultEvent(ledger, kind, amount, account, wallet));
     Vault old = vaults.get(ledger);
     long drawn = old.drawnFromPool() + (kind == VaultEvent.Kind.DRAW ? amount : 0);
     vaults.put(ledger, new Vault(old.balance() + amount, old.paidToPool(), drawn, 0, 0));
   }
 
+  /** Adds an event that moves no money. */
+  void addEvent(VaultEvent event) {
+    events.add(new TimedEvent(height, event));
+  }
+
+  /** Starts a block and an epoch, after a declaration that selected ledger's base. */
+  void declareBase(int ledger) {
+    advanceBlocks(1);
+    freezeEpoch(ledger);
+    startEpoch(ledger);
+    addEvent(new VaultEvent(ledger, VaultEvent.Kind.BASE_DECLARED, 0, null, null));
+  }
+
+  /** Anchors a header that may be stale. */
   void anchorHeader(Header header) {
+    settleVault(header, 0);
+  }
+
+  /** Anchors a ledger's head, which also returns what void anchors have overpaid to the pool. */
+  void anchorHead(Header header) {
+    settleVault(header, -poolBalance);
+  }
+
+  private void settleVault(Header header, long minPayment) {
     Totals totals = header.totals();
     Vault old = vaults.get(header.ledger());
-    long payment = Math.max(0, totals.paidToPool() - old.paidToPool());
+    long payment = Math.max(minPayment, totals.paidToPool() - old.paidToPool());
     vaults.put(
         header.ledger(),
         new Vault(old.balance() - payment, old.paidToPool() + payment, old.drawnFromPool(), 0, 0));

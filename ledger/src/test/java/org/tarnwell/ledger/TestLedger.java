@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.tarnwell.protocol.Limits;
@@ -13,10 +14,12 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.ReadNonce;
+import org.tarnwell.protocol.update.RepairStep;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.update.Update;
@@ -31,13 +34,17 @@ final class TestLedger {
 
   final int id;
   final TestChain chain;
-  final Ledger operator;
   final List<Update> updates = new ArrayList<>();
   final List<Result> results = new ArrayList<>();
 
   /** Every provable channel head, oldest first, by destination. */
   final Map<Integer, List<ResultProof>> headProofs = new HashMap<>();
 
+  // By peer and sequence.
+  final Map<Integer, Map<Long, ChannelMessage>> sentMessages = new HashMap<>();
+  final Map<Integer, Map<Long, ChannelMessage>> receivedMessages = new HashMap<>();
+
+  Ledger operator;
   Ledger member;
   long clockMillis = 1_000_000;
   Hash salt = Hashing.hashBytes(new byte[1]);
@@ -146,6 +153,32 @@ final class TestLedger {
         builder.finishUpdate(List.of(new ReadNonce(new UUID(0, requestCount))), 0);
     Update update = new Update(execution.header(), NO_SIGNATURE, execution.body());
     assertThat(member.executeUpdate(update, chain).results()).isEqualTo(execution.results());
+    recordExecution(update, execution);
+    return execution;
+  }
+
+  /** Voids the updates above height. */
+  void rollBackTo(long height) {
+    List<Update> kept = List.copyOf(updates.subList(0, (int) height));
+    updates.clear();
+    results.clear();
+    headProofs.clear();
+    sentMessages.clear();
+    receivedMessages.clear();
+    operator = Ledger.createEmpty(id);
+    kept.forEach(update -> recordExecution(update, operator.executeUpdate(update, chain)));
+    restoreMember();
+  }
+
+  private void recordExecution(Update update, Execution execution) {
+    for (Entry entry : update.body().entries()) {
+      if (entry instanceof Entry.Delivery delivery) {
+        recordMessages(receivedMessages, delivery.getSource(), delivery.messages());
+      } else if (entry instanceof Entry.ChannelRepair(int peer, RepairStep.Messages step)) {
+        recordMessages(sentMessages, peer, step.sent());
+        recordMessages(receivedMessages, peer, step.received());
+      }
+    }
     updates.add(update);
     results.addAll(execution.results());
     for (int index = 0; index < execution.results().size(); index++) {
@@ -153,9 +186,18 @@ final class TestLedger {
         headProofs
             .computeIfAbsent(head.destination(), _ -> new ArrayList<>())
             .add(createProof(execution, index));
+        recordMessages(
+            sentMessages,
+            head.destination(),
+            operator.listOutbound(head.destination(), 0, head.sequence()));
       }
     }
-    return execution;
+  }
+
+  private static void recordMessages(
+      Map<Integer, Map<Long, ChannelMessage>> history, int peer, List<ChannelMessage> messages) {
+    Map<Long, ChannelMessage> bySequence = history.computeIfAbsent(peer, _ -> new TreeMap<>());
+    messages.forEach(message -> bySequence.put(message.sequence(), message));
   }
 
   List<Result> applyEntries(Entry... entries) {
