@@ -194,6 +194,12 @@ export interface Credential_Reader {
   signature: string;
 }
 export type Health = "serving" | "degraded" | "stalled";
+export interface HeldUpdate {
+  operator: number;
+  header?: Header;
+  proof?: HeaderProof;
+  storedHeight: bigint;
+}
 export interface LedgerCall {
   ledger: number;
   escalate: boolean;
@@ -292,6 +298,13 @@ export interface Accusation {
   expiry: bigint;
 }
 export type Accusation_Kind = "silence" | "censorship" | "stall" | "absence";
+export interface BaseDeclaration {
+  lostBase: UpdateId;
+  base: UpdateId;
+  withdrawals: Result[];
+  withdrawn: bigint;
+  chainHeight: bigint;
+}
 export interface Block {
   height: bigint;
   parent: string;
@@ -514,6 +527,11 @@ export interface Removal {
   requestedAt: bigint;
   deadline: bigint;
 }
+export interface RepairApproval {
+  ledger: number;
+  voidHead: VoidHead;
+  chainHeight: bigint;
+}
 export interface Report {
   ledger: number;
   epoch: number;
@@ -630,7 +648,11 @@ export type Transaction =
   | ({ kind: "approve_payout" } & Transaction_ApprovePayout)
   | ({ kind: "top_up" } & Transaction_TopUp)
   | ({ kind: "submit_order" } & Transaction_SubmitOrder)
-  | ({ kind: "declare_lost" } & Transaction_DeclareLost);
+  | ({ kind: "declare_lost" } & Transaction_DeclareLost)
+  | ({ kind: "declare_base" } & Transaction_DeclareBase)
+  | ({ kind: "approve_repair" } & Transaction_ApproveRepair)
+  | ({ kind: "set_capacity" } & Transaction_SetCapacity)
+  | ({ kind: "report_load" } & Transaction_ReportLoad);
 export interface Transaction_AcceptSeat {
   acceptance: SignedAcceptance;
 }
@@ -652,9 +674,18 @@ export interface Transaction_ApprovePayout {
   entry: Result;
   approvals: NodeSignature[];
 }
+export interface Transaction_ApproveRepair {
+  approval: RepairApproval;
+  signature: string;
+}
 export interface Transaction_Claim {
   reports: SignedReport[];
   configuration: EndorsedConfiguration;
+}
+export interface Transaction_DeclareBase {
+  declaration: BaseDeclaration;
+  proof?: HeaderProof;
+  signature: string;
 }
 export interface Transaction_DeclareLost {
   declaration: LossDeclaration;
@@ -685,6 +716,9 @@ export interface Transaction_Redeem {
   presence: Presence;
   signature: string;
 }
+export interface Transaction_ReportLoad {
+  reports: SignedLoadReport[];
+}
 export interface Transaction_RequestEpoch {
   request: EpochRequest;
   signature: string;
@@ -696,6 +730,10 @@ export interface Transaction_Reveal {
 }
 export interface Transaction_Rotation {
   configuration: EndorsedConfiguration;
+}
+export interface Transaction_SetCapacity {
+  change: CapacityChange;
+  signature: string;
 }
 export interface Transaction_SubmitOrder {
   order: OrderRequest;
@@ -1175,6 +1213,7 @@ export interface Schema {
   "Credential.Payment": Credential_Payment;
   "Credential.Reader": Credential_Reader;
   "Health": Health;
+  "HeldUpdate": HeldUpdate;
   "LedgerCall": LedgerCall;
   "NodeHealth": NodeHealth;
   "NodeHealth.LedgerHealth": NodeHealth_LedgerHealth;
@@ -1195,6 +1234,7 @@ export interface Schema {
   "AccountOrder.RegisterOperator": AccountOrder_RegisterOperator;
   "Accusation": Accusation;
   "Accusation.Kind": Accusation_Kind;
+  "BaseDeclaration": BaseDeclaration;
   "Block": Block;
   "BlockExtract": BlockExtract;
   "CapacityChange": CapacityChange;
@@ -1230,6 +1270,7 @@ export interface Schema {
   "PayoutApproval": PayoutApproval;
   "Presence": Presence;
   "Removal": Removal;
+  "RepairApproval": RepairApproval;
   "Report": Report;
   "RevealedSecret": RevealedSecret;
   "Seat": Seat;
@@ -1256,7 +1297,9 @@ export interface Schema {
   "Transaction.AddCertificate": Transaction_AddCertificate;
   "Transaction.Anchor": Transaction_Anchor;
   "Transaction.ApprovePayout": Transaction_ApprovePayout;
+  "Transaction.ApproveRepair": Transaction_ApproveRepair;
   "Transaction.Claim": Transaction_Claim;
+  "Transaction.DeclareBase": Transaction_DeclareBase;
   "Transaction.DeclareLost": Transaction_DeclareLost;
   "Transaction.Equivocation": Transaction_Equivocation;
   "Transaction.Freeze": Transaction_Freeze;
@@ -1264,9 +1307,11 @@ export interface Schema {
   "Transaction.Order": Transaction_Order;
   "Transaction.ProvePresence": Transaction_ProvePresence;
   "Transaction.Redeem": Transaction_Redeem;
+  "Transaction.ReportLoad": Transaction_ReportLoad;
   "Transaction.RequestEpoch": Transaction_RequestEpoch;
   "Transaction.Reveal": Transaction_Reveal;
   "Transaction.Rotation": Transaction_Rotation;
+  "Transaction.SetCapacity": Transaction_SetCapacity;
   "Transaction.SubmitOrder": Transaction_SubmitOrder;
   "Transaction.Succeed": Transaction_Succeed;
   "Transaction.TopUp": Transaction_TopUp;
@@ -1359,7 +1404,7 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "CreditTotal" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "CreditTotal" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
 
 export type Definition =
   | {
@@ -1412,6 +1457,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Credential.Payment": {"fields":[["token","token","hash"]]},
   "Credential.Reader": {"fields":[["key","key","public_key"],["node","node","int"],["expiry","expiry","long"],["signature","signature","signature"]]},
   "Health": {"constants":["serving","degraded","stalled"]},
+  "HeldUpdate": {"fields":[["operator","operator","int"],["header","header","Header?"],["proof","proof","HeaderProof?"],["storedHeight","stored_height","long"]]},
   "LedgerCall": {"fields":[["ledger","ledger","int"],["escalate","escalate","boolean"],["call","call","Call"],["credential","credential","Credential?"]],"plainFieldCount":3,"formats":[1,1,1,2]},
   "NodeHealth": {"fields":[["operator","operator","int"],["chainHeight","chain_height","long"],["ledgers","ledgers","NodeHealth.LedgerHealth[]"],["problems","problems","string[]"]]},
   "NodeHealth.LedgerHealth": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["health","health","Health"],["leader","leader","int"],["view","view","int"],["votingMemberCount","voting_member_count","int"],["headroom","headroom","long"]]},
@@ -1432,6 +1478,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "AccountOrder.RegisterOperator": {"fields":[["peerAddress","peer_address","string"],["apiUrl","api_url","string"]]},
   "Accusation": {"domain":80,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["accuser","accuser","int"],["accused","accused","int"],["kind","kind","Accusation.Kind"],["expiry","expiry","long"]]},
   "Accusation.Kind": {"constants":["silence","censorship","stall","absence"]},
+  "BaseDeclaration": {"domain":150,"fields":[["lostBase","lost_base","UpdateId"],["base","base","UpdateId"],["withdrawals","withdrawals","Result[]"],["withdrawn","withdrawn","long"],["chainHeight","chain_height","long"]]},
   "Block": {"domain":18,"fields":[["height","height","long"],["parent","parent","hash"],["timestampMs","timestamp_ms","long"],["transactions","transactions","Transaction[]"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["outcomes","outcomes","TakeoverOutcome[]"],["vaultEvents","vault_events","VaultEvent[]"],["stakeEvents","stake_events","StakeEvent[]"],["poolBalance","pool_balance","long"],["deferredLedgers","deferred_ledgers","int[]"],["parameters","parameters","NetworkParameters?"],["version","version","int"],["witnessSets","witness_sets","WitnessSet[]"],["lostMembers","lost_members","LostMembers[]"],["capacity","capacity","CapacityRecords?"]],"plainFieldCount":12,"formats":[1,1,1,1,1,1,1,1,1,1,1,1,2,3,4,4,4]},
   "BlockExtract": {"fields":[["blockHash","block_hash","hash"],["version","version","int"],["vaultEvents","vault_events","VaultEvent[]"],["paidEntries","paid_entries","hash[]"]]},
   "CapacityChange": {"domain":160,"fields":[["revision","revision","long"],["settings","settings","CapacitySettings"]]},
@@ -1467,6 +1514,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "PayoutApproval": {"domain":84,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["entryHash","entry_hash","hash"]]},
   "Presence": {"domain":16,"fields":[["ledger","ledger","int"],["epoch","epoch","int"]]},
   "Removal": {"fields":[["member","member","int"],["requestedAt","requested_at","long"],["deadline","deadline","long"]]},
+  "RepairApproval": {"domain":151,"fields":[["ledger","ledger","int"],["voidHead","void_head","VoidHead"],["chainHeight","chain_height","long"]]},
   "Report": {"domain":12,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["member","member","int"],["proof","proof","QuorumProof?"],["hashes","hashes","hash[]"],["handover","handover","Header?"],["verdict","verdict","Verdict"],["invalidUpdate","invalid_update","UpdateId?"],["notVoting","not_voting","int[]"],["recovered","recovered","boolean"],["secret","secret","hash?"]]},
   "RevealedSecret": {"fields":[["member","member","int"],["secret","secret","hash"]]},
   "Seat": {"fields":[["operator","operator","int"],["key","key","public_key"],["commitment","commitment","hash"]]},
@@ -1486,14 +1534,16 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Takeover": {"fields":[["frozenAt","frozen_at","long"],["reporters","reporters","int[]"],["highestHeight","highest_height","long"],["outcome","outcome","TakeoverOutcome?"]]},
   "TakeoverOutcome": {"fields":[["closedAt","closed_at","long"],["base","base","UpdateId"],["verdict","verdict","Verdict"],["seed","seed","hash"],["ranking","ranking","int[]"],["retainedMembers","retained_members","int[]"],["baseSource","base_source","TakeoverOutcome.BaseSource"]],"plainFieldCount":6,"formats":[1,1,1,1,1,1,4]},
   "TakeoverOutcome.BaseSource": {"constants":["timeout","endorsements","all_reports","declaration"]},
-  "Transaction": {"variants":[[1,"order","Transaction.Order"],[2,"anchor","Transaction.Anchor"],[3,"withdrawal","Transaction.Withdrawal"],[4,"equivocation","Transaction.Equivocation"],[5,"invalid_update","Transaction.InvalidUpdate"],[6,"freeze","Transaction.Freeze"],[7,"add_certificate","Transaction.AddCertificate"],[8,"claim","Transaction.Claim"],[9,"rotation","Transaction.Rotation"],[10,"accept_seat","Transaction.AcceptSeat"],[11,"redeem","Transaction.Redeem"],[12,"accuse","Transaction.Accuse"],[13,"request_epoch","Transaction.RequestEpoch"],[14,"succeed","Transaction.Succeed"],[15,"accept_seats","Transaction.AcceptSeats"],[16,"reveal","Transaction.Reveal"],[17,"prove_presence","Transaction.ProvePresence"],[18,"approve_payout","Transaction.ApprovePayout"],[19,"top_up","Transaction.TopUp"],[20,"submit_order","Transaction.SubmitOrder"],[21,"declare_lost","Transaction.DeclareLost"]]},
+  "Transaction": {"variants":[[1,"order","Transaction.Order"],[2,"anchor","Transaction.Anchor"],[3,"withdrawal","Transaction.Withdrawal"],[4,"equivocation","Transaction.Equivocation"],[5,"invalid_update","Transaction.InvalidUpdate"],[6,"freeze","Transaction.Freeze"],[7,"add_certificate","Transaction.AddCertificate"],[8,"claim","Transaction.Claim"],[9,"rotation","Transaction.Rotation"],[10,"accept_seat","Transaction.AcceptSeat"],[11,"redeem","Transaction.Redeem"],[12,"accuse","Transaction.Accuse"],[13,"request_epoch","Transaction.RequestEpoch"],[14,"succeed","Transaction.Succeed"],[15,"accept_seats","Transaction.AcceptSeats"],[16,"reveal","Transaction.Reveal"],[17,"prove_presence","Transaction.ProvePresence"],[18,"approve_payout","Transaction.ApprovePayout"],[19,"top_up","Transaction.TopUp"],[20,"submit_order","Transaction.SubmitOrder"],[21,"declare_lost","Transaction.DeclareLost"],[22,"declare_base","Transaction.DeclareBase"],[23,"approve_repair","Transaction.ApproveRepair"],[24,"set_capacity","Transaction.SetCapacity"],[25,"report_load","Transaction.ReportLoad"]]},
   "Transaction.AcceptSeat": {"fields":[["acceptance","acceptance","SignedAcceptance"]]},
   "Transaction.AcceptSeats": {"fields":[["acceptances","acceptances","SignedAcceptance[]"]]},
   "Transaction.Accuse": {"fields":[["accusations","accusations","SignedAccusation[]"]]},
   "Transaction.AddCertificate": {"fields":[["certificate","certificate","QuorumProof.Certificate"]]},
   "Transaction.Anchor": {"fields":[["certificate","certificate","QuorumProof.Certificate"]]},
   "Transaction.ApprovePayout": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["entry","entry","Result"],["approvals","approvals","NodeSignature[]"]]},
+  "Transaction.ApproveRepair": {"fields":[["approval","approval","RepairApproval"],["signature","signature","signature"]]},
   "Transaction.Claim": {"fields":[["reports","reports","SignedReport[]"],["configuration","configuration","EndorsedConfiguration"]]},
+  "Transaction.DeclareBase": {"fields":[["declaration","declaration","BaseDeclaration"],["proof","proof","HeaderProof?"],["signature","signature","signature"]]},
   "Transaction.DeclareLost": {"fields":[["declaration","declaration","LossDeclaration"],["signature","signature","signature"]]},
   "Transaction.Equivocation": {"fields":[["first","first","SignedAttestation"],["second","second","SignedAttestation"]]},
   "Transaction.Freeze": {"fields":[["reports","reports","SignedReport[]"],["endorsedBase","endorsed_base","EndorsedBase?"]],"plainFieldCount":1,"formats":[1,4]},
@@ -1501,9 +1551,11 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Transaction.Order": {"fields":[["order","order","AccountOrder"],["signature","signature","signature"]]},
   "Transaction.ProvePresence": {"fields":[["presence","presence","MemberPresence"],["signature","signature","signature"]]},
   "Transaction.Redeem": {"fields":[["presence","presence","Presence"],["signature","signature","signature"]]},
+  "Transaction.ReportLoad": {"fields":[["reports","reports","SignedLoadReport[]"]]},
   "Transaction.RequestEpoch": {"fields":[["request","request","EpochRequest"],["signature","signature","signature"]]},
   "Transaction.Reveal": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["secrets","secrets","RevealedSecret[]"]]},
   "Transaction.Rotation": {"fields":[["configuration","configuration","EndorsedConfiguration"]]},
+  "Transaction.SetCapacity": {"fields":[["change","change","CapacityChange"],["signature","signature","signature"]]},
   "Transaction.SubmitOrder": {"fields":[["order","order","OrderRequest"],["signature","signature","signature"]]},
   "Transaction.Succeed": {"fields":[["succession","succession","Succession"],["signature","signature","signature"]]},
   "Transaction.TopUp": {"fields":[["topUp","top_up","LiquidityTopUp"],["signature","signature","signature"]]},

@@ -75,6 +75,11 @@ final class CapacityState {
     if (next == null) {
       throw new RefusedException("the network has no capacity classes; define them first");
     }
+    try {
+      next.checkValues();
+    } catch (IllegalArgumentException invalid) {
+      throw new RefusedException(String.valueOf(invalid.getMessage()));
+    }
     for (OperatorClass operator : settings.operators()) {
       if (operator.capacityClass() < 0 || operator.capacityClass() > next.getHighestClass()) {
         throw new RefusedException(

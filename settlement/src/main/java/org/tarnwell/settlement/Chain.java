@@ -8,11 +8,14 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.CapacityStatus;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.BaseDeclaration;
 import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.CapacityChange;
+import org.tarnwell.protocol.chain.CapacitySettings;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LossDeclaration;
@@ -308,6 +311,16 @@ public final class Chain {
   public Transaction.ApproveRepair createRepairApproval(int ledger, VoidHead voidHead) {
     RepairApproval approval = new RepairApproval(ledger, voidHead, state.getHeight());
     return new Transaction.ApproveRepair(approval, chainSigner.signRecord(approval));
+  }
+
+  /** Returns the administrator's change, which is valid until any other applies. */
+  public Transaction.SetCapacity createCapacityChange(CapacitySettings settings) {
+    CapacityChange change = new CapacityChange(state.capacity.revision, settings);
+    return new Transaction.SetCapacity(change, chainSigner.signRecord(change));
+  }
+
+  public CapacityStatus getCapacityStatus() {
+    return CapacityStatusReader.createStatus(state);
   }
 
   /** Describes each epoch that can lose commits through declaration. */

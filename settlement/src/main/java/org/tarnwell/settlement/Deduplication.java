@@ -10,6 +10,7 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EndorsedBase;
 import org.tarnwell.protocol.chain.RevealedSecret;
+import org.tarnwell.protocol.chain.SignedLoadReport;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.update.NodeSignature;
@@ -63,6 +64,11 @@ final class Deduplication {
           case Transaction.DeclareLost loss -> List.of(loss.declaration());
           case Transaction.DeclareBase base -> List.of(base.declaration());
           case Transaction.ApproveRepair repair -> List.of(repair.approval());
+          case Transaction.SetCapacity capacity -> List.of(capacity.change());
+          case Transaction.ReportLoad load ->
+              describeFirst(
+                  load.reports(),
+                  signed -> List.of(signed.report().ledger(), signed.report().epoch()));
           case Transaction.Redeem redeem -> List.of(redeem.presence());
           case Transaction.Order _,
               Transaction.Claim _,
@@ -89,6 +95,17 @@ final class Deduplication {
                   first.acceptances(),
                   second.acceptances(),
                   signed -> signed.acceptance().operator()));
+      case Transaction.ReportLoad first when submitted instanceof Transaction.ReportLoad second ->
+          new Transaction.ReportLoad(
+              mergeItems(
+                  Stream.concat(second.reports().stream(), first.reports().stream())
+                      .sorted(
+                          Comparator.comparingLong(
+                                  (SignedLoadReport signed) -> signed.report().chainHeight())
+                              .reversed())
+                      .toList(),
+                  List.of(),
+                  signed -> signed.report().member()));
       case Transaction.Reveal first when submitted instanceof Transaction.Reveal second ->
           new Transaction.Reveal(
               first.ledger(),

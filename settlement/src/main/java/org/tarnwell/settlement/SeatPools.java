@@ -31,7 +31,10 @@ final class SeatPools {
     return state.capacity.getOperatorClass(state.operators.get(operator));
   }
 
-  /** Returns the candidates among which drawSeed draws seatCount seats uniformly. */
+  /**
+   * Returns the candidates among which drawSeed draws seatCount seats uniformly. The last seat
+   * still has minPoolSize of them, as far as they exist.
+   */
   List<Integer> selectPool(
       LedgerState ledger, List<Integer> candidates, int seatCount, Hash drawSeed) {
     int requiredClass = state.capacity.getRequiredClass(ledger.id);
@@ -39,7 +42,7 @@ final class SeatPools {
       return candidates;
     }
     CapacityPolicy policy = Objects.requireNonNull(state.capacity.findPolicy());
-    int minSize = Math.max(policy.minPoolSize(), seatCount);
+    int minSize = policy.minPoolSize() + seatCount - 1;
     // With drawSeed itself, the operators that pad the pool would also win the draw.
     List<Integer> ranked =
         sortByFit(

@@ -53,10 +53,13 @@ public final class CapacityPolicyOptions {
                   capacities,
                   CapacityPolicy.DEFAULT_MIN_POOL_SIZE,
                   CapacityPolicy.DEFAULT_WINDOW_BLOCKS);
-      return new CapacityPolicy(
-          capacities.isEmpty() ? base.classes() : capacities,
-          Objects.requireNonNullElse(minPoolSize, base.minPoolSize()),
-          Objects.requireNonNullElse(windowBlocks, base.windowBlocks()));
+      CapacityPolicy policy =
+          new CapacityPolicy(
+              capacities.isEmpty() ? base.classes() : capacities,
+              Objects.requireNonNullElse(minPoolSize, base.minPoolSize()),
+              Objects.requireNonNullElse(windowBlocks, base.windowBlocks()));
+      policy.checkValues();
+      return policy;
     } catch (IllegalArgumentException invalid) {
       throw new UsageException(String.valueOf(invalid.getMessage()), invalid);
     }

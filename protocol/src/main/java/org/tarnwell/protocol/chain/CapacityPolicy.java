@@ -24,8 +24,8 @@ public record CapacityPolicy(List<Load> classes, int minPoolSize, int windowBloc
   /** Within one class, a load is reported again once it has grown by this factor. */
   private static final double MIN_REPORTED_GROWTH = 1.25;
 
-  public CapacityPolicy {
-    classes = List.copyOf(classes);
+  /** Throws IllegalArgumentException unless the chain may adopt this policy. */
+  public void checkValues() {
     if (classes.isEmpty() || classes.size() > MAX_CLASS_COUNT) {
       throw new IllegalArgumentException(
           "classCount=" + classes.size() + " must be within 1.." + MAX_CLASS_COUNT);

@@ -148,4 +148,15 @@ public sealed interface Transaction {
    */
   @Tag(23)
   record ApproveRepair(RepairApproval approval, Signature signature) implements Transaction {}
+
+  /** Changes capacity classes or loads. The signature is of the chain's key. */
+  @Tag(24)
+  record SetCapacity(CapacityChange change, Signature signature) implements Transaction {}
+
+  /**
+   * Raises a ledger's recorded load to what a majority of the current epoch's members reports. Each
+   * submits its own report, and the mempool merges them.
+   */
+  @Tag(25)
+  record ReportLoad(List<SignedLoadReport> reports) implements Transaction {}
 }

@@ -11,6 +11,7 @@ import java.util.HexFormat;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.server.config.ResourceLimits;
@@ -25,7 +26,9 @@ import org.tarnwell.server.storage.RocksStore;
 /** Serves a process's admin routes, each listener behind its own bearer token. */
 public final class AdminListeners {
   private static final int MIN_TOKEN_LENGTH = 16;
-  private static final int MAX_BODY_BYTES = 1024;
+
+  /** Holds the JSON form of the largest capacity change. */
+  private static final int MAX_BODY_BYTES = 4 * Limits.MAX_TRANSACTION_BYTES;
 
   /** directory holds a consistent copy of the store; the caller deletes it. */
   public record Checkpoint(String directory) {}

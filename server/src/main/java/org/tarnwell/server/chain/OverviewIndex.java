@@ -126,6 +126,8 @@ final class OverviewIndex {
             Transaction.DeclareLost _,
             Transaction.DeclareBase _,
             Transaction.ApproveRepair _,
+            Transaction.SetCapacity _,
+            Transaction.ReportLoad _,
             Transaction.Accuse _,
             Transaction.Reveal _ -> {}
         case Transaction.RequestEpoch _,
