@@ -1,6 +1,6 @@
 # An equivocation convicts nobody once the committed proposal is trimmed
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** the independent check of [trimming](stored-records.md#when-evidence-is-trimmed), in the simulator.
 
@@ -9,6 +9,10 @@ The conflicting update never commits, so no money is lost.
 
 **Cause.** The evidence is both signed proposals. Without a unanimous certificate, the other members drop the committed one's signature after 30 blocks.
 
-**A possible fix**, not attempted. Keep the signature, 64 bytes per update, until a unanimous certificate or 30 blocks after the epoch's end. The rest of the evidence can still be trimmed.
+**Fix.** The signature now outlives the rest of the evidence until every participant of the live epoch is known to hold the update: by a unanimous certificate, by its status, or because it leads.
+That also covers an operator without a seat, to which a leading member sent the other proposal. A healthy ledger deletes both in the same tick as before, so its size is unchanged.
 
-**Test.** `TrimmedEvidenceTest.equivocatorIsConvictedAfterALongPartition` is marked as expected to fail. `equivocatorIsConvictedAfterAShortPartition` is its control.
+Keeping every signature until 30 blocks after its epoch was rejected. An epoch can last for years, and 64 bytes and a key per update would take an idle ledger from 3.5 to about 6 MB a day.
+A participant that is absent, or reports a false height, causes that cost only while it stays in the epoch.
+
+**Tests.** `TrimmedEvidenceTest.equivocatorIsConvictedAfterALongPartition` and `StoredHistoryTest.signatureStaysUntilAnOperatorWithoutASeatHasTheUpdate`.

@@ -53,9 +53,8 @@ The other changes were not measured one by one.
 ## When evidence is trimmed
 
 A proposer's signature convicts it together with a conflicting proposal, which a member may hold without anyone knowing. Once all members have signed a descendant, none does.
-So a unanimous certificate releases the updates below it, a tick later. Without one they stay for 30 blocks. An operator without a seat, or a member that is cut off
-for longer and keeps its seat, can no longer convict the proposer of an update that it missed.
-An independent check **rejected** that as a limit, because keeping the signature would prevent it. It is a [known issue](bug-trimmed-proposal-convicts-nobody.md).
+So a unanimous certificate releases the updates below it, a tick later. Without one they stay for 30 blocks. The signature alone
+[stays longer](bug-trimmed-proposal-convicts-nobody.md), until every participant holds the update.
 
 The certificates of deliveries were restored by a replay from the snapshot. They are now stored in every tick, in the event that trims.
 

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.message.PeerMessage;
@@ -72,6 +73,27 @@ class StoredHistoryTest {
     scenario.simulation.runUntil(
         "a trimmed update", 10, () -> listUpdates(0, height).getFirst().isTrimmed());
     scenario.finishScenario();
+  }
+
+  /** An operator that does not lead may hold a conflicting proposal of the member that does. */
+  @Test
+  void signatureStaysUntilAnOperatorWithoutASeatHasTheUpdate() {
+    scenario.faults.killNode(0, 3);
+    scenario.simulation.runBlocks(1);
+    long height = scenario.getCommittedHead().height();
+    scenario.simulation.runBlocks(1.5);
+    assertThat(listUpdates(1, height).getFirst().isTrimmed()).isTrue();
+    assertThat(getSignature(1, height)).isNotEqualTo(Update.NO_SIGNATURE);
+
+    scenario.simulation.runBlocks(3);
+
+    assertThat(getSignature(1, height)).isEqualTo(Update.NO_SIGNATURE);
+    assertThat(getDisk(1).listRows(Table.EVIDENCE.createKey(0, 1), Table.EVIDENCE.createKey(1)))
+        .hasSizeLessThan(5);
+  }
+
+  private Signature getSignature(int node, long height) {
+    return Objects.requireNonNull(new LedgerLog(getDisk(node), 0).findHeader(height)).signature();
   }
 
   /** The operator has no seat, so the certificates are unanimous without it. */

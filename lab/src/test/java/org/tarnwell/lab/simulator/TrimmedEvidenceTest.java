@@ -1,7 +1,6 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,8 +43,6 @@ class TrimmedEvidenceTest {
 
   @Test
   void equivocatorIsConvictedAfterALongPartition() {
-    boolean isConvicted = isConvictedAfterPartition(Limits.ENDED_EPOCH_BLOCKS + 5);
-
-    expectFailure("trimmed-proposal-convicts-nobody", () -> assertThat(isConvicted).isTrue());
+    assertThat(isConvictedAfterPartition(Limits.ENDED_EPOCH_BLOCKS + 5)).isTrue();
   }
 }

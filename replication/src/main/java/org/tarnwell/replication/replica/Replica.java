@@ -199,7 +199,7 @@ public final class Replica {
     parts.backfill.onTick();
     parts.divergedChannels.onTick();
     parts.inbound.onTick();
-    trimmer.onTick();
+    trimmer.onTick(live.rules.getRecord(), peer -> getKnownHeight(live, peer));
     scrubber.onTick();
     parts.outbound.onTick();
     parts.queue.onTick();
@@ -213,6 +213,15 @@ public final class Replica {
       liquidity.topUpLiquidity(ledger);
     }
     finishEvent();
+  }
+
+  /** Returns the height through which participant is known to hold the committed updates. */
+  private long getKnownHeight(EpochSession live, int participant) {
+    if (participant == context.self() || participant == sessions.getLeader()) {
+      return log.getCertifiedHeight();
+    }
+    PeerMessage.Status status = live.peers.findStatus(participant);
+    return status == null ? 0 : status.certifiedHeight();
   }
 
   /** Only the current epoch's members can accuse, also a newcomer of a pending one. */

@@ -192,13 +192,14 @@ public final class LedgerLog {
 
   /**
    * Deletes a bounded part of the {@link RecentEvidence} through height, and none from the
-   * certified height on.
+   * certified height on. The signatures above signatureHeight stay.
    */
-  public void trimEvidence(long height) {
+  public void trimEvidence(long height, long signatureHeight) {
     recent.trimThrough(
         Math.min(
             Math.min(height, state.certifiedHeight() - 1),
-            recent.getTrimmedHeight() + MAX_TRIMMED_UPDATES));
+            recent.getTrimmedHeight() + MAX_TRIMMED_UPDATES),
+        Math.min(signatureHeight, recent.getUnsignedHeight() + MAX_TRIMMED_UPDATES));
   }
 
   /** Stores a handover's certificate beside the log, since a snapshot may skip its update. */
@@ -281,7 +282,7 @@ public final class LedgerLog {
     if (newest != null) {
       archiveCertificate(newest);
     }
-    recent.trimThrough(state.headHeight());
+    recent.trimThrough(state.headHeight(), state.headHeight());
     recent.setTrimmedHeight(header.height());
     workSinceArchivedCertificate = CERTIFICATE_INTERVAL_WORK;
     // A restart replays no update below the gap.
@@ -316,13 +317,13 @@ public final class LedgerLog {
             state.indexedHeight()));
   }
 
-  /** The signature of a trimmed update is {@link Update#NO_SIGNATURE}. */
+  /** The signature is {@link Update#NO_SIGNATURE} once {@link #trimEvidence} has deleted it. */
   public @Nullable SignedHeader findHeader(long height) {
     SignedHeader archived = findArchivedHeader(height);
-    RecentEvidence.Row row = recent.findRow(height);
-    return archived == null || row == null
+    Signature signature = recent.findSignature(height);
+    return archived == null || signature == null
         ? archived
-        : new SignedHeader(archived.header(), row.signature());
+        : new SignedHeader(archived.header(), signature);
   }
 
   private @Nullable SignedHeader findArchivedHeader(long height) {

@@ -14,15 +14,18 @@ import org.tarnwell.protocol.update.UpdateEvidence;
  * the certificates that the archive omits (journal/stored-records.md).
  */
 public final class RecentEvidence {
-  /** No row exists at or below trimmedHeight. */
-  public record State(long trimmedHeight) {}
+  /**
+   * No row exists at or below unsignedHeight. Up to trimmedHeight, a row holds only the signature.
+   */
+  public record State(long trimmedHeight, long unsignedHeight) {}
 
-  /** evidence is an encoded {@link UpdateEvidence}, or empty if the archived body is whole. */
+  /** evidence is an encoded {@link UpdateEvidence}, or empty if the body has none or is trimmed. */
   public record Row(Signature signature, Bytes evidence) {}
 
   private final Rows rows;
   private final int ledger;
   private long trimmedHeight;
+  private long unsignedHeight;
   private boolean isStateStored;
 
   /** A log of format 3 has no state, and its updates through headHeight are whole. */
@@ -32,6 +35,7 @@ public final class RecentEvidence {
     State stored = rows.findRow(State.class, Table.EVIDENCE.createKey(ledger));
     isStateStored = stored != null;
     trimmedHeight = stored == null ? headHeight : stored.trimmedHeight();
+    unsignedHeight = stored == null ? headHeight : stored.unsignedHeight();
   }
 
   long getTrimmedHeight() {
@@ -45,10 +49,21 @@ public final class RecentEvidence {
     return isStateStored ? trimmedHeight : 0;
   }
 
+  long getUnsignedHeight() {
+    return unsignedHeight;
+  }
+
+  /** The rows above height must be deleted, and no row may exist between the old height and it. */
   void setTrimmedHeight(long height) {
-    trimmedHeight = height;
+    storeState(height, unsignedHeight == trimmedHeight ? height : Math.min(unsignedHeight, height));
+  }
+
+  private void storeState(long nextTrimmedHeight, long nextUnsignedHeight) {
+    trimmedHeight = nextTrimmedHeight;
+    unsignedHeight = nextUnsignedHeight;
     isStateStored = true;
-    rows.putRow(State.class, Table.EVIDENCE.createKey(ledger), new State(height));
+    rows.putRow(
+        State.class, Table.EVIDENCE.createKey(ledger), new State(trimmedHeight, unsignedHeight));
   }
 
   /** Stores what update, which is the log's next, has beyond its trimmed form. */
@@ -75,7 +90,19 @@ public final class RecentEvidence {
         : rows.findRow(Row.class, Table.EVIDENCE.createKey(ledger, height));
   }
 
+  @Nullable Signature findSignature(long height) {
+    Row row =
+        isStateStored && height <= unsignedHeight
+            ? null
+            : rows.findRow(Row.class, Table.EVIDENCE.createKey(ledger, height));
+    return row == null ? null : row.signature();
+  }
+
   static Update restoreUpdate(Update trimmed, Row row) {
+    // A damaged store may lack the state that marks the row as trimmed.
+    if (trimmed.body().isPruned() && row.evidence().getLength() == 0) {
+      return trimmed;
+    }
     return new Update(
         trimmed.header(),
         row.signature(),
@@ -110,18 +137,35 @@ public final class RecentEvidence {
   }
 
   void deleteRows(long height) {
-    if (height > trimmedHeight) {
+    if (height > unsignedHeight) {
       rows.deleteRow(Table.EVIDENCE.createKey(ledger, height));
+    }
+    if (height > trimmedHeight) {
       rows.deleteRow(createCertificateKey(height));
     }
   }
 
-  void trimThrough(long height) {
-    if (height > trimmedHeight) {
-      for (long trimmed = height; trimmed > trimmedHeight; trimmed--) {
-        deleteRows(trimmed);
+  /**
+   * Deletes the evidence through height, and of those signatures the ones through signatureHeight.
+   */
+  void trimThrough(long height, long signatureHeight) {
+    long nextTrimmedHeight = Math.max(trimmedHeight, height);
+    long nextUnsignedHeight = Math.clamp(signatureHeight, unsignedHeight, nextTrimmedHeight);
+    for (long unsigned = unsignedHeight + 1; unsigned <= nextUnsignedHeight; unsigned++) {
+      rows.deleteRow(Table.EVIDENCE.createKey(ledger, unsigned));
+    }
+    for (long trimmed = trimmedHeight + 1; trimmed <= nextTrimmedHeight; trimmed++) {
+      rows.deleteRow(createCertificateKey(trimmed));
+      Row row = trimmed > nextUnsignedHeight ? findRow(trimmed) : null;
+      if (row != null && row.evidence().getLength() > 0) {
+        rows.putRow(
+            Row.class,
+            Table.EVIDENCE.createKey(ledger, trimmed),
+            new Row(row.signature(), Bytes.EMPTY));
       }
-      setTrimmedHeight(height);
+    }
+    if (nextTrimmedHeight > trimmedHeight || nextUnsignedHeight > unsignedHeight) {
+      storeState(nextTrimmedHeight, nextUnsignedHeight);
     }
   }
 
