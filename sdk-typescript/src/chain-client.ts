@@ -60,7 +60,7 @@ export class ChainClient {
   readonly pollIntervalMs: number;
   readonly clock: ChainClock;
   readonly #routes = new Map<number, RouteCache>();
-  /** Only epochs whose record can no longer change. */
+  /** Only closed epochs, whose records nothing but a declared base changes. */
   readonly #finalEpochs = new Map<string, EpochRecord>();
   #nextNodeIndex = 0;
 
@@ -176,8 +176,17 @@ export class ChainClient {
         (record.end || record.state === "cancelled"),
       `chain did not answer with the final record of ledger=${ledger} epoch=${epoch}`,
     );
+    this.#dropOutdatedEpochs(record);
     this.#finalEpochs.set(`${ledger}/${epoch}`, record);
     return record;
+  }
+
+  /** An end above the start of a later epoch has since been lowered by a declared base. */
+  #dropOutdatedEpochs({ ledger, epoch, start }: EpochRecord): void {
+    for (let earlier = epoch - 1; start && earlier >= start.epoch; earlier--) {
+      const end = this.#finalEpochs.get(`${ledger}/${earlier}`)?.end;
+      if (end && end.height > start.height) this.#finalEpochs.delete(`${ledger}/${earlier}`);
+    }
   }
 
   /** Returns a page of verified blocks, starting at fromHeight. Nodes serve the recent ones too. */
@@ -277,6 +286,7 @@ export class ChainClient {
       `route is for ledger=${route.ledger.id}, expected ${ledger}`,
     );
     if (!cache.route || route.chainHeight >= cache.route.chainHeight) cache.route = route;
+    for (const record of route.epochs) this.#dropOutdatedEpochs(record);
     this.#submitFrozenCertificate(cache);
     if (!cache.isFetchingEpochs) this.#prefetchClosedEpochs(cache.route, cache);
     return cache.route;

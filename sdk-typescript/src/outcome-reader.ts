@@ -257,8 +257,9 @@ export class OutcomeReader {
         ? { id, status: "expired" }
         : { id, status: "rejected", reason: result.reason };
     }
-    const { type } = result as Posting;
-    if (type === "withdrawal") await this.client.chain.waitForPayout(proof, signal);
+    const { type, memo } = result as Posting;
+    // A withdrawal with a memo repeats one that the vault has paid, or repays an advance.
+    if (type === "withdrawal" && memo === "") await this.client.chain.waitForPayout(proof, signal);
     if (type !== "debit") return { id, status: "completed" };
     const credit = await this.#fetchCredit(this.#ledger, outcome, signal);
     if (credit.result.kind !== "refusal")

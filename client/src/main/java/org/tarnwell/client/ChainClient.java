@@ -105,7 +105,7 @@ public final class ChainClient {
     return routeFiles != null && routeFiles.hasEpoch(ledger, epoch);
   }
 
-  /** Returns the stored record of a closed epoch, which is final, if its signature is valid. */
+  /** Returns the stored record of a closed epoch if its signature is valid. */
   ChainFact.@Nullable Epoch findStoredEpoch(int ledger, int epoch) {
     SignedFact signed = routeFiles == null ? null : routeFiles.findEpoch(ledger, epoch);
     return signed != null
@@ -353,10 +353,12 @@ public final class ChainClient {
           clock.observeFact(fact.chainHeight());
           if (routeFiles != null && fact instanceof ChainFact.Route route) {
             routeFiles.storeRoute(route.ledger().id(), signed);
+            route.epochs().forEach(routeFiles::deleteOutdatedEpochs);
           }
           if (routeFiles != null
               && fact instanceof ChainFact.Epoch(_, EpochRecord epoch)
               && isClosed(epoch)) {
+            routeFiles.deleteOutdatedEpochs(epoch);
             routeFiles.storeEpoch(epoch.ledger(), epoch.epoch(), signed);
           }
           return fact;

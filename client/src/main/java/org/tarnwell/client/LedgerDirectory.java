@@ -286,6 +286,13 @@ final class LedgerDirectory {
   }
 
   private ChainFact.Epoch storeEpoch(ChainFact.Epoch fact) {
+    fact.epoch()
+        .streamEpochsSinceStart()
+        .forEach(
+            number ->
+                epochs.computeIfPresent(
+                    number,
+                    (_, cached) -> cached.epoch().isOutdatedBy(fact.epoch()) ? null : cached));
     return epochs.merge(
         fact.epoch().epoch(),
         fact,

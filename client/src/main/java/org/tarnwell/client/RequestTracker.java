@@ -305,7 +305,7 @@ final class RequestTracker {
               : new RequestResult(id, Status.REJECTED, proof, null, ""));
     }
     RequestResult completed = new RequestResult(id, Status.COMPLETED, proof, outcome.credit(), "");
-    if (entry.type() == EntryType.WITHDRAWAL) {
+    if (entry.isPayableWithdrawal()) {
       return payouts
           .collectPayout(wallet, id, proof, deadlineNs)
           .thenApply(_ -> completed)

@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.SignedFact;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.encoding.MalformedException;
 
@@ -34,6 +36,19 @@ record RouteFiles(Path directory) {
 
   void storeEpoch(int ledger, int epoch, SignedFact fact) {
     storeFact(getEpochFile(ledger, epoch), fact);
+  }
+
+  /** Deletes the stored epochs whose ends, as later shows, a declared base has lowered. */
+  void deleteOutdatedEpochs(EpochRecord later) {
+    later
+        .streamEpochsSinceStart()
+        .filter(
+            number ->
+                hasEpoch(later.ledger(), number)
+                    && findEpoch(later.ledger(), number)
+                        instanceof SignedFact(ChainFact.Epoch fact, _)
+                    && fact.epoch().isOutdatedBy(later))
+        .forEach(number -> getEpochFile(later.ledger(), number).toFile().delete());
   }
 
   private static @Nullable SignedFact findFact(Path file) {

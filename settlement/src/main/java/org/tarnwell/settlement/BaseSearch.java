@@ -121,6 +121,11 @@ public final class BaseSearch {
               .formatted(epoch.listMembers(), awaited.height()));
     }
     List<String> obstacles = new ArrayList<>();
+    if (ledger.getHighestProvenHeight() > awaited.height()) {
+      obstacles.add(
+          "epoch=%d has a proof of height=%d, so its freeze must end first: declare its members lost"
+              .formatted(epoch.epoch(), ledger.getHighestProvenHeight()));
+    }
     long dueHeight = ledger.getEpoch(Math.max(1, awaited.epoch())).endedAt() + MIN_WAIT_BLOCKS;
     if (state.getHeight() < dueHeight) {
       obstacles.add("the members may fetch the base until block=" + dueHeight);

@@ -2,6 +2,7 @@ package org.tarnwell.protocol.chain;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Hash;
@@ -20,7 +21,8 @@ import org.tarnwell.protocol.update.UpdateId;
  * @param stoppedAt the chain height at which it was first frozen, ended or cancelled; else 0
  * @param drawSeed unused since format 2
  * @param start the parent of its first update; null while REGISTERED
- * @param end its last update, or its start if it has none; null unless ENDED
+ * @param end its last update, or its start if it has none; null unless ENDED. A {@link
+ *     BaseDeclaration} can lower start and end
  * @param operatorAccount the key that holds the operator's money, if that is not operatorKey
  * @param endedAt the height at which it became ENDED; 0 if it has not, or did so in format 1
  */
@@ -124,6 +126,21 @@ public record EpochRecord(
     return state != State.FORMING
         && registeredAt <= chainHeight
         && (stoppedAt == 0 || chainHeight < stoppedAt);
+  }
+
+  /**
+   * Returns the earlier epochs from that of its start on, whose ends a declared base may have
+   * moved.
+   */
+  public IntStream streamEpochsSinceStart() {
+    return start == null ? IntStream.empty() : IntStream.range(Math.max(1, start.epoch()), epoch);
+  }
+
+  /**
+   * Returns whether later, a later epoch, shows that a declared base has lowered this record's end.
+   */
+  public boolean isOutdatedBy(EpochRecord later) {
+    return end != null && later.start != null && end.height() > later.start.height();
   }
 
   /** Returns whether it ended so long before chainHeight that the chain ignores its signatures. */
