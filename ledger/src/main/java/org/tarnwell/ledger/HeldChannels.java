@@ -68,7 +68,7 @@ final class HeldChannels {
   }
 
   /** In ascending order of peer. */
-  @Domain(151)
+  @Domain(154)
   record HoldList(List<Hold> holds) {}
 
   private final NavigableMap<Integer, Hold> holds = new TreeMap<>();

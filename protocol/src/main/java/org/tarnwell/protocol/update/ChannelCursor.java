@@ -11,7 +11,7 @@ import org.tarnwell.protocol.crypto.Hash;
  * @param inboundSequence how many of peer's messages ledger has processed
  * @param acknowledgedSequence how many of ledger's messages peer has acknowledged
  */
-@Domain(150)
+@Domain(153)
 public record ChannelCursor(
     int ledger,
     int epoch,
