@@ -1571,7 +1571,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "MerklePath": {"fields":[["index","index","int"],["siblings","siblings","hash[]"]]},
   "Attestation": {"domain":11,"fields":[["kind","kind","Attestation.Kind"],["update","update","UpdateId"]]},
   "Attestation.Kind": {"constants":["propose","vote","cosign","prevote"]},
-  "ChannelCursor": {"domain":150,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["peer","peer","int"],["chainHeight","chain_height","long"],["inboundSequence","inbound_sequence","long"],["inboundHead","inbound_head","hash"],["acknowledgedSequence","acknowledged_sequence","long"],["acknowledgedHead","acknowledged_head","hash"]]},
+  "ChannelCursor": {"domain":153,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["peer","peer","int"],["chainHeight","chain_height","long"],["inboundSequence","inbound_sequence","long"],["inboundHead","inbound_head","hash"],["acknowledgedSequence","acknowledged_sequence","long"],["acknowledgedHead","acknowledged_head","hash"]]},
   "ChannelMessage": {"domain":7,"fields":[["sequence","sequence","long"],["acknowledged","acknowledged","long"],["payload","payload","ChannelMessage.Payload"]]},
   "ChannelMessage.Acknowledgement": {"fields":[]},
   "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"],["chainHeight","chain_height","long"],["terms","terms","RequestTerms?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2,3]},

@@ -6,11 +6,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AdminClient;
 import org.tarnwell.cli.common.BaseCommand;
+import org.tarnwell.cli.common.CapacityText;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.JsonFiles;
 import org.tarnwell.cli.common.UsageException;
+import org.tarnwell.protocol.api.CapacityStatus;
 import org.tarnwell.protocol.chain.VoidHead;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.encoding.MalformedException;
@@ -34,11 +37,14 @@ final class FreezeCommands {
         description = "The chain's configuration file.")
     private Path configFile;
 
-    final AdminClient openClient() throws IOException {
+    final Path getDataDirectory() throws IOException {
       ChainConfig config =
           JsonFiles.readFile(ChainConfig.class, configFile, "the chain's configuration");
-      AdminClient client =
-          AdminClient.findClient(configFile.resolveSibling(config.dataDirectory()));
+      return configFile.resolveSibling(config.dataDirectory());
+    }
+
+    final AdminClient openClient() throws IOException {
+      AdminClient client = AdminClient.findClient(getDataDirectory());
       if (client == null) {
         throw new CommandException("the chain of config=" + configFile + " is not running");
       }
@@ -49,12 +55,27 @@ final class FreezeCommands {
   @Command(
       name = "status",
       description =
-          "Name the members and witnesses that frozen or stalled ledgers wait for. Exits with 1 if a ledger waits.")
+          "Name the members and witnesses that frozen or stalled ledgers wait for, and show the capacity classes. Exits with 1 if a ledger waits.")
   static final class StatusCommand extends RunningChainCommand {
+    /** capacity is absent in a network without classes. */
+    record Status(
+        long chainHeight, List<BlockedLedgers.Ledger> ledgers, @Nullable CapacityStatus capacity) {}
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-      BlockedLedgers blocked = openClient().getBlockedLedgers();
-      printResult(blocked, describeLedgers(blocked));
+      AdminClient client = openClient();
+      BlockedLedgers blocked = client.getBlockedLedgers();
+      CapacityStatus capacity = client.getCapacity();
+      if (capacity.policy() == null) {
+        printResult(
+            new Status(blocked.chainHeight(), blocked.ledgers(), null), describeLedgers(blocked));
+      } else {
+        CapacityText text = new CapacityText(capacity);
+        printResult(
+            new Status(blocked.chainHeight(), blocked.ledgers(), capacity),
+            describeLedgers(blocked) + "\n\n" + text.formatTables());
+        text.listNetworkProblems().forEach(problem -> printDiagnostic("tarnwell: " + problem));
+      }
       return blocked.ledgers().isEmpty() ? EXIT_SUCCESS : EXIT_FAILURE;
     }
   }

@@ -41,7 +41,11 @@ final class ServerCommands {
     FreezeCommands.StatusCommand.class,
     FreezeCommands.DeclareLostCommand.class,
     FreezeCommands.DeclareBaseCommand.class,
-    FreezeCommands.ApproveRepairCommand.class
+    FreezeCommands.ApproveRepairCommand.class,
+    CapacityCommands.AdmitCommand.class,
+    CapacityCommands.DefineClassesCommand.class,
+    CapacityCommands.SetClassCommand.class,
+    CapacityCommands.SetLoadCommand.class
   })
   static final class ChainCommand extends BaseCommand {
     @Mixin private ConfigFile config;

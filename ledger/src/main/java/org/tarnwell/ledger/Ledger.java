@@ -103,6 +103,11 @@ public final class Ledger {
     return state.wallets.getWalletCount();
   }
 
+  /** Returns the number of wallets plus the lengths of their histories. */
+  public long getEntryCount() {
+    return state.wallets.getEntryCount();
+  }
+
   /** Returns the size of the replay window. */
   public int getFingerprintCount() {
     return state.replayWindow.getFingerprintCount();

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.protocol.api.Batch;
 import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.CapacityStatus;
 import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.api.NodeHealth;
 import org.tarnwell.protocol.api.SignedFact;
@@ -85,6 +86,7 @@ class OpenApiTest {
             AdminStatus.class,
             NodeHealth.class,
             Reachability.class,
+            CapacityStatus.class,
             DeclarationResult.class,
             Overview.class)
         .forEach(type -> describeShape(Shape.getShape(type)));

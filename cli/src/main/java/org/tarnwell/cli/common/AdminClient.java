@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.CapacityStatus;
+import org.tarnwell.protocol.chain.CapacitySettings;
 import org.tarnwell.protocol.chain.VoidHead;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.admin.AdminEndpoint;
@@ -90,6 +92,18 @@ public final class AdminClient {
             .formatted(ledger, voidHead.peer(), voidHead.head()));
   }
 
+  public CapacityStatus getCapacity() throws IOException, InterruptedException {
+    return Json.readValue(CapacityStatus.class, sendRequest("GET", "/admin/v1/capacity"));
+  }
+
+  /** Returns the status after the block that has applied settings. */
+  public CapacityStatus setCapacity(CapacitySettings settings)
+      throws IOException, InterruptedException {
+    HttpRequest.BodyPublisher body =
+        HttpRequest.BodyPublishers.ofByteArray(Json.writeValue(settings));
+    return Json.readValue(CapacityStatus.class, sendRequest("POST", "/admin/v1/capacity", body));
+  }
+
   private static String joinIds(List<Integer> operators) {
     return operators.stream().map(String::valueOf).collect(Collectors.joining(","));
   }
@@ -102,10 +116,15 @@ public final class AdminClient {
   }
 
   private String sendRequest(String method, String path) throws IOException, InterruptedException {
+    return sendRequest(method, path, HttpRequest.BodyPublishers.noBody());
+  }
+
+  private String sendRequest(String method, String path, HttpRequest.BodyPublisher body)
+      throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(endpoint.url() + path))
             .header("Authorization", "Bearer " + endpoint.token())
-            .method(method, HttpRequest.BodyPublishers.noBody())
+            .method(method, body)
             .timeout(TIMEOUT)
             .build();
     try (HttpClient client =

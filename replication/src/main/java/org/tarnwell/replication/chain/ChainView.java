@@ -71,6 +71,7 @@ public final class ChainView implements ChainReader {
   private final NavigableMap<Integer, LedgerRecord> ledgers = new TreeMap<>();
   private final Map<Long, EpochRecord> epochs = new HashMap<>();
   private final SkippedBlocks skippedBlocks;
+  private final CapacityView capacity;
   private BiConsumer<Integer, Long> extractListener = (_, _) -> {};
   private Tip tip;
   private final long untrackedHeight;
@@ -84,6 +85,7 @@ public final class ChainView implements ChainReader {
     this.intactRows = new Rows(store.getTolerantView());
     this.settings = settings;
     this.skippedBlocks = new SkippedBlocks(rows);
+    this.capacity = new CapacityView(rows);
     Tip stored = rows.findRow(Tip.class, createTipKey());
     this.tip = stored == null ? new Tip(0, Hash.ZERO, 0) : stored;
     this.parameters =
@@ -157,6 +159,7 @@ public final class ChainView implements ChainReader {
     Block block = signed.block();
     storeRecords(block.operators(), block.ledgers(), block.epochs(), block.parameters());
     storeFreezeRecords(block.witnessSets(), block.lostMembers());
+    capacity.applyRecords(block.capacity());
     recordResignations(BlockChanges.listResignedOperators(block.ledgers(), this), block.height());
     BlockChanges.groupTransfers(block)
         .forEach(
@@ -471,6 +474,10 @@ public final class ChainView implements ChainReader {
   /** Returns the newest published parameters. */
   public NetworkParameters getParameters() {
     return parameters;
+  }
+
+  public CapacityView getCapacity() {
+    return capacity;
   }
 
   public Collection<OperatorRecord> listOperators() {

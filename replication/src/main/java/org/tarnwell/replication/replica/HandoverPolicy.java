@@ -103,11 +103,16 @@ final class HandoverPolicy {
     return isDue ? next.epoch() : 0;
   }
 
-  /** An epoch without a running majority could not even freeze, so no wait justifies its start. */
+  /**
+   * An epoch without a running majority could not even freeze, so no wait justifies its start. A
+   * relocation repairs no fault, so it waits for the copy of the history however long that takes.
+   */
   private boolean hasWaitedEnough(Pending next) {
     EpochRecord oldestPending = context.chain().listOpenEpochs(log.getLedgerId()).get(1);
     return context.chain().getHeight() >= oldestPending.registeredAt() + MAX_WAIT_BLOCKS
-        && next.peers().isConnected();
+        && next.peers().isConnected()
+        && (!context.chain().getCapacity().getLedger(log.getLedgerId()).relocating()
+            || next.peers().hasMajorityWithHistory(log.hasHistory()));
   }
 
   /** Returns the pending epoch's members whose seats should be redrawn. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.WireFormat;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.CapacityStatus;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.api.SignedFact;
@@ -74,6 +75,11 @@ public final class ChainApi {
     router.addRoute("POST", "/v1/transactions", this::handleTransaction);
     router.addRoute("GET", "/v1/overview", this::handleOverview);
     router.addRoute("GET", "/v1/operators/{operator}/reachability", this::handleReachability);
+    router.addRoute(
+        "GET",
+        "/v1/capacity",
+        exchange ->
+            respondCached(exchange, "capacity", CapacityStatus.class, chain::getCapacityStatus));
     addFactRoute(router, "/v1/chain", _ -> chain.getSummary());
     addFactRoute(
         router, "/v1/ledgers/{ledger}", exchange -> chain.findRoute(parseLedger(exchange)));

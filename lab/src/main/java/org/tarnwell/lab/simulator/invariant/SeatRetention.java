@@ -19,6 +19,7 @@ import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerCapacity;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Report;
@@ -46,7 +47,8 @@ public final class SeatRetention implements SimulationObserver {
     private List<Integer> members = List.of();
 
     /**
-     * The members that, while seated, were absent, unstaked, convicted or the ledger's operator.
+     * The members that, while seated, were absent, unstaked, convicted, too small or the ledger's
+     * operator.
      */
     private final Set<Integer> removableMembers = new HashSet<>();
 
@@ -61,6 +63,9 @@ public final class SeatRetention implements SimulationObserver {
     private int newestEpoch;
     private long stalledAt = -CONTESTED_PERIOD_BLOCKS - 1;
     private boolean isRedrawDue;
+
+    /** The highest seat class since the administrator last lowered it. */
+    private int seatClass;
   }
 
   private final World world;
@@ -69,6 +74,7 @@ public final class SeatRetention implements SimulationObserver {
   private final long[] cutOffHeights;
   private final BitSet absentNodes = new BitSet();
   private final BitSet convictedNodes = new BitSet();
+  private final CapacityFollower capacity = new CapacityFollower();
   private int redrawCount;
   private boolean exemptsBlockedThreads;
 
@@ -108,6 +114,7 @@ public final class SeatRetention implements SimulationObserver {
     block.operators().forEach(operator -> checkAbsence(operator, block.height()));
     recordConvictions(block);
     recordVerdicts(block);
+    recordRelocations(block);
     block.outcomes().stream()
         .filter(outcome -> outcome.verdict() == Verdict.BLAMELESS)
         .forEach(outcome -> recordStall(getSeats(outcome.base().ledger()), block.height()));
@@ -126,6 +133,20 @@ public final class SeatRetention implements SimulationObserver {
         .forEach(this::checkEpoch);
     seatsByLedger.forEach(this::markRemovableMembers);
     block.outcomes().forEach(outcome -> markSubstitute(block, outcome.base().ledger()));
+  }
+
+  /** Traffic redraws a quorum once per class. Only the administrator can lower the class again. */
+  private void recordRelocations(Block block) {
+    capacity.applyBlock(block);
+    boolean isAdministered =
+        block.transactions().stream().anyMatch(Transaction.SetCapacity.class::isInstance);
+    for (LedgerCapacity record :
+        block.capacity() == null ? List.<LedgerCapacity>of() : block.capacity().ledgers()) {
+      LedgerSeats seats = getSeats(record.ledger());
+      seats.isRedrawDue |= record.relocating() && record.seatClass() > seats.seatClass;
+      seats.seatClass =
+          isAdministered ? record.seatClass() : Math.max(seats.seatClass, record.seatClass());
+    }
   }
 
   private void checkAbsence(OperatorRecord operator, long height) {
@@ -232,6 +253,7 @@ public final class SeatRetention implements SimulationObserver {
     Vacancy vacancy = world.getChain().getLedger(ledger).vacancy();
     for (int member : seats.members) {
       if (!world.getChain().getOperator(member).isEligible()
+          || capacity.getOperatorClass(world.getChain().getOperator(member)) < seats.seatClass
           || member == world.getChain().getCurrentEpoch(ledger).operator()
           || (vacancy != null && member == vacancy.successor())) {
         seats.removableMembers.add(member);
