@@ -41,6 +41,7 @@ final class ChainHistory implements ChainReader {
   private final Map<EpochKey, EpochRecord> epochs = new HashMap<>();
   private final Map<Integer, NavigableMap<Long, List<VaultEvent>>> events = new HashMap<>();
   private final Map<Integer, Set<UpdateId>> checkpoints = new HashMap<>();
+  private final Set<Integer> declaredLedgers = new HashSet<>();
   private final List<Hash> blockHashes = new ArrayList<>();
   private long height;
   private long poolBalance;
@@ -93,9 +94,21 @@ final class ChainHistory implements ChainReader {
     return checkpoints.getOrDefault(ledger, Set.of());
   }
 
-  /** Returns the sum of the ledger's vault events in the blocks up to throughHeight. */
+  /** Returns whether update is past the end of its epoch, in a ledger whose base was declared. */
+  boolean isVoidedByDeclaration(UpdateId update) {
+    EpochRecord epoch = findEpoch(update.ledger(), update.epoch());
+    return declaredLedgers.contains(update.ledger())
+        && epoch != null
+        && (epoch.state() == EpochRecord.State.CANCELLED
+            || (epoch.end() != null && update.height() > epoch.end().height()));
+  }
+
+  /** Returns the sum of the inflows of the ledger's vault in the blocks up to throughHeight. */
   long sumInflows(int ledger, long throughHeight) {
-    return listVaultEvents(ledger, 0, throughHeight).stream().mapToLong(VaultEvent::amount).sum();
+    return listVaultEvents(ledger, 0, throughHeight).stream()
+        .filter(event -> event.kind() != VaultEvent.Kind.VOID_WITHDRAWAL)
+        .mapToLong(VaultEvent::amount)
+        .sum();
   }
 
   @Override
@@ -159,6 +172,9 @@ final class ChainHistory implements ChainReader {
       }
     }
     for (VaultEvent event : block.vaultEvents()) {
+      if (event.kind() == VaultEvent.Kind.BASE_DECLARED) {
+        declaredLedgers.add(event.ledger());
+      }
       events
           .computeIfAbsent(event.ledger(), _ -> new TreeMap<>())
           .computeIfAbsent(height, _ -> new ArrayList<>())
@@ -169,6 +185,10 @@ final class ChainHistory implements ChainReader {
         addCheckpoint(anchor.certificate().header().computeId());
       } else if (transaction instanceof Transaction.Withdrawal withdrawal) {
         addCheckpoint(withdrawal.proof().header().certificate().header().computeId());
+      } else if (transaction instanceof Transaction.DeclareBase declared) {
+        UpdateId base = declared.declaration().base();
+        addCheckpoint(base);
+        getCheckpoints(base.ledger()).removeIf(checkpoint -> checkpoint.height() > base.height());
       }
     }
   }

@@ -136,8 +136,10 @@ final class LedgerReplay {
       }
       for (Entry entry : update.body().entries()) {
         if (entry instanceof Entry.Delivery delivery) {
+          // The source repeats the messages of a void proof, which the channel check verifies.
+          UpdateId certified = delivery.proof().header().certificate().header().computeId();
           getTally(delivery.getSource()).lastProof =
-              delivery.proof().header().certificate().header().computeId();
+              chain.isVoidedByDeclaration(certified) ? null : certified;
         } else if (entry instanceof Entry.PrunedDelivery pruned) {
           getTally(pruned.source()).lastPrunedMillis = update.header().timeMillis();
         }

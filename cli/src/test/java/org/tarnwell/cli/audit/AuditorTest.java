@@ -14,9 +14,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.cli.audit.AuditReport.Check;
 import org.tarnwell.cli.audit.AuditReport.Finding;
+import org.tarnwell.ledger.Execution;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ChainFact;
@@ -29,6 +31,11 @@ import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.RepairStep;
+import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.wallet.Action;
@@ -124,6 +131,63 @@ final class AuditorTest {
             0,
             head.timeMillis());
     network.histories.get(ledger).add(network.signUpdate(forged, old.body()));
+  }
+
+  /** Ledger 0 loses a paid withdrawal and a credited debit. Returns the debit's delivery. */
+  private Entry.Delivery loseWithdrawalAndDebit() {
+    int baseHeight = network.histories.get(0).size();
+    Execution withdrawal =
+        network.saveUpdate(
+            0, network.createRequest(0, new Action.Withdraw(network.getAddress(0).key(), 500)));
+    network.payWithdrawal(0, withdrawal);
+    network.transferAmount(0, 1, 5);
+    network.anchorLedger(0);
+    network.declareBase(0, baseHeight, List.of(withdrawal.results().getFirst()));
+    return (Entry.Delivery) network.histories.get(1).getLast().body().entries().getFirst();
+  }
+
+  @Test
+  void passesADeclaredBaseOnceItsChannelIsRepaired() throws IOException {
+    Entry.Delivery delivery = loseWithdrawalAndDebit();
+    assertThat(runAudit().findings())
+        .extracting(Finding::check)
+        .containsExactlyInAnyOrder(Check.CHANNEL, Check.CONSERVATION);
+
+    network.saveUpdate(
+        0,
+        network.createCursorStep(0, 1, List.of(0, 2), delivery.proof()),
+        new Entry.ChannelRepair(1, new RepairStep.Messages(delivery.messages(), List.of())));
+
+    AuditReport report = runAudit();
+    assertThat(report.findings()).isEmpty();
+    assertThat(report.movingChannelCount()).isZero();
+    replays = false;
+    assertThat(runAudit().findings()).isEmpty();
+  }
+
+  /** Operators 0, 2 and 3 are the members of ledger 1. */
+  @ParameterizedTest
+  @CsvSource({"0, 1, 0", "0, 0, 0", "0, 2, 1"})
+  void findsARepairWithoutValidSignatures(int firstSigner, int secondSigner, int signatureShift)
+      throws IOException {
+    ResultProof proof = loseWithdrawalAndDebit().proof();
+    QuorumProof.Certificate certificate = proof.header().certificate();
+    List<NodeSignature> signatures =
+        certificate.signatures().stream()
+            .map(signed -> new NodeSignature(signed.signer() + signatureShift, signed.signature()))
+            .toList();
+    HeaderProof header =
+        new HeaderProof(List.of(), new QuorumProof.Certificate(certificate.header(), signatures));
+
+    network.saveUpdate(
+        0,
+        network.createCursorStep(
+            0,
+            1,
+            List.of(firstSigner, secondSigner),
+            new ResultProof(proof.result(), proof.path(), header)));
+
+    assertOnlyFinding(runAudit(), Check.HISTORY, 0, network.histories.get(0).size());
   }
 
   @Test

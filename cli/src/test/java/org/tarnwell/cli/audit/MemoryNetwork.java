@@ -17,14 +17,18 @@ import org.tarnwell.ledger.UpdateBuilder;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.chain.BaseDeclaration;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -34,12 +38,14 @@ import org.tarnwell.protocol.crypto.SignatureScheme;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.ChannelCursor;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.RepairStep;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.update.Update;
@@ -167,7 +173,8 @@ final class MemoryNetwork implements AuditSource {
     UpdateBuilder builder =
         ledgers
             .get(ledger)
-            .beginUpdate(1, blocks.size(), ++timeMillis, NETWORK_ID, new StoredChain());
+            .beginUpdate(
+                getEpoch(ledger), blocks.size(), ++timeMillis, NETWORK_ID, new StoredChain());
     for (Entry entry : entries) {
       assertThat(builder.addEntry(entry)).isEqualTo(Admission.APPLIED);
     }
@@ -191,6 +198,75 @@ final class MemoryNetwork implements AuditSource {
         saveUpdate(destination, new Entry.Delivery(messages, proof));
       }
     }
+  }
+
+  int getEpoch(int ledger) {
+    return chain.getReader().findLedger(ledger).currentEpoch();
+  }
+
+  /** Pays the first result of execution, which is ledger's head. */
+  void payWithdrawal(int ledger, Execution execution) {
+    ResultProof proof =
+        new ResultProof(
+            execution.results().getFirst(),
+            execution.resultsTree().getPath(0),
+            new HeaderProof(List.of(), certifyHead(ledger)));
+    assertThat(chain.submitTransaction(new Transaction.Withdrawal(proof))).isNull();
+    createBlock();
+  }
+
+  /** Ends ledger's epoch at its head by a freeze, then declares the update at height its base. */
+  void declareBase(int ledger, int height, List<Result> paidWithdrawals) {
+    QuorumProof.Certificate lost = certifyHead(ledger);
+    List<SignedReport> reports = new ArrayList<>();
+    for (int member : listMembers(ledger)) {
+      Report report =
+          new Report(
+              ledger,
+              1,
+              member,
+              lost,
+              List.of(),
+              null,
+              Verdict.BLAMELESS,
+              null,
+              List.of(),
+              false,
+              null);
+      reports.add(new SignedReport(report, getSigner(member).signRecord(report)));
+    }
+    assertThat(chain.submitTransaction(new Transaction.Freeze(reports))).isNull();
+    for (int count = 0; count < 10 && getEpoch(ledger) == 1; count++) {
+      createBlock();
+    }
+    truncateHistory(ledger, height);
+    QuorumProof.Certificate base = certifyHead(ledger);
+    long withdrawn = chain.getReader().findLedger(ledger).vault().withdrawn();
+    BaseDeclaration declaration =
+        new BaseDeclaration(
+            lost.header().computeId(),
+            base.header().computeId(),
+            paidWithdrawals,
+            withdrawn,
+            blocks.size());
+    Transaction transaction =
+        new Transaction.DeclareBase(
+            declaration, new HeaderProof(List.of(), base), chainSigner.signRecord(declaration));
+    assertThat(chain.submitTransaction(transaction)).isNull();
+    createBlock();
+    saveUpdate(ledger);
+  }
+
+  /** Returns peer's cursor for the held channel of ledger, signed by signers. */
+  Entry.ChannelRepair createCursorStep(
+      int ledger, int peer, List<Integer> signers, @Nullable ResultProof voidHead) {
+    ChannelCursor cursor = ledgers.get(peer).getCursor(ledger, getEpoch(peer), blocks.size());
+    List<NodeSignature> signatures =
+        signers.stream()
+            .map(signer -> new NodeSignature(signer, getSigner(signer).signRecord(cursor)))
+            .toList();
+    return new Entry.ChannelRepair(
+        peer, new RepairStep.Cursor(cursor, signatures, voidHead, List.of()));
   }
 
   /** Delivers a message under a header that the source's history lacks. */
