@@ -117,10 +117,12 @@ final class Bases {
       return null;
     }
     EpochRecord epoch = ledger.getCurrentEpoch();
-    boolean hasAllReports = epoch.listMembers().stream().allMatch(ledger::hasIntactReport);
     // Otherwise a withholder could answer its declaration with a report that omits a commit.
     IntPredicate isExcluded =
         member -> ledger.lostMembers.contains(member) && state.isConvicted(member);
+    boolean hasAllReports =
+        epoch.listMembers().stream()
+            .allMatch(member -> ledger.hasIntactReport(member) && !isExcluded.test(member));
     return createDecision(
         epoch,
         BaseSelection.selectFromIntactReports(epoch, ledger.certified, ledger.reports, isExcluded),

@@ -18,6 +18,7 @@ import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.TakeoverOutcome.BaseSource;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Header;
@@ -99,6 +100,21 @@ class DeclarationTest {
         network.beginReport(10, 11).withVotes(List.of(network.createHeader(10, 1))).signReport());
     network.countBlocksUntilClose(10);
     assertThat(network.getOutcome(10).base()).isEqualTo(UpdateId.createOrigin(10));
+  }
+
+  /** Member 5 omits an update that its declared peers report, so the base may void a commit. */
+  @Test
+  void holdsTheChannelsIfADeclaredWithholdersReportDidNotCount() {
+    network.commitTransactions(network.createDeclaration(List.of(1, 2, 3), true, true));
+    commitReports(createReport(1, first), createReport(2, first), createReport(3, first));
+    commitReports(createReport(4, first), createReport(5));
+    runUntilResumed();
+
+    assertThat(network.getOutcome(0).base()).isEqualTo(UpdateId.createOrigin(0));
+    assertThat(network.getOutcome(0).baseSource()).isEqualTo(BaseSource.DECLARATION);
+    assertThat(network.follower.listVaultEvents(0, 1, network.getHeight()))
+        .extracting(VaultEvent::kind)
+        .contains(VaultEvent.Kind.BASE_DECLARED);
   }
 
   @Test
