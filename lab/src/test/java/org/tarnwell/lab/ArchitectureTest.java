@@ -94,6 +94,7 @@ class ArchitectureTest {
                 "consensus",
                 "witness",
                 "channel",
+                "repair",
                 "call",
                 "sync",
                 "detection",

@@ -1,7 +1,6 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.Objects;
@@ -12,90 +11,19 @@ import org.tarnwell.lab.simulator.coalition.Branch;
 import org.tarnwell.lab.simulator.coalition.Coalition;
 import org.tarnwell.lab.simulator.coalition.Strategy;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
-import org.tarnwell.lab.simulator.runtime.SimulatedNode;
-import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
 import org.tarnwell.ledger.Execution;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Entry;
-import org.tarnwell.protocol.wallet.Action;
-import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.SignedRequest;
-import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Freezes of ledger 0 that give up messages which ledger 4 has consumed. */
-class DivergedChannelTest {
-  /** The amount that assertCredited pays, and so voidUpdatesAfter pays to ledger 3. */
-  private static final long PROBE_AMOUNT = 7;
-
-  private final Scenario scenario = new Scenario(Topology.createTopology(8, 3), 1);
-
-  private List<DiskImage> captureDisks() {
-    return scenario.listMembers().stream().map(scenario.faults::captureDisk).toList();
-  }
-
-  private void restartNode(int id) {
-    SimulatedNode node = scenario.world.getNode(id);
-    scenario.simulation.getModel().markImpaired(id);
-    node.killNode();
-    scenario.world.getLoop().scheduleAfterBlocks(0.1, node::startNode);
-  }
-
-  private void completePayment(int source, int destination) {
-    assertThat(scenario.awaitOutcome(scenario.sendPayment(source, destination, 5), 5))
-        .isEqualTo(State.COMPLETED);
-  }
-
-  private boolean isAcknowledged(int source, int destination) {
-    return scenario.world.getNode(source).copyLedger(source).getAcknowledgedSequence(destination)
-        > 0;
-  }
-
-  private void loseOperator(List<DiskImage> images) {
-    // Ledger 7 has the members 0, 1 and 2.
-    for (int ledger : List.of(0, 7)) {
-      scenario
-          .simulation
-          .getModel()
-          .recordCapture(scenario.world.getChain().getCurrentEpoch(ledger));
-    }
-    scenario.simulation.getModel().markImpaired(0);
-    scenario.world.getNode(0).killNode();
-    for (DiskImage image : images) {
-      SimulatedNode node = scenario.world.getNode(image.node());
-      restartNode(image.node());
-      node.replaceDisk(image.disk().createCopy(), true);
-    }
-    scenario.world.getChain().declareLost(false, true, 0, 1, 2, 3);
-  }
-
-  /**
-   * Returns the base's height. Ledger 4 is paused during the report window, so it submits no
-   * certificate.
-   */
-  private long loseOperatorDuringPause(List<DiskImage> images) {
-    List<Integer> paused = scenario.world.getChain().listParticipants(4);
-    paused.forEach(scenario.simulation.getModel()::markImpaired);
-    paused.forEach(node -> scenario.world.getNode(node).addPause(1));
-    loseOperator(images);
-    long baseHeight = scenario.awaitOutcome().base().height();
-    paused.forEach(node -> scenario.world.getNode(node).addPause(-1));
-    return baseHeight;
-  }
-
-  private void voidUpdatesAfter(List<DiskImage> images) {
-    long committedHeight = scenario.getCommittedHead().height();
-    assertThat(loseOperatorDuringPause(images)).isLessThan(committedHeight);
-    scenario.simulation.runBlocks(8);
-    assertCredited(0, 3);
-  }
-
+class DivergedChannelTest extends LostCommitFixture {
   /** Makes the ledgers compare their channels, and loses no update. */
   private void freezeWithDeclaration() {
     scenario.faults.killNode(3, Scenario.UNTIL_HEALED);
@@ -103,67 +31,6 @@ class DivergedChannelTest {
     scenario.world.getChain().declareLost(false, false, 3);
     scenario.awaitOutcome();
     scenario.faults.healAll();
-  }
-
-  private int awaitLeader(int ledger) {
-    scenario.simulation.runUntil(
-        "a leader of ledger " + ledger, 30, () -> !listLeaders(ledger).isEmpty());
-    return listLeaders(ledger).getFirst();
-  }
-
-  private List<Integer> listLeaders(int ledger) {
-    return scenario.world.getChain().listParticipants(ledger).stream()
-        .filter(
-            node -> {
-              NodeStatus.ReplicaStatus replica = scenario.simulation.findReplica(node, ledger);
-              return replica != null
-                  && replica.leader() == node
-                  && replica.health() != Health.STALLED;
-            })
-        .toList();
-  }
-
-  /**
-   * Reads from the leader, because the invariants do not follow a ledger that has lost a commit.
-   */
-  private long getBalance(int ledger) {
-    return scenario
-        .world
-        .getNode(awaitLeader(ledger))
-        .copyLedger(ledger)
-        .findWallet(scenario.getWallet(ledger).key())
-        .balance();
-  }
-
-  private SignedRequest signTransfer(int source, int destination, long amount) {
-    return signTransfer(source, scenario.getWallet(destination), amount);
-  }
-
-  private SignedRequest signTransfer(int source, Address recipient, long amount) {
-    return scenario.wallets.signRequest(
-        scenario.getWallet(source),
-        new Action.Transfer(recipient, amount, 10, ""),
-        Limits.MAX_EXPIRY_BLOCKS / 2);
-  }
-
-  /** Submits to the leader, because simulated wallets avoid a ledger that has lost a commit. */
-  private void submitTransfer(int source, int destination, long amount) {
-    submitRequest(source, signTransfer(source, destination, amount));
-  }
-
-  private void submitRequest(int source, SignedRequest request) {
-    scenario
-        .world
-        .getNode(awaitLeader(source))
-        .postInput(
-            node -> node.onCall(new LedgerCall(source, false, new Call.Submit(request)), _ -> {}));
-  }
-
-  private void assertCredited(int source, int destination) {
-    long balance = getBalance(destination);
-    submitTransfer(source, destination, PROBE_AMOUNT);
-    scenario.simulation.runBlocks(3);
-    assertThat(getBalance(destination)).isEqualTo(balance + PROBE_AMOUNT);
   }
 
   private void assertNoDebit() {
@@ -187,6 +54,7 @@ class DivergedChannelTest {
         scenario.wallets.sendPayment(
             scenario.getWallet(source), scenario.wallets.getAddress(destination, walletIndex), 5);
     assertThat(scenario.awaitOutcome(payment, 2)).isEqualTo(expected);
+    withholdRepair();
     voidUpdatesAfter(images);
 
     assertNoDebit();
@@ -223,6 +91,7 @@ class DivergedChannelTest {
                 message instanceof PeerMessage.ChannelComparison answer
                     && answer.ledger() == 4
                     && answer.peerLedger() == 0);
+    withholdRepair();
     voidUpdatesAfter(images);
     assertNoDebit();
 
@@ -307,6 +176,7 @@ class DivergedChannelTest {
   void matchesOfAMinorityOpenNoChannel() {
     List<DiskImage> images = captureDisks();
     completePayment(0, 4);
+    withholdRepair();
     voidUpdatesAfter(images);
     injectAnswers(5, true);
     assertNoDebit();
@@ -316,6 +186,7 @@ class DivergedChannelTest {
   void restartedNodesDebitNothingWithoutAnswers() {
     List<DiskImage> images = captureDisks();
     completePayment(0, 4);
+    withholdRepair();
     voidUpdatesAfter(images);
     scenario
         .world
@@ -379,8 +250,9 @@ class DivergedChannelTest {
         .getNode(7)
         .postInput(node -> node.onCall(new LedgerCall(4, true, new Call.Submit(request)), _ -> {}));
     scenario.simulation.runBlocks(0.1);
+    withholdRepair();
     voidUpdatesAfter(images);
-    scenario.world.getNetwork().getDropFilters().clear();
+    scenario.world.getNetwork().getDropFilters().removeFirst();
     scenario.simulation.runBlocks(3);
 
     assertThat(getBalance(4)).isEqualTo(balance);
@@ -408,6 +280,7 @@ class DivergedChannelTest {
   void forwardedDebitIsCreditedOrRefunded() {
     List<DiskImage> images = captureDisks();
     completePayment(0, 4);
+    withholdRepair();
     voidUpdatesAfter(images);
     long payerBalance = getBalance(0);
     long payeeBalance = getBalance(4);
@@ -423,20 +296,22 @@ class DivergedChannelTest {
     assertNoLostDebit(payerBalance, payeeBalance);
   }
 
+  /** The ledger's rules refuse the opposite debit, because ledger 0 holds the channel. */
   @Test
   void membersSignNoDebitThatADishonestLeaderProposes() {
     List<DiskImage> images = captureDisks();
     completePayment(0, 4);
+    withholdRepair();
     voidUpdatesAfter(images);
     long payerBalance = getBalance(0);
     long payeeBalance = getBalance(4);
-    int leader = awaitLeader(0);
+    int leader = awaitLeader(4);
     Coalition coalition =
-        scenario.simulation.startCoalition(List.of(leader), ledger -> ledger == 0, Strategy.NONE);
-    Branch branch = Objects.requireNonNull(coalition.startBranch(leader, 0));
+        scenario.simulation.startCoalition(List.of(leader), ledger -> ledger == 4, Strategy.NONE);
+    Branch branch = Objects.requireNonNull(coalition.startBranch(leader, 4));
 
     Execution execution =
-        branch.proposeUpdate(List.of(new Entry.Submission(signTransfer(0, 4, 100))));
+        branch.proposeUpdate(List.of(new Entry.Submission(signTransfer(4, 0, 100))));
 
     assertThat(execution.header().totals().pendingOutbound()).isGreaterThanOrEqualTo(100);
     assertNoLostDebit(payerBalance, payeeBalance);
@@ -497,10 +372,6 @@ class DivergedChannelTest {
     assertThat(events).contains("base_waiting");
   }
 
-  private long getFee(int ledger) {
-    return scenario.world.getChain().getLedger(ledger).fee();
-  }
-
   /** The certificate is on the chain before the loss, so the base needs none from ledger 4. */
   @Test
   void ledgerResumesAfterTheLossOfAnAnchoredUpdate() {
@@ -512,10 +383,12 @@ class DivergedChannelTest {
         30,
         () -> scenario.world.getChain().getLedger(0).vault().anchoredHeight() > backupHeight);
     loseOperatorDuringPause(images);
+    scenario.simulation.runBlocks(8);
+    Runbook.declareBase(scenario, 0, 0);
     scenario.simulation.runBlocks(25);
     List<Integer> leaders = listLeaders(0);
 
-    expectFailure("lost-debit-stalls-ledger", () -> assertThat(leaders).isNotEmpty());
+    assertThat(leaders).isNotEmpty();
   }
 
   @Test
@@ -529,8 +402,7 @@ class DivergedChannelTest {
     assertThat(getBalance(4)).isEqualTo(payeeBalance + 5);
     long debitedAmount = initialBalance - getBalance(0) - PROBE_AMOUNT - getFee(0);
 
-    expectFailure(
-        "lost-debit-stalls-ledger", () -> assertThat(debitedAmount).isEqualTo(5 + getFee(0)));
+    assertThat(debitedAmount).isEqualTo(5 + getFee(0));
   }
 
   /** Ledger 4 has deleted the credit from its outbox, because ledger 0 acknowledged it. */
@@ -552,7 +424,7 @@ class DivergedChannelTest {
     assertThat(getBalance(4)).isEqualTo(payerBalance - 5 - getFee(4));
     long creditedAmount = getBalance(0) - initialBalance + PROBE_AMOUNT + getFee(0);
 
-    expectFailure("lost-debit-stalls-ledger", () -> assertThat(creditedAmount).isEqualTo(5));
+    assertThat(creditedAmount).isEqualTo(5);
   }
 
   /** Wallet 99 is not open. Its refund gets the sequence number of the void debit. */
@@ -570,8 +442,7 @@ class DivergedChannelTest {
     scenario.simulation.runBlocks(20);
     long finalBalance = getBalance(4);
 
-    expectFailure(
-        "lost-debit-stalls-ledger", () -> assertThat(finalBalance).isEqualTo(payerBalance));
+    assertThat(finalBalance).isEqualTo(payerBalance);
   }
 
   @Test
@@ -585,6 +456,6 @@ class DivergedChannelTest {
     scenario.simulation.runBlocks(3);
     long creditedAmount = getBalance(4) - payeeBalance;
 
-    expectFailure("lost-debit-stalls-ledger", () -> assertThat(creditedAmount).isEqualTo(100));
+    assertThat(creditedAmount).isEqualTo(100);
   }
 }

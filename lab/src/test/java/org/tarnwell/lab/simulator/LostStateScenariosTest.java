@@ -221,7 +221,7 @@ class LostStateScenariosTest {
   /** The destination's nodes bring the debit's certificate to the report window. */
   @Test
   void ledgerResumesAfterTheLossOfACreditedDebit() {
-    Scenario scenario = new Scenario(Topology.createTopology(8, 3), 1);
+    Scenario scenario = Scenario.createWithLostCommits(Topology.createTopology(8, 3), 1, 0);
     List<DiskImage> images = captureDisks(scenario, scenario.listMembers());
     long backupHeight = scenario.getReplica(0).headHeight();
     assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 4, 5), 2)).isEqualTo(State.COMPLETED);
@@ -231,11 +231,11 @@ class LostStateScenariosTest {
         image -> scenario.world.getNode(image.node()).replaceDisk(image.disk().createCopy(), true));
     Runbook.declareRecoveredMembers(scenario);
     assertThat(scenario.awaitOutcome().base().height()).isGreaterThan(backupHeight);
+    scenario.simulation.runBlocks(8);
+    Runbook.declareBase(scenario, 0, 0);
     scenario.simulation.runBlocks(25);
 
-    expectFailure(
-        "lost-debit-stalls-ledger",
-        () -> assertThat(scenario.getCommittedHead().epoch()).isGreaterThan(1));
+    assertThat(scenario.getCommittedHead().epoch()).isGreaterThan(1);
   }
 
   /** The operator keeps running, so its memory holds a state after the lost update. */

@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -55,7 +56,18 @@ final class Scenario {
 
   /** prepare runs before any process starts. */
   Scenario(Topology topology, long seed, Consumer<World> prepare) {
-    simulation = new Simulation(topology, new SplittableRandom(seed));
+    this(new Simulation(topology, new SplittableRandom(seed)), prepare);
+  }
+
+  /** Creates a scenario in which a declared base may void committed updates of lossyLedgers. */
+  static Scenario createWithLostCommits(Topology topology, long seed, int... lossyLedgers) {
+    Simulation simulation = new Simulation(topology, new SplittableRandom(seed));
+    Arrays.stream(lossyLedgers).forEach(simulation.getModel()::allowLostCommits);
+    return new Scenario(simulation, _ -> {});
+  }
+
+  private Scenario(Simulation simulation, Consumer<World> prepare) {
+    this.simulation = simulation;
     world = simulation.getWorld();
     faults = simulation.getFaults();
     wallets = simulation.getWallets();

@@ -3,6 +3,7 @@ package org.tarnwell.replication.log;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.ChannelHistory;
 import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
@@ -35,14 +36,7 @@ public final class RefusedPayments {
       return null;
     }
     for (Entry entry : lastUpdate.body().entries()) {
-      List<ChannelMessage> messages =
-          switch (entry) {
-            case Entry.Delivery whole when whole.getSource() == refusal.source() ->
-                whole.messages();
-            case Entry.PrunedDelivery pruned when pruned.source() == refusal.source() ->
-                pruned.messages();
-            default -> List.of();
-          };
+      List<ChannelMessage> messages = ChannelHistory.listInbound(entry, refusal.source());
       // The messages of a valid delivery are consecutive.
       long index =
           messages.isEmpty() ? -1 : refusal.channelSequence() - messages.getFirst().sequence();

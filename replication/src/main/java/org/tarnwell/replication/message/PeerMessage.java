@@ -12,6 +12,8 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Tag;
+import org.tarnwell.protocol.update.ChannelCursor;
+import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
@@ -20,6 +22,7 @@ import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateEvidence;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
@@ -240,6 +243,42 @@ public sealed interface PeerMessage {
       long inboundSequence,
       Hash inboundHead,
       boolean isMatch)
+      implements PeerMessage {}
+
+  /** Asks a member of ledger for its cursor of the channel that peerLedger holds since heldAt. */
+  @Tag(120)
+  record FetchCursor(int ledger, int peerLedger, long heldAt) implements PeerMessage {}
+
+  /**
+   * Answers {@link FetchCursor}.
+   *
+   * @param voidHead leads from the cursor's inbound head to a certificate of ledger; null if the
+   *     sender has none
+   */
+  @Tag(121)
+  record SignedCursor(
+      int ledger,
+      ChannelCursor cursor,
+      Signature signature,
+      UpdateEvidence.@Nullable DeliveryProof voidHead)
+      implements PeerMessage {}
+
+  /** Asks a replica of ledger for a page of its past messages from and to peerLedger. */
+  @Tag(122)
+  record FetchMessages(int ledger, int peerLedger, ChannelScan scan) implements PeerMessage {}
+
+  /**
+   * Answers {@link FetchMessages}. The lists ascend, and their directions are those of peerLedger.
+   * A message of a later page replaces one with the same sequence number.
+   */
+  @Tag(123)
+  record MessagePage(
+      int ledger,
+      int peerLedger,
+      ChannelScan scan,
+      ChannelScan nextScan,
+      List<ChannelMessage> inbound,
+      List<ChannelMessage> outbound)
       implements PeerMessage {}
 
   /** Asks a replica of ledger, the source, for its messages to destination past afterSequence. */

@@ -253,6 +253,7 @@ final class LeaderSession implements Role {
   private boolean hasWork() {
     return isEmptyUpdateDue
         || !parts.queue.isEmpty()
+        || parts.repairs.hasSteps()
         || parts.inbound.hasDeliveries(chainHeight)
         || parts.handoverPolicy.findDueSuccessor(epoch, chainHeight) != 0;
   }
@@ -278,6 +279,7 @@ final class LeaderSession implements Role {
       return;
     }
     chainHeight = Math.max(chainHeight, ledger.getChainHeight());
+    chainHeight = Math.max(chainHeight, ledger.getMinChainHeight(epoch, context.chain()));
     int handoverEpoch = parts.handoverPolicy.findDueSuccessor(epoch, chainHeight);
     List<Integer> acknowledgements =
         areAcknowledgementsDue
@@ -292,6 +294,7 @@ final class LeaderSession implements Role {
             context.macKeys().createSalt(ledger.getHeadId()),
             context.chain());
     parts.queue.addEscalatedRequests(builder);
+    parts.repairs.addSteps(builder);
     int messageCount = parts.inbound.addDeliveries(builder, chainHeight);
     acknowledgements.forEach(source -> builder.addEntry(new Entry.Acknowledge(source)));
     int requestCount = parts.queue.addOtherRequests(builder, window.getRequestLimit(messageCount));

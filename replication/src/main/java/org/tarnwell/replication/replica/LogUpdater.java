@@ -137,12 +137,15 @@ final class LogUpdater implements LogWriter {
   public void reloadState() {
     parts.snapshotter.resetSnapshot();
     parts.outbound.resetChannels();
+    parts.sourceProofs.discardUncommitted();
     log.loadState(
         execution -> {
           parts.snapshotter.countUpdate(execution);
           parts.outbound.onExecuted(execution);
           parts.inbound.onExecuted(execution);
+          parts.sourceProofs.onExecuted(execution);
         });
+    parts.repairs.followState();
     parts.outbound.loadHeads();
     parts.outbound.onCertified();
   }
@@ -153,6 +156,8 @@ final class LogUpdater implements LogWriter {
     parts.timers.silence.resetTimer();
     parts.snapshotter.resetSnapshot();
     parts.outbound.resetChannels();
+    parts.sourceProofs.discardUncommitted();
+    parts.repairs.followState();
     if (manifest.proof() != null) {
       addCertificate(manifest.proof().certificate());
     }
@@ -170,6 +175,8 @@ final class LogUpdater implements LogWriter {
     parts.download.onAppended(execution);
     parts.outbound.onExecuted(execution);
     parts.inbound.onExecuted(execution);
+    parts.sourceProofs.onExecuted(execution);
+    parts.repairs.onAppended(execution);
     parts.escalations.onExecuted(execution);
     parts.pendingCalls.onExecuted(execution);
     EpochSession session = sessions.findSession(execution.header().epoch());

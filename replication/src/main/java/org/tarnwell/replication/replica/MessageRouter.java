@@ -31,6 +31,14 @@ record MessageRouter(ReplicaParts parts) {
         parts.divergedChannels.onComparison(peer, comparison);
         return false;
       }
+      case PeerMessage.SignedCursor cursor -> {
+        parts.repairs.onCursor(peer, cursor);
+        return false;
+      }
+      case PeerMessage.MessagePage page -> {
+        parts.repairs.onPage(peer, page);
+        return false;
+      }
       case PeerMessage.ProposalTags tags -> {
         if (isParticipant) {
           parts.inboundTags.onProposalTags(peer, tags.tags());
@@ -165,6 +173,8 @@ record MessageRouter(ReplicaParts parts) {
           PeerMessage.FetchKey _,
           PeerMessage.ChannelPull _,
           PeerMessage.CompareChannel _,
+          PeerMessage.FetchCursor _,
+          PeerMessage.FetchMessages _,
           PeerMessage.ConfirmHistory _,
           PeerMessage.HistoryHeld _,
           PeerMessage.KeyGrant _,

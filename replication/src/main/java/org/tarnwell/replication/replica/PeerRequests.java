@@ -84,6 +84,14 @@ public final class PeerRequests {
               peer,
               () ->
                   replica == null ? null : replica.parts.divergedChannels.compareChannel(request));
+      case PeerMessage.FetchCursor fetch ->
+          sendResponse(
+              peer, () -> replica == null ? null : replica.parts.repairServer.signCursor(fetch));
+      case PeerMessage.FetchMessages fetch -> {
+        if (replica != null) {
+          replica.parts.repairServer.onFetchMessages(peer, fetch);
+        }
+      }
       case PeerMessage.WriteLock write -> witness.onWrite(peer, write.lock());
       case PeerMessage.ReadLock read -> witness.onRead(peer, read);
       case PeerMessage.ConfirmHistory request -> {
@@ -116,6 +124,8 @@ public final class PeerRequests {
       case PeerMessage.FetchHeaderProof fetch -> isParticipant(peer, fetch.destination());
       case PeerMessage.ChannelPull pull -> isParticipant(peer, pull.destination());
       case PeerMessage.CompareChannel request -> isParticipant(peer, request.peerLedger());
+      case PeerMessage.FetchCursor fetch -> isParticipant(peer, fetch.peerLedger());
+      case PeerMessage.FetchMessages fetch -> isParticipant(peer, fetch.peerLedger());
       default -> true;
     };
   }

@@ -199,6 +199,8 @@ public final class Replica {
     parts.backfill.onTick();
     parts.divergedChannels.onTick();
     parts.inbound.onTick();
+    parts.sourceProofs.storeProofs();
+    parts.repairs.onTick();
     trimmer.onTick(live.rules.getRecord(), peer -> getKnownHeight(live, peer));
     scrubber.onTick();
     parts.outbound.onTick();

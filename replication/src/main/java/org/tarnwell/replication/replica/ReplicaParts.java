@@ -16,6 +16,10 @@ import org.tarnwell.replication.context.Timeouts;
 import org.tarnwell.replication.failover.CapacityMeter;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.Snapshotter;
+import org.tarnwell.replication.repair.ChannelRepairs;
+import org.tarnwell.replication.repair.RepairServer;
+import org.tarnwell.replication.repair.SourceProofs;
+import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.sync.Backfill;
 import org.tarnwell.replication.sync.BranchFetcher;
 import org.tarnwell.replication.sync.SnapshotDownload;
@@ -34,6 +38,9 @@ final class ReplicaParts {
   final OutboundChannels outbound;
   final InboundChannels inbound;
   final DivergedChannels divergedChannels;
+  final SourceProofs sourceProofs;
+  final RepairServer repairServer;
+  final ChannelRepairs repairs;
   final InboundTags inboundTags;
   final DeliveryChecks deliveryChecks;
   final PendingCalls pendingCalls;
@@ -64,6 +71,9 @@ final class ReplicaParts {
     snapshotter = new Snapshotter(context, log, outbound::storeHeads);
     inbound = new InboundChannels(node, log, sessions);
     divergedChannels = new DivergedChannels(node, log, this::resumeHeldUpdates);
+    sourceProofs = new SourceProofs(new Rows(node.store()), log);
+    repairServer = new RepairServer(node, log, sourceProofs);
+    repairs = new ChannelRepairs(node, log, sessions);
     inboundTags = new InboundTags(node);
     deliveryChecks = new DeliveryChecks(node, log, inbound);
     pendingCalls = new PendingCalls(node, log);
@@ -82,7 +92,8 @@ final class ReplicaParts {
     certificateSubmitter = new CertificateSubmitter(context, log, sessions);
     handoverPolicy = new HandoverPolicy(context, log, clock);
     timeBounds = new TimeBounds(timeouts.convertToTicks(timeouts.getQueueingMicros()));
-    timers = new ReplicaTimers(context, log, clock, escalations, handoverPolicy, timeBounds);
+    timers =
+        new ReplicaTimers(context, log, clock, escalations, repairs, handoverPolicy, timeBounds);
   }
 
   private void resumeHeldUpdates() {

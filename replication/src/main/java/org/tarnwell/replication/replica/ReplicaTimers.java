@@ -19,6 +19,7 @@ import org.tarnwell.replication.detection.ProgressTimer;
 import org.tarnwell.replication.detection.SilenceTimer;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.repair.ChannelRepairs;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
 
@@ -37,6 +38,7 @@ final class ReplicaTimers {
   private final LedgerHead log;
   private final RunClock clock;
   private final Escalations escalations;
+  private final ChannelRepairs repairs;
   private final HandoverPolicy handoverPolicy;
   private final TimeBounds timeBounds;
   private final FirstCommitTimeout firstCommit;
@@ -66,12 +68,14 @@ final class ReplicaTimers {
       LedgerHead log,
       RunClock clock,
       Escalations escalations,
+      ChannelRepairs repairs,
       HandoverPolicy handoverPolicy,
       TimeBounds timeBounds) {
     this.context = context;
     this.log = log;
     this.clock = clock;
     this.escalations = escalations;
+    this.repairs = repairs;
     this.handoverPolicy = handoverPolicy;
     this.timeBounds = timeBounds;
     rows = new Rows(context.store());
@@ -212,6 +216,7 @@ final class ReplicaTimers {
         LongStream.of(
                 advanceEscalations(elapsedMicros),
                 escalations.getLateDeliveryWaitMicros(),
+                repairs.advanceTimers(elapsedMicros),
                 advanceStaleTimer(elapsedMicros),
                 handoverPolicy.advanceTimer(epoch, elapsedMicros))
             .max()

@@ -43,7 +43,9 @@ public enum Table {
   EVIDENCE,
   RECENT_CERTIFICATE,
   SCRUB,
-  WITNESS_STATE;
+  WITNESS_STATE,
+  SOURCE_PROOF,
+  REPAIR_MESSAGE;
 
   /**
    * The tables, keyed by ledger, that hold a copy of a ledger. What the node has signed, and the
@@ -69,6 +71,8 @@ public enum Table {
           RECENT_CERTIFICATE,
           SCRUB,
           SOURCE_CERTIFICATE,
+          SOURCE_PROOF,
+          REPAIR_MESSAGE,
           PURGE);
 
   /** The length of the ordinal and the id, with which every key starts. */

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
@@ -20,6 +21,7 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.SignedAttestation;
@@ -316,13 +318,13 @@ public final class UpdateIngest {
         hasBadDelivery
             ? List.of()
             : inboundTags.listUntaggedChecks(candidate.update, candidate.tags);
-    if (deliveryChecks == null) {
+    List<SignatureCheck> checks = listRepairChecks(candidate.update);
+    if (deliveryChecks == null || checks == null) {
       candidate.stage = Stage.BAD_SIGNATURE;
       return;
     }
     List<SignedRequest> requests = UncheckedSignatures.listRequests(candidate.update);
     candidate.deferredRequests = validator.takeDeferrable(candidate.update.header(), requests);
-    List<SignatureCheck> checks = new ArrayList<>();
     requests.forEach(request -> checks.add(request.createCheck()));
     int requestCheckCount = checks.size();
     checks.addAll(deliveryChecks);
@@ -352,6 +354,21 @@ public final class UpdateIngest {
                 drainCandidates();
               }
             });
+  }
+
+  /** Returns null if a repair is invalid whatever its signatures. No member shares these checks. */
+  private @Nullable List<SignatureCheck> listRepairChecks(Update update) {
+    List<SignatureCheck> checks = new ArrayList<>();
+    for (Entry entry : update.body().entries()) {
+      if (entry instanceof Entry.ChannelRepair repair) {
+        List<SignatureCheck> own = EntryChecks.listChecks(repair, context.chain());
+        if (own == null) {
+          return null;
+        }
+        checks.addAll(own);
+      }
+    }
+    return checks;
   }
 
   private boolean isVerifierFull() {

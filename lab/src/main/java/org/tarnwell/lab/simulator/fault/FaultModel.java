@@ -54,6 +54,7 @@ public final class FaultModel implements SimulationObserver {
   private final BitSet stalledLedgers = new BitSet();
   private final BitSet ledgersWithoutMajority = new BitSet();
   private final BitSet capturedLedgers = new BitSet();
+  private final BitSet lossyLedgers = new BitSet();
   private final BitSet exposedNodes = new BitSet();
   private final BitSet terminatedNodes = new BitSet();
   private final BitSet rolledBackNodes = new BitSet();
@@ -86,6 +87,18 @@ public final class FaultModel implements SimulationObserver {
   /** Returns whether a quorum of ledger has lost its honest majority, which voids its promises. */
   public boolean isCaptured(int ledger) {
     return ledger >= 0 && capturedLedgers.get(ledger);
+  }
+
+  /**
+   * Lets a declared base void committed updates of ledger. Every other promise still covers it.
+   * Call it before the simulation starts.
+   */
+  public void allowLostCommits(int ledger) {
+    lossyLedgers.set(ledger);
+  }
+
+  public boolean mayLoseCommits(int ledger) {
+    return lossyLedgers.get(ledger);
   }
 
   public int countCapturedLedgers() {

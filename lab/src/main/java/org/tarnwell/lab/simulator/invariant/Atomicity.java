@@ -6,7 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
@@ -19,7 +21,8 @@ import org.tarnwell.protocol.wallet.EntryType;
 
 /**
  * P2. Each cross-ledger debit gets exactly one decision from its destination, a refund follows only
- * a refusal, and each step takes at most three blocks while both ledgers are committing updates.
+ * a refusal, and each step takes at most three blocks while both ledgers are committing updates. If
+ * a declared base voids a step that the other ledger has seen, a repair must repeat it once.
  */
 public final class Atomicity implements CommittedUpdateListener, SimulationObserver {
   private static final String NAME = "Atomicity";
@@ -27,21 +30,36 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
 
   private record Position(int source, int destination, long channelSequence) {}
 
-  private static final class OpenTransfer {
+  /** The effects of one transfer, without those that a declared base has voided. */
+  private static final class Transfer {
     private final Result.WalletEntry debit;
-    private final long committedAtHeight;
-    private boolean refused;
+    private long openedAtHeight;
+    private boolean isDebited = true;
+    private boolean isCredited;
+    private boolean isRefused;
+    private boolean isRefunded;
 
-    OpenTransfer(Result.WalletEntry debit, long committedAtHeight) {
+    /** Also true after a void refusal, whose refund the source may still process. */
+    private boolean wasRefused;
+
+    Transfer(Result.WalletEntry debit) {
       this.debit = debit;
-      this.committedAtHeight = committedAtHeight;
+    }
+
+    boolean isOpen() {
+      return isDebited ? !isCredited && !isRefunded : isCredited;
     }
   }
 
   private final World world;
   private final FaultModel model;
   private final BooleanSupplier linksHealthy;
-  private final Map<Position, OpenTransfer> openTransfers = new LinkedHashMap<>();
+  private final BiPredicate<Integer, Integer> isChannelHeld;
+  private final Map<Position, Transfer> openTransfers = new LinkedHashMap<>();
+
+  /** The open transfers, and those that a lost commit could open again. */
+  private final Map<Position, Transfer> transfers = new HashMap<>();
+
   private final BitSet committingLedgers = new BitSet();
 
   /** Per ledger, the number of consecutive block intervals in which it committed an update. */
@@ -51,7 +69,12 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
    * linksHealthy says whether the last block interval had no link fault, which stops the deadline
    * because of journal/bug-j23-deadline-across-partition.md.
    */
-  public Atomicity(World world, FaultModel model, BooleanSupplier linksHealthy) {
+  public Atomicity(
+      World world,
+      FaultModel model,
+      BooleanSupplier linksHealthy,
+      BiPredicate<Integer, Integer> isChannelHeld) {
+    this.isChannelHeld = isChannelHeld;
     this.world = world;
     this.model = model;
     this.linksHealthy = linksHealthy;
@@ -73,8 +96,8 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
   /**
    * The coalition never stops paying from its nodes' wallets, so some such transfer may be open.
    */
-  private boolean isRecentByzantineTransfer(OpenTransfer transfer) {
-    return world.getChain().getHeight() - transfer.committedAtHeight <= DEADLINE_BLOCKS
+  private boolean isRecentByzantineTransfer(Transfer transfer) {
+    return world.getChain().getHeight() - transfer.openedAtHeight <= DEADLINE_BLOCKS
         && world.getNodes().stream()
             .anyMatch(
                 node ->
@@ -90,7 +113,9 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
       switch (results.get(index)) {
         case Result.Refusal refusal when !model.isCaptured(refusal.source()) -> {
           Position position = new Position(refusal.source(), ledger, refusal.channelSequence());
-          getUndecided(position).refused = true;
+          Transfer transfer = getUndecided(position);
+          transfer.isRefused = true;
+          transfer.wasRefused = true;
         }
         case Result.WalletEntry entry when entry.channelSequence() != 0 ->
             checkEntry(ledger, entry);
@@ -105,6 +130,56 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
         default -> {}
       }
     }
+  }
+
+  @Override
+  public void onVoided(Update update, List<Result> results) {
+    int ledger = update.header().ledger();
+    for (Result result : results.reversed()) {
+      if (result instanceof Result.Refusal refusal) {
+        undoStep(
+            new Position(refusal.source(), ledger, refusal.channelSequence()),
+            transfer -> transfer.isRefused = false);
+      } else if (result instanceof Result.WalletEntry entry && entry.channelSequence() != 0) {
+        undoStep(
+            getPosition(ledger, entry),
+            transfer -> {
+              transfer.isDebited &= entry.type() != EntryType.DEBIT;
+              transfer.isCredited &= entry.type() != EntryType.CREDIT;
+              transfer.isRefunded &= entry.type() != EntryType.REFUND;
+            });
+      }
+    }
+  }
+
+  private void undoStep(Position position, Consumer<Transfer> undo) {
+    Transfer transfer = transfers.get(position);
+    if (transfer != null) {
+      undo.accept(transfer);
+      storeTransfer(position, transfer);
+    }
+  }
+
+  private void storeTransfer(Position position, Transfer transfer) {
+    if (!transfer.isOpen()) {
+      openTransfers.remove(position);
+    } else if (openTransfers.put(position, transfer) == null) {
+      transfer.openedAtHeight = world.getChain().getHeight();
+    }
+    if (transfer.isOpen()
+        || model.mayLoseCommits(position.source())
+        || model.mayLoseCommits(position.destination())) {
+      transfers.put(position, transfer);
+    } else {
+      transfers.remove(position);
+    }
+  }
+
+  private static Position getPosition(int ledger, Result.WalletEntry entry) {
+    int otherLedger = Objects.requireNonNull(entry.counterparty()).ledger();
+    return entry.type() == EntryType.CREDIT
+        ? new Position(otherLedger, ledger, entry.channelSequence())
+        : new Position(ledger, otherLedger, entry.channelSequence());
   }
 
   @Override
@@ -128,9 +203,13 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
     // The first live interval, and the one with the debit, may be partial, so they do not count.
     openTransfers.forEach(
         (position, transfer) -> {
+          if (isChannelHeld.test(position.source(), position.destination())
+              || isChannelHeld.test(position.destination(), position.source())) {
+            transfer.openedAtHeight = block.height();
+          }
           long intervalCount =
               Math.min(
-                  block.height() - transfer.committedAtHeight,
+                  block.height() - transfer.openedAtHeight,
                   Math.min(
                       liveIntervalCounts.getOrDefault(position.source(), 0),
                       liveIntervalCounts.getOrDefault(position.destination(), 0)));
@@ -140,45 +219,69 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
                 "%s is open after %d blocks with live operators; refused=%b",
                 position,
                 intervalCount - 1,
-                transfer.refused);
+                transfer.isRefused);
           }
         });
   }
 
   private void checkEntry(int ledger, Result.WalletEntry entry) {
-    int otherLedger = Objects.requireNonNull(entry.counterparty()).ledger();
-    if (model.isCaptured(otherLedger)) {
+    if (model.isCaptured(Objects.requireNonNull(entry.counterparty()).ledger())) {
       return;
     }
-    Position outbound = new Position(ledger, otherLedger, entry.channelSequence());
-    switch (entry.type()) {
-      case DEBIT -> {
-        if (openTransfers.put(outbound, new OpenTransfer(entry, world.getChain().getHeight()))
-            != null) {
-          throw new InvariantViolation(NAME, "two debits at %s", outbound);
-        }
-      }
-      case CREDIT -> {
-        Position inbound = new Position(otherLedger, ledger, entry.channelSequence());
-        checkMatch(getUndecided(inbound).debit, entry);
-        openTransfers.remove(inbound);
-      }
-      case REFUND -> {
-        OpenTransfer transfer = openTransfers.remove(outbound);
-        if (transfer == null
-            || !transfer.refused
-            || !transfer.debit.wallet().equals(entry.wallet())
-            || transfer.debit.amount() + transfer.debit.fee() != entry.amount() + entry.fee()) {
-          throw new InvariantViolation(NAME, "refund=%s matches no refused debit", entry);
-        }
-      }
-      default -> throw new InvariantViolation(NAME, "entry=%s must have no channelSequence", entry);
+    Position position = getPosition(ledger, entry);
+    Transfer transfer =
+        switch (entry.type()) {
+          case DEBIT -> applyDebit(position, entry);
+          case CREDIT -> applyCredit(position, entry);
+          case REFUND -> applyRefund(position, entry);
+          default ->
+              throw new InvariantViolation(NAME, "entry=%s must have no channelSequence", entry);
+        };
+    if (transfer.isCredited && transfer.isRefunded) {
+      throw new InvariantViolation(NAME, "%s is both credited and refunded", position);
     }
+    storeTransfer(position, transfer);
   }
 
-  private OpenTransfer getUndecided(Position position) {
-    OpenTransfer transfer = openTransfers.get(position);
-    if (transfer == null || transfer.refused) {
+  private Transfer applyDebit(Position position, Result.WalletEntry debit) {
+    Transfer earlier = transfers.get(position);
+    if (earlier == null || !(earlier.isDebited || earlier.isCredited || earlier.isRefused)) {
+      return new Transfer(debit);
+    }
+    if (earlier.isDebited
+        || !earlier.debit.wallet().equals(debit.wallet())
+        || !earlier.debit.id().equals(debit.id())
+        || earlier.debit.amount() != debit.amount()) {
+      throw new InvariantViolation(NAME, "two debits at %s", position);
+    }
+    earlier.isDebited = true;
+    return earlier;
+  }
+
+  private Transfer applyCredit(Position position, Result.WalletEntry credit) {
+    Transfer transfer = getUndecided(position);
+    checkMatch(transfer.debit, credit);
+    transfer.isCredited = true;
+    return transfer;
+  }
+
+  private Transfer applyRefund(Position position, Result.WalletEntry refund) {
+    Transfer transfer = transfers.get(position);
+    if (transfer == null
+        || !transfer.isDebited
+        || !transfer.wasRefused
+        || transfer.isRefunded
+        || !transfer.debit.wallet().equals(refund.wallet())
+        || transfer.debit.amount() + transfer.debit.fee() != refund.amount() + refund.fee()) {
+      throw new InvariantViolation(NAME, "refund=%s matches no refused debit", refund);
+    }
+    transfer.isRefunded = true;
+    return transfer;
+  }
+
+  private Transfer getUndecided(Position position) {
+    Transfer transfer = transfers.get(position);
+    if (transfer == null || transfer.isRefused || transfer.isCredited) {
       throw new InvariantViolation(
           NAME, "%s was decided twice, or with no committed debit", position);
     }

@@ -31,6 +31,7 @@ import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
@@ -68,6 +69,13 @@ public final class Durability implements SimulationObserver {
   private final Map<Attestation, BitSet> cosigners = new HashMap<>();
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<List<UpdateId>> histories = new ArrayList<>();
+
+  /** The histories of the ledgers that {@link FaultModel#mayLoseCommits}. */
+  private final Map<Integer, List<ExecutedUpdate>> revocableUpdates = new HashMap<>();
+
+  /** By ledger, the newest epoch that started below the committed head. */
+  private final Map<Integer, Integer> resumedEpochs = new HashMap<>();
+
   private @Nullable Update lastProposal;
 
   public Durability(World world, FaultModel model, List<CommittedUpdateListener> listeners) {
@@ -148,7 +156,8 @@ public final class Durability implements SimulationObserver {
     if (block.height() == 1) {
       world.getGenesis().updates().forEach(updates -> updates.forEach(this::executeUpdate));
     }
-    endorsements.removeIf(endorsement -> model.isCaptured(endorsement.ledger()));
+    block.epochs().forEach(this::voidLostCommits);
+    endorsements.removeIf(endorsement -> isExempt(endorsement.ledger(), endorsement.epoch()));
     endorsements.forEach(this::checkEndorsement);
     endorsements.removeIf(
         endorsement ->
@@ -156,7 +165,7 @@ public final class Durability implements SimulationObserver {
     block.outcomes().stream()
         .filter(outcome -> !model.isCaptured(outcome.base().ledger()))
         .forEach(outcome -> checkEnd(outcome.base(), "the takeover's base"));
-    certifiableUpdates.removeIf(id -> isCommitted(id) || model.isCaptured(id.ledger()));
+    certifiableUpdates.removeIf(id -> isCommitted(id) || isExempt(id.ledger(), id.epoch()));
     for (UpdateId id : certifiableUpdates) {
       if (world.getChain().getEpoch(id.ledger(), id.epoch()).end() != null
           && unseenBases.stream().noneMatch(base -> base.ledger() == id.ledger())) {
@@ -175,6 +184,41 @@ public final class Durability implements SimulationObserver {
             NAME, "the chain cancelled the epoch of committed update=%s", head);
       }
     }
+  }
+
+  private boolean isExempt(int ledger, int epoch) {
+    return model.isCaptured(ledger) || epoch < resumedEpochs.getOrDefault(ledger, 0);
+  }
+
+  /** Undoes the committed updates above the start of a new epoch, where the model permits it. */
+  private void voidLostCommits(EpochRecord epoch) {
+    int ledger = epoch.ledger();
+    UpdateId start = epoch.start();
+    List<ExecutedUpdate> updates = revocableUpdates.get(ledger);
+    if (updates == null
+        || start == null
+        || epoch.state() != EpochRecord.State.ACTIVE
+        || epoch.epoch() <= getCommittedHead(ledger).epoch()
+        || updates.size() <= start.height()) {
+      return;
+    }
+    resumedEpochs.put(ledger, epoch.epoch());
+    while (updates.size() > start.height()) {
+      ExecutedUpdate voided = updates.removeLast();
+      histories.get(ledger).removeLast();
+      listeners.forEach(listener -> listener.onVoided(voided.update(), voided.results()));
+    }
+    Ledger reference = Ledger.createEmpty(ledger);
+    reference.replayUpdates(
+        updates.stream().map(ExecutedUpdate::update).iterator(),
+        world.getChain().getReader(),
+        _ -> {});
+    ledgers.set(ledger, reference);
+  }
+
+  /** Returns the state after the committed updates, which the caller must not change. */
+  public Ledger getReferenceLedger(int ledger) {
+    return ledgers.get(ledger);
   }
 
   private void checkEndorsement(Endorsement endorsement) {
@@ -298,7 +342,7 @@ public final class Durability implements SimulationObserver {
 
   private @Nullable EpochRecord findEpochIfUncommitted(UpdateId id) {
     EpochRecord epoch = world.getChain().getReader().findEpoch(id.ledger(), id.epoch());
-    return epoch == null || id.height() < 0 || model.isCaptured(id.ledger()) || isCommitted(id)
+    return epoch == null || id.height() < 0 || isExempt(id.ledger(), id.epoch()) || isCommitted(id)
         ? null
         : epoch;
   }
@@ -387,6 +431,11 @@ public final class Durability implements SimulationObserver {
           String.valueOf(exception.getMessage()));
     }
     histories.get(ledger).add(execution.id());
+    if (model.mayLoseCommits(ledger)) {
+      revocableUpdates
+          .computeIfAbsent(ledger, _ -> new ArrayList<>())
+          .add(new ExecutedUpdate(update, execution.results()));
+    }
     // Only checkEnd reads a committed update, and only a handover.
     if (update.header().handoverEpoch() == 0) {
       proposals.remove(execution.id().hash());

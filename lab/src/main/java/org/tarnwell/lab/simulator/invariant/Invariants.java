@@ -18,8 +18,15 @@ public final class Invariants {
   private final HonestNodeSafety honestNodeSafety;
 
   public Invariants(World world, FaultModel model, FaultInjector faults) {
-    atomicity = new Atomicity(world, model, faults::areLinksHealthy);
-    solvency = new Solvency(world, model, linearHistory);
+    atomicity =
+        new Atomicity(
+            world,
+            model,
+            faults::areLinksHealthy,
+            (ledger, peer) -> getDurability().getReferenceLedger(ledger).isChannelHeld(peer));
+    solvency =
+        new Solvency(
+            world, model, linearHistory, ledger -> getDurability().getReferenceLedger(ledger));
     progress = new Progress(world, model, faults::isNetworkHealthy);
     noSilentLoss = new NoSilentLoss(world.getVerifier());
     durability =
@@ -77,6 +84,10 @@ public final class Invariants {
     int operator = honestNodeSafety.findOperatorAwaitingStake();
     if (operator >= 0) {
       return "the escrowed stake of operator=" + operator;
+    }
+    String repair = solvency.findOpenRepair();
+    if (repair != null) {
+      return repair;
     }
     return solvency.hasUnbookedDeposit() ? "a deposit that no ledger has booked" : null;
   }

@@ -53,6 +53,22 @@ public final class LinearHistory implements CommittedUpdateListener {
     }
   }
 
+  @Override
+  public void onVoided(Update update, List<Result> results) {
+    for (Result result : results.reversed()) {
+      if (result instanceof Result.WalletEntry entry) {
+        Address wallet = new Address(update.header().ledger(), entry.wallet());
+        listEntries(wallet).removeLast();
+        addBalance(wallet, -getBalanceChange(entry));
+      }
+    }
+  }
+
+  private static long getBalanceChange(Result.WalletEntry entry) {
+    long change = entry.amount() + entry.fee();
+    return entry.type().isOutflow() ? -change : change;
+  }
+
   /**
    * Checks a page of a linearizable read that began when the wallet had minimumSequence entries.
    */
@@ -87,8 +103,7 @@ public final class LinearHistory implements CommittedUpdateListener {
   private void appendEntry(Address wallet, Result.WalletEntry entry) {
     List<Result.WalletEntry> history = histories.computeIfAbsent(wallet, _ -> new ArrayList<>());
     Hash expectedPrevious = history.isEmpty() ? Hash.ZERO : history.getLast().computeLinkHash();
-    long change = entry.amount() + entry.fee();
-    addBalance(wallet, entry.type().isOutflow() ? -change : change);
+    addBalance(wallet, getBalanceChange(entry));
     if (entry.sequence() != history.size() + 1
         || !entry.previous().equals(expectedPrevious)
         || entry.balance() != getBalance(wallet)

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Entry;
@@ -58,16 +59,35 @@ public final class NoSilentLoss implements CommittedUpdateListener {
       }
     }
     for (Result result : committedResults) {
-      Request request = result.findRequest();
-      if (request != null) {
-        addResult(new RequestKey(request.wallet(), request.id()), result);
-      } else if (result instanceof Result.WalletEntry entry && entry.type().isRequestOutcome()) {
-        addResult(new RequestKey(new Address(ledger, entry.wallet()), entry.id()), result);
+      RequestKey key = findRequestKey(ledger, result);
+      if (key != null) {
+        addResult(key, result);
       }
       if (result instanceof Result.RowOutcomes outcomes) {
         checkRows(outcomes);
       }
     }
+  }
+
+  @Override
+  public void onVoided(Update update, List<Result> voidResults) {
+    for (Result result : voidResults) {
+      RequestKey key = findRequestKey(update.header().ledger(), result);
+      if (key != null) {
+        committedRequests.remove(key);
+        results.remove(key);
+      }
+    }
+  }
+
+  private static @Nullable RequestKey findRequestKey(int ledger, Result result) {
+    Request request = result.findRequest();
+    if (request != null) {
+      return new RequestKey(request.wallet(), request.id());
+    }
+    return result instanceof Result.WalletEntry entry && entry.type().isRequestOutcome()
+        ? new RequestKey(new Address(ledger, entry.wallet()), entry.id())
+        : null;
   }
 
   private void addResult(RequestKey key, Result result) {

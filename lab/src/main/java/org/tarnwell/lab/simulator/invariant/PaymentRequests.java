@@ -23,6 +23,7 @@ final class PaymentRequests implements CommittedUpdateListener {
   private record PaymentKey(@Nullable Address payer, UUID id) {}
 
   private final Map<PaymentKey, Action.Transfer> transfers = new HashMap<>();
+  private final Map<PaymentKey, Long> creditTimesMillis = new HashMap<>();
   private final Set<UUID> paidRequestIds = new HashSet<>();
 
   @Override
@@ -37,11 +38,22 @@ final class PaymentRequests implements CommittedUpdateListener {
     }
     for (Result result : results) {
       if (result instanceof Result.WalletEntry credit && credit.type() == EntryType.CREDIT) {
-        Action.Transfer transfer =
-            transfers.remove(new PaymentKey(credit.counterparty(), credit.id()));
+        PaymentKey key = new PaymentKey(credit.counterparty(), credit.id());
+        Action.Transfer transfer = transfers.get(key);
         if (transfer != null) {
-          checkPayment(transfer, update.header().timeMillis());
+          // A repair repeats a void credit, possibly after the expiry.
+          checkPayment(
+              transfer, creditTimesMillis.computeIfAbsent(key, _ -> update.header().timeMillis()));
         }
+      }
+    }
+  }
+
+  @Override
+  public void onVoided(Update update, List<Result> results) {
+    for (Result result : results) {
+      if (result instanceof Result.RequestPayment payment) {
+        paidRequestIds.remove(payment.requestId());
       }
     }
   }

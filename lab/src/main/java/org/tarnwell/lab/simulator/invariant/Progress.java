@@ -3,9 +3,11 @@ package org.tarnwell.lab.simulator.invariant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +20,10 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.chain.Vault;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
-import org.tarnwell.protocol.wallet.EntryType;
 
 /**
  * Deadlines for what the system owes its users. A deadline counts consecutive blocks without a
@@ -91,6 +93,7 @@ public final class Progress implements CommittedUpdateListener, SimulationObserv
   private final FaultModel model;
   private final BooleanSupplier networkHealthy;
   private final List<Obligation> obligations = new ArrayList<>();
+  private final Set<Header> voidHeaders = new HashSet<>();
   private final Map<Integer, LedgerProgress> progressByLedger = new HashMap<>();
 
   /** networkHealthy says whether the last block interval had no link or process fault. */
@@ -128,7 +131,7 @@ public final class Progress implements CommittedUpdateListener, SimulationObserv
     for (Result result : results) {
       // The coalition collects its own withdrawals, or not.
       if (result instanceof Result.WalletEntry entry
-          && entry.type() == EntryType.WITHDRAWAL
+          && entry.isPayableWithdrawal()
           && Objects.requireNonNull(entry.counterparty())
               .key()
               .equals(world.createAccountSigner(0).getPublicKey())
@@ -140,7 +143,9 @@ public final class Progress implements CommittedUpdateListener, SimulationObserv
                 "WithdrawalsArePaid",
                 List.of(ledger),
                 WITHDRAWAL_BLOCKS,
-                () -> world.getChain().getState().getPayout(ledger, hash).paid(),
+                () ->
+                    voidHeaders.contains(update.header())
+                        || world.getChain().getState().getPayout(ledger, hash).paid(),
                 () ->
                     "the withdrawal on ledger="
                         + ledger
@@ -161,9 +166,14 @@ public final class Progress implements CommittedUpdateListener, SimulationObserv
               "DebtsArePaid",
               List.of(ledger),
               DEBT_BLOCKS,
-              () -> isSettled(ledger, paidToPool),
+              () -> voidHeaders.contains(update.header()) || isSettled(ledger, paidToPool),
               () -> "paidToPool=" + paidToPool + " of ledger=" + ledger));
     }
+  }
+
+  @Override
+  public void onVoided(Update update, List<Result> results) {
+    voidHeaders.add(update.header());
   }
 
   @Override
