@@ -38,6 +38,7 @@ final class NetworkPropertyTest {
   private final List<TestLedger> ledgers = new ArrayList<>();
   private SplittableRandom random;
   private long supply;
+  private long voidWithdrawalAmount;
 
   static IntStream listSeeds() {
     return IntStream.range(0, 20);
@@ -101,6 +102,7 @@ final class NetworkPropertyTest {
     for (Result result : oldResults.subList(ledger.results.size(), oldResults.size())) {
       if (result instanceof Result.WalletEntry entry && entry.isPayableWithdrawal()) {
         chain.addEvent(TestRepairs.createWithdrawalEvent(entry));
+        voidWithdrawalAmount += entry.amount();
       }
     }
   }
@@ -131,6 +133,8 @@ final class NetworkPropertyTest {
 
   private void assertConserved() {
     long total = 0;
+    long withdrawn = 0;
+    long paidAmount = voidWithdrawalAmount;
     for (TestLedger ledger : ledgers) {
       Totals totals = ledger.operator.getTotals();
       assertThat(totals.pendingOutbound()).isZero();
@@ -138,11 +142,18 @@ final class NetworkPropertyTest {
       assertThat(totals.reserves() + totals.withdrawn())
           .isEqualTo(chain.vaults.get(ledger.id).balance());
       total += totals.reserves() + totals.withdrawn();
+      withdrawn += totals.withdrawn();
+      for (Result result : ledger.results) {
+        if (result instanceof Result.WalletEntry entry && entry.isPayableWithdrawal()) {
+          paidAmount += entry.amount();
+        }
+      }
       assertHistoriesMatchState(ledger);
       assertReplayMatches(ledger);
     }
     assertThat(chain.poolBalance).isZero();
     assertThat(total).isEqualTo(supply);
+    assertThat(withdrawn).isEqualTo(paidAmount);
     assertEachDebitHasOneOutcome();
   }
 
