@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.transport.Transport;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.CapacityStatus;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.api.SignedFact;
@@ -167,6 +168,16 @@ public final class ChainClient {
         WireFormat.JSON,
         null,
         body -> LedgerSummary.parseOverview(body.decodeAll(Object.class)));
+  }
+
+  /** Returns the capacity classes and loads, which are NOT verified. */
+  public CompletableFuture<CapacityStatus> getCapacity() {
+    return sendRequest(
+        network.chainUrl(),
+        "/v1/capacity",
+        format,
+        null,
+        body -> body.decodeAll(CapacityStatus.class));
   }
 
   public CompletableFuture<ChainFact.Payout> getPayout(int ledger, Hash entryHash) {

@@ -1,8 +1,8 @@
 package org.tarnwell.settlement;
 
 import java.util.List;
-import java.util.SortedMap;
-import java.util.SortedSet;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +24,11 @@ final class CapacityState {
   long revision;
 
   private @Nullable CapacityPolicy policy;
-  private final SortedMap<PublicKey, OperatorClass> operators = new TreeMap<>();
-  private final SortedMap<Integer, LedgerCapacity> ledgers = new TreeMap<>();
+  private final NavigableMap<PublicKey, OperatorClass> operators = new TreeMap<>();
+  private final NavigableMap<Integer, LedgerCapacity> ledgers = new TreeMap<>();
   private boolean isPolicyChanged;
-  private final SortedSet<PublicKey> changedOperators = new TreeSet<>();
-  private final SortedSet<Integer> changedLedgers = new TreeSet<>();
+  private final NavigableSet<PublicKey> changedOperators = new TreeSet<>();
+  private final NavigableSet<Integer> changedLedgers = new TreeSet<>();
 
   /** Returns null in a network without classes. */
   @Nullable Snapshot createSnapshot() {

@@ -2,6 +2,7 @@ package org.tarnwell.settlement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -9,13 +10,21 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.CapacityPolicy;
+import org.tarnwell.protocol.chain.CapacitySettings;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.LedgerCapacity;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.Load;
+import org.tarnwell.protocol.chain.OperatorClass;
 import org.tarnwell.protocol.chain.Removal;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.StakeRecord;
@@ -33,16 +42,27 @@ class CoalitionTest {
   /** The probability that a fresh quorum of 5 has 3 or more of the coalition's members. */
   private static final double CAPTURE_PROBABILITY = 0.00856;
 
+  private static final CapacityPolicy POLICY =
+      new CapacityPolicy(
+          List.of(new Load(1000, 1000), new Load(4000, 4000), new Load(16_000, 16_000)),
+          CapacityPolicy.DEFAULT_MIN_POOL_SIZE,
+          CapacityPolicy.DEFAULT_WINDOW_BLOCKS);
+
   private static final class Run {
     final TestNetwork network;
     final Random random;
     final Set<Integer> coalition = new HashSet<>();
     final Set<Integer> captured = new TreeSet<>();
+    final Map<Integer, Integer> requiredClasses = new HashMap<>();
+    final Map<Integer, Integer> seatClasses = new HashMap<>();
     final boolean provesPresence;
+    final boolean inflatesLoads;
     int drawCount = OPERATOR_COUNT;
     int lostSeatCount;
+    int relocationCount;
 
-    Run(int seed, boolean provesPresence) {
+    Run(int seed, boolean provesPresence, boolean inflatesLoads) {
+      this.inflatesLoads = inflatesLoads;
       this.provesPresence = provesPresence;
       network = new TestNetwork(OPERATOR_COUNT, 5, 50, seed);
       network.checksReplay = false;
@@ -50,8 +70,37 @@ class CoalitionTest {
       while (coalition.size() < OPERATOR_COUNT / 10) {
         coalition.add(random.nextInt(OPERATOR_COUNT));
       }
+      if (inflatesLoads) {
+        defineClasses();
+      }
       for (int index = 0; index < BLOCK_COUNT; index++) {
         runBlock();
+      }
+    }
+
+    /** Three classes of 100, 50 and 50 operators, a tenth of each in the coalition. */
+    private void defineClasses() {
+      List<Integer> ids =
+          IntStream.range(0, OPERATOR_COUNT)
+              .boxed()
+              .sorted(Comparator.comparing(coalition::contains))
+              .toList();
+      List<OperatorClass> classes =
+          IntStream.range(0, OPERATOR_COUNT)
+              .mapToObj(
+                  index ->
+                      new OperatorClass(network.getKey(ids.get(index)), Math.max(0, index % 4 - 1)))
+              .toList();
+      network.commitTransactions(
+          network.chain.createCapacityChange(new CapacitySettings(POLICY, classes, List.of())));
+    }
+
+    /** Real traffic, which every member reports, makes the ledger need the next class. */
+    private void inflateLoad(int ledger) {
+      int next = Math.min(requiredClasses.getOrDefault(ledger, 0), 1);
+      Load load = POLICY.classes().get(next);
+      for (int member : network.listMembers(ledger)) {
+        submitTransaction(CapacityTest.createReport(network, ledger, member, load));
       }
     }
 
@@ -82,6 +131,17 @@ class CoalitionTest {
         }
       }
       Block block = network.createBlock();
+      Set<Integer> relocated = new HashSet<>();
+      for (LedgerCapacity record :
+          block.capacity() == null ? List.<LedgerCapacity>of() : block.capacity().ledgers()) {
+        requiredClasses.put(record.ledger(), POLICY.computeRequiredClass(record.peakLoad()));
+        if (record.relocating()
+            && record.seatClass() > seatClasses.getOrDefault(record.ledger(), 0)) {
+          relocated.add(record.ledger());
+          relocationCount++;
+        }
+        seatClasses.put(record.ledger(), record.seatClass());
+      }
       for (LedgerRecord ledger : block.ledgers()) {
         List<Integer> seats = network.listSeats(ledger.id());
         List<Integer> before = seatsBefore.getOrDefault(ledger.id(), List.of());
@@ -97,6 +157,7 @@ class CoalitionTest {
                             event.ledger() == ledger.id()
                                 && event.kind() == StakeEvent.Kind.RETURNED);
         if (before.isEmpty()
+            || relocated.contains(ledger.id())
             || (mayRedraw && before.stream().filter(seats::contains).count() < 3)) {
           drawCount++;
         } else {
@@ -154,6 +215,10 @@ class CoalitionTest {
         submitTransaction(
             network.createRequest(ledger, epoch.operator(), EpochRequest.Kind.RESIGN));
       }
+      // Where it holds one seat fewer than a majority, any free draw of a single seat would pay.
+      if (inflatesLoads && (honest.size() == 3 || random.nextInt(100) == 0)) {
+        inflateLoad(ledger);
+      }
       if (honest.size() != 3) {
         return;
       }
@@ -198,27 +263,29 @@ class CoalitionTest {
     }
   }
 
-  @Test
-  void capturesNoMoreQuorumsThanFreshDraws() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void capturesNoMoreQuorumsThanFreshDraws(boolean inflatesLoads) {
     int drawCount = 0;
     int capturedCount = 0;
     for (int seed = 0; seed < 5; seed++) {
-      Run run = new Run(seed, true);
+      Run run = new Run(seed, true, inflatesLoads);
+      assertThat(run.relocationCount > OPERATOR_COUNT / 2).isEqualTo(inflatesLoads);
       assertThat(run.lostSeatCount).as("seed=%d", seed).isZero();
       drawCount += run.drawCount;
       capturedCount += run.captured.size();
     }
     double expectedCount = drawCount * CAPTURE_PROBABILITY;
     System.out.printf(
-        "coalition: drawCount=%d capturedCount=%d expectedCount=%.1f%n",
-        drawCount, capturedCount, expectedCount);
+        "coalition: inflatesLoads=%b drawCount=%d capturedCount=%d expectedCount=%.1f%n",
+        inflatesLoads, drawCount, capturedCount, expectedCount);
     assertThat((double) capturedCount).isLessThan(expectedCount + 2 * Math.sqrt(expectedCount));
   }
 
   /** The control: the same attacks succeed against members that do not defend their seats. */
   @Test
   void capturesFarMoreIfMembersProveNoPresence() {
-    Run run = new Run(0, false);
+    Run run = new Run(0, false, false);
     System.out.printf(
         "control: drawCount=%d capturedCount=%d%n", run.drawCount, run.captured.size());
     assertThat((double) run.captured.size()).isGreaterThan(4 * run.drawCount * CAPTURE_PROBABILITY);

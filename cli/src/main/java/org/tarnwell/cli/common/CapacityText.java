@@ -80,7 +80,7 @@ public final class CapacityText {
     return problems;
   }
 
-  public String describeLoad(OperatorUsage usage) {
+  private String describeLoad(OperatorUsage usage) {
     Load capacity = policy.classes().get(usage.capacityClass());
     return "%d of %d entries/s and %d of %d entries"
         .formatted(

@@ -11,9 +11,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AdminClient;
+import org.tarnwell.cli.common.CapacityText;
 import org.tarnwell.cli.common.Errors;
 import org.tarnwell.cli.common.TextTable;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.protocol.api.CapacityStatus;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -40,13 +42,15 @@ final class StatusCommand extends NetworkSubcommand {
 
   /**
    * account and its balance are absent if the chain does not answer, and node if the node does not.
+   * capacity is absent in a network without classes.
    */
   record Status(
       @Nullable String account,
       @Nullable Long accountBalance,
       @Nullable OperatorRecord registration,
       List<Stake> stakes,
-      @Nullable AdminStatus node) {}
+      @Nullable AdminStatus node,
+      CapacityStatus.@Nullable OperatorUsage capacity) {}
 
   /**
    * One stake.
@@ -72,12 +76,16 @@ final class StatusCommand extends NetworkSubcommand {
     }
     Status status;
     try {
-      status = readStatus(client, key, node);
+      CapacityStatus capacity = client.getChain().getCapacity().join();
+      status = readStatus(client, key, node, capacity);
+      if (status.capacity() != null) {
+        problems.addAll(new CapacityText(capacity).listOperatorProblems(status.capacity()));
+      }
       problems.addAll(listFormationProblems(client, status.stakes()));
       problems.addAll(RetainedSeats.listProblems(client.getChain(), status.registration()));
     } catch (CompletionException unreachable) {
       problems.add(Errors.describeError(unreachable));
-      status = new Status(null, null, null, List.of(), node);
+      status = new Status(null, null, null, List.of(), node, null);
     }
     problems.addAll(listChainProblems(status));
     printResult(status, formatText(status));
@@ -186,7 +194,7 @@ final class StatusCommand extends NetworkSubcommand {
   }
 
   private static Status readStatus(
-      NetworkClient client, PublicKey key, @Nullable AdminStatus node) {
+      NetworkClient client, PublicKey key, @Nullable AdminStatus node, CapacityStatus capacity) {
     ChainFact.Account account = client.getChain().getAccount(key).join();
     OperatorRecord row = account.operator();
     if (row != null && !row.getAccountKey().equals(key)) {
@@ -216,7 +224,14 @@ final class StatusCommand extends NetworkSubcommand {
               detail));
     }
     return new Status(
-        new AccountAddress(account.key()).toString(), account.balance(), row, stakes, node);
+        new AccountAddress(account.key()).toString(),
+        account.balance(),
+        row,
+        stakes,
+        node,
+        row == null || row.id() >= capacity.operators().size()
+            ? null
+            : capacity.operators().get(row.id()));
   }
 
   private static String formatBytes(long byteCount) {
@@ -236,6 +251,13 @@ final class StatusCommand extends NetworkSubcommand {
           .addRow("peer address", row.peerAddress())
           .addRow("API URL", row.apiUrl())
           .addRow("convicted", row.convicted());
+    }
+    CapacityStatus.OperatorUsage capacity = status.capacity();
+    if (capacity != null) {
+      summary
+          .addRow("capacity class", capacity.capacityClass())
+          .addRow("peak entries/s", capacity.load().entryRate())
+          .addRow("stored entries", capacity.load().entryCount());
     }
     for (Stake stake : status.stakes()) {
       summary.addRow(

@@ -20,7 +20,8 @@ class StatusCommandTest {
     OperatorRecord row =
         new OperatorRecord(
             3, KeyFile.generateKey(null).getPublicKey(), "a:1", "http://a", isConvicted, 0, 0);
-    return StatusCommand.listChainProblems(new StatusCommand.Status("", 0L, row, List.of(), null));
+    return StatusCommand.listChainProblems(
+        new StatusCommand.Status("", 0L, row, List.of(), null, null));
   }
 
   @ParameterizedTest

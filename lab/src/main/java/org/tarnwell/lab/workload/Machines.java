@@ -2,7 +2,7 @@ package org.tarnwell.lab.workload;
 
 import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import org.tarnwell.protocol.chain.CapacityPolicy;
 import org.tarnwell.protocol.chain.Load;
 
@@ -13,7 +13,7 @@ import org.tarnwell.protocol.chain.Load;
  * @param coreCapacity what one core adds to a machine's capacity
  */
 public record Machines(
-    SortedMap<Integer, Integer> countsByCores, Load coreCapacity, int minPoolSize) {
+    NavigableMap<Integer, Integer> countsByCores, Load coreCapacity, int minPoolSize) {
   public static final int MAX_CORES = 1024;
 
   /** See journal/capacity-classes.md. */

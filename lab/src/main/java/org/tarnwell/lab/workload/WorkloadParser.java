@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -75,7 +76,7 @@ public final class WorkloadParser {
 
   private static Machines parseMachines(Section section, int operators) {
     Section counts = section.getSection("machines");
-    SortedMap<Integer, Integer> countsByCores = new TreeMap<>();
+    NavigableMap<Integer, Integer> countsByCores = new TreeMap<>();
     for (String key : counts.listKeys()) {
       countsByCores.put(
           Section.parseInteger(counts.getPath(key), key, 1, Machines.MAX_CORES),
