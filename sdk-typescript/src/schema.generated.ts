@@ -357,8 +357,10 @@ export interface Checkpoint {
   epochs: EpochRecord[];
   witnessSets: WitnessSet[];
   lostMembers: LostMembers[];
+  declaredBases: DeclaredBase[];
   resignedOperators: number[];
   parameters?: NetworkParameters;
+  capacity?: CapacityRecords;
 }
 export interface Configuration {
   ledger: number;
@@ -367,6 +369,10 @@ export interface Configuration {
   operator: number;
   members: SignedAcceptance[];
   base?: UpdateId;
+}
+export interface DeclaredBase {
+  ledger: number;
+  height: bigint;
 }
 export interface EndorsedBase {
   endorsement: Endorsement;
@@ -1243,6 +1249,7 @@ export interface Schema {
   "CapacitySettings": CapacitySettings;
   "Checkpoint": Checkpoint;
   "Configuration": Configuration;
+  "DeclaredBase": DeclaredBase;
   "EndorsedBase": EndorsedBase;
   "EndorsedConfiguration": EndorsedConfiguration;
   "Endorsement": Endorsement;
@@ -1485,8 +1492,9 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "CapacityPolicy": {"fields":[["classes","classes","Load[]"],["minPoolSize","min_pool_size","int"],["windowBlocks","window_blocks","int"]]},
   "CapacityRecords": {"fields":[["policy","policy","CapacityPolicy?"],["operators","operators","OperatorClass[]"],["ledgers","ledgers","LedgerCapacity[]"]]},
   "CapacitySettings": {"fields":[["policy","policy","CapacityPolicy?"],["operators","operators","OperatorClass[]"],["ledgers","ledgers","LedgerLoad[]"]]},
-  "Checkpoint": {"domain":130,"fields":[["fromHeight","from_height","long"],["lastBlock","last_block","SignedBlock"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["witnessSets","witness_sets","WitnessSet[]"],["lostMembers","lost_members","LostMembers[]"],["resignedOperators","resigned_operators","int[]"],["parameters","parameters","NetworkParameters?"]]},
+  "Checkpoint": {"domain":130,"fields":[["fromHeight","from_height","long"],["lastBlock","last_block","SignedBlock"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["witnessSets","witness_sets","WitnessSet[]"],["lostMembers","lost_members","LostMembers[]"],["declaredBases","declared_bases","DeclaredBase[]"],["resignedOperators","resigned_operators","int[]"],["parameters","parameters","NetworkParameters?"],["capacity","capacity","CapacityRecords?"]]},
   "Configuration": {"domain":15,"fields":[["ledger","ledger","int"],["previousEpoch","previous_epoch","int"],["epoch","epoch","int"],["operator","operator","int"],["members","members","SignedAcceptance[]"],["base","base","UpdateId?"]]},
+  "DeclaredBase": {"fields":[["ledger","ledger","int"],["height","height","long"]]},
   "EndorsedBase": {"fields":[["endorsement","endorsement","Endorsement"],["signatures","signatures","NodeSignature[]"]]},
   "EndorsedConfiguration": {"fields":[["configuration","configuration","Configuration"],["endorsements","endorsements","NodeSignature[]"],["operatorSignature","operator_signature","signature?"]]},
   "Endorsement": {"domain":89,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["base","base","UpdateId"],["handoverEpoch","handover_epoch","int"]]},

@@ -24,6 +24,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.chain.SignedExtractPage;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -213,6 +214,23 @@ public final class ChainClient {
             verifySignature(signed.block(), signed.signature());
           }
           return page;
+        });
+  }
+
+  /** Returns ledger's extracts of the blocks from fromHeight. */
+  public CompletableFuture<SignedExtractPage> getExtracts(int ledger, long fromHeight) {
+    return sendRequest(
+        network.chainUrl(),
+        "/v1/ledgers/" + ledger + "/extracts?from=" + fromHeight,
+        format,
+        null,
+        body -> {
+          SignedExtractPage signed = body.decodeAll(SignedExtractPage.class);
+          VerificationException.requireEqual("page.ledger", ledger, signed.page().ledger());
+          VerificationException.requireEqual(
+              "page.from_height", fromHeight, signed.page().fromHeight());
+          verifySignature(signed.page(), signed.signature());
+          return signed;
         });
   }
 

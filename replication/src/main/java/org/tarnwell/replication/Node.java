@@ -15,6 +15,7 @@ import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.ChainReader;
+import org.tarnwell.protocol.chain.Checkpoint;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -26,6 +27,7 @@ import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.chain.BlockConflicts;
 import org.tarnwell.replication.chain.ChainView;
+import org.tarnwell.replication.chain.CheckpointFetcher;
 import org.tarnwell.replication.chain.TransactionSubmitter;
 import org.tarnwell.replication.context.CatchUpPacer;
 import org.tarnwell.replication.context.LeaderDirectory;
@@ -80,6 +82,7 @@ public final class Node implements NodeEvents {
   private final NodeHost host;
   private final ChainView chain;
   private final BlockConflicts conflicts;
+  private final CheckpointFetcher checkpoints;
   private final TransactionSubmitter submitter;
   private final LeaderDirectory leaders;
   private final NetworkClock clock;
@@ -114,6 +117,9 @@ public final class Node implements NodeEvents {
     this.host = host;
     this.chain = new ChainView(store, settings);
     this.conflicts = new BlockConflicts(chain);
+    this.checkpoints =
+        new CheckpointFetcher(
+            chain, host, timeouts.getTickMicros(), this::onCheckpoint, this::onExtracts);
     this.submitter = new TransactionSubmitter(settings, host, chain);
     submitter.setCapacityCheck(
         _ ->
@@ -198,6 +204,23 @@ public final class Node implements NodeEvents {
     }
     if (context == null ? isAtTip : chain.getHeight() > heightBefore) {
       reconcileReplicas(changed);
+    }
+    if (!isAtTip && chain.getHeight() > heightBefore) {
+      checkpoints.fetchCheckpoint();
+    }
+  }
+
+  private void onCheckpoint(Checkpoint checkpoint) {
+    checkpoint.operators().forEach(host::updatePeer);
+    if (context != null) {
+      reconcileReplicas(checkpoint.epochs());
+    }
+  }
+
+  private void onExtracts(int ledger) {
+    Replica replica = replicas.get(ledger);
+    if (replica != null) {
+      replica.onExtractsFetched();
     }
   }
 

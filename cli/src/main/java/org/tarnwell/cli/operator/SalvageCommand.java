@@ -1,11 +1,16 @@
 package org.tarnwell.cli.operator;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import org.tarnwell.cli.common.TextTable;
+import org.tarnwell.client.ClientOptions;
+import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.chain.NetworkDescriptor;
+import org.tarnwell.protocol.chain.SignedExtractPage;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.replication.host.NodeSettings;
@@ -41,7 +46,8 @@ final class SalvageCommand extends OperatorSubcommand {
                 new Verifier(Ed25519.SCHEME, network.networkId()),
                 0,
                 false),
-            source);
+            source,
+            (ledger, height) -> fetchExtracts(network, ledger, height));
     TextTable table = new TextTable("LEDGER", "BEFORE", "AFTER", "IN STORE");
     results.forEach(
         row ->
@@ -61,5 +67,20 @@ final class SalvageCommand extends OperatorSubcommand {
               .formatted(incompleteLedgers));
     }
     return results.isEmpty() || !incompleteLedgers.isEmpty() ? EXIT_FAILURE : EXIT_SUCCESS;
+  }
+
+  private static SignedExtractPage fetchExtracts(
+      NetworkDescriptor network, int ledger, long height) {
+    try (NetworkClient client = new NetworkClient(network, ClientOptions.DEFAULTS)) {
+      return client.getChain().getExtracts(ledger, height).join();
+    } catch (CompletionException exception) {
+      String reason =
+          "this node started from a checkpoint, and needs ledger=%d's vault events at height=%d from the chain: %s. Repeat the command once the chain runs."
+              .formatted(
+                  ledger,
+                  height,
+                  exception.getCause() == null ? exception : exception.getCause().getMessage());
+      throw new UncheckedIOException(reason, new IOException(reason, exception));
+    }
   }
 }

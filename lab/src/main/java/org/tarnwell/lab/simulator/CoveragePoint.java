@@ -41,6 +41,9 @@ public enum CoveragePoint {
   EVERY_CANDIDATE_CRASHED,
   /** A node fetched a snapshot past genesis, and so had to backfill history. */
   SNAPSHOT_AND_BACKFILL,
+  CHECKPOINT_APPLIED,
+  /** A replica needed blocks that its node had skipped. */
+  EXTRACTS_FETCHED,
   NETWORK_RESTART,
   MOST_DISKS_LOST,
   FULL_BLOCK,

@@ -93,6 +93,8 @@ final class CoverageRecorder implements SimulationObserver {
     recordIf(event.equals("rollback"), CoveragePoint.LOG_TRUNCATED);
     recordIf(
         event.equals("invalid_signature_committed"), CoveragePoint.INVALID_SIGNATURE_COMMITTED);
+    recordIf(event.equals("checkpoint_applied"), CoveragePoint.CHECKPOINT_APPLIED);
+    recordIf(event.equals("extracts_fetched"), CoveragePoint.EXTRACTS_FETCHED);
     recordIf(event.equals("request_expired"), CoveragePoint.EXPIRED_REQUEST);
     recordIf(event.equals("most_disks_lost"), CoveragePoint.MOST_DISKS_LOST);
     recordIf(

@@ -36,6 +36,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.replication.chain.CheckpointIndex;
 import org.tarnwell.replication.host.NodeStatus;
 
 /**
@@ -154,6 +155,11 @@ public final class Simulation {
 
   /** Starts the network, applies random traffic and faults, and finishes. */
   public void runRandomFaults() {
+    // Not drawn from the generator, so that a seed's faults do not depend on the schedule.
+    int checkpointBlocks = Math.floorMod(world.getVerifier().getNetworkId().hashCode(), 4) + 1;
+    if (checkpointBlocks < 4) {
+      world.getChain().setCheckpointSchedule(new CheckpointIndex.Schedule(checkpointBlocks, 8));
+    }
     for (SimulatedNode node : world.getNodes()) {
       node.setCpuCosts(
           CpuCosts.TYPICAL.multiplyCosts(world.getRandom().nextDouble(1, MAX_SLOWDOWN)));

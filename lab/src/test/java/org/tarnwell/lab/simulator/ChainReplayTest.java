@@ -1,7 +1,6 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.Objects;
@@ -45,7 +44,6 @@ class ChainReplayTest {
 
   @Test
   void wipedOperatorKeepsItsLedgerWhileItReadsTheChain() {
-    List<StakeEvent> seizures = restartOperator(true);
-    expectFailure("chain-replay-loses-ledger", () -> assertThat(seizures).isEmpty());
+    assertThat(restartOperator(true)).isEmpty();
   }
 }

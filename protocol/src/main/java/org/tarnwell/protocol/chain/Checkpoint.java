@@ -11,6 +11,7 @@ import org.tarnwell.protocol.crypto.Domain;
  *
  * @param resignedOperators the operators whose resignation any of those blocks shows
  * @param parameters non-null if any of those blocks changed them
+ * @param capacity non-null if any of those blocks changed a capacity record
  */
 @Domain(130)
 public record Checkpoint(
@@ -21,8 +22,10 @@ public record Checkpoint(
     List<EpochRecord> epochs,
     List<WitnessSet> witnessSets,
     List<LostMembers> lostMembers,
+    List<DeclaredBase> declaredBases,
     List<Integer> resignedOperators,
-    @Nullable NetworkParameters parameters) {
+    @Nullable NetworkParameters parameters,
+    @Nullable CapacityRecords capacity) {
   public long getHeight() {
     return lastBlock.block().height();
   }

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainRecords;
+import org.tarnwell.protocol.chain.DeclaredBase;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vacancy;
@@ -44,6 +45,14 @@ final class BlockChanges {
   private static Transfers getTransfers(Map<Integer, Transfers> byLedger, int ledger) {
     return byLedger.computeIfAbsent(
         ledger, _ -> new Transfers(new ArrayList<>(), new ArrayList<>()));
+  }
+
+  /** Every node needs these events of every ledger, so they are not left to the extracts. */
+  static List<DeclaredBase> listDeclaredBases(Block block) {
+    return block.vaultEvents().stream()
+        .filter(event -> event.kind() == VaultEvent.Kind.BASE_DECLARED)
+        .map(event -> new DeclaredBase(event.ledger(), block.height()))
+        .toList();
   }
 
   /** chain may be newer than ledgers, because an epoch's operator never changes. */

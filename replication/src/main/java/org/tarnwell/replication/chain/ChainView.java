@@ -14,6 +14,7 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.BlockExtract;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.Checkpoint;
+import org.tarnwell.protocol.chain.DeclaredBase;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.ExtractPage;
 import org.tarnwell.protocol.chain.LedgerRecord;
@@ -51,6 +52,7 @@ public final class ChainView implements ChainReader {
   private static final int BLOCK_HASH_ROWS = 20;
   private static final int WITNESS_SET_ROWS = 12;
   private static final int LOST_MEMBER_ROWS = 13;
+  private static final int DECLARED_BASE_ROWS = 23;
 
   /** A chain height. */
   public record Height(long value) {}
@@ -72,7 +74,7 @@ public final class ChainView implements ChainReader {
   private final Map<Long, EpochRecord> epochs = new HashMap<>();
   private final SkippedBlocks skippedBlocks;
   private final CapacityView capacity;
-  private BiConsumer<Integer, Long> extractListener = (_, _) -> {};
+  private BiConsumer<Integer, HeightRanges.Range> extractListener = (_, _) -> {};
   private Tip tip;
   private final long untrackedHeight;
   private NetworkParameters parameters;
@@ -136,7 +138,9 @@ public final class ChainView implements ChainReader {
     prepareChange();
     storeRecords(
         checkpoint.operators(), checkpoint.ledgers(), checkpoint.epochs(), checkpoint.parameters());
-    storeFreezeRecords(checkpoint.witnessSets(), checkpoint.lostMembers());
+    storeFreezeRecords(
+        checkpoint.witnessSets(), checkpoint.lostMembers(), checkpoint.declaredBases());
+    capacity.applyRecords(checkpoint.capacity());
     recordResignations(checkpoint.resignedOperators(), checkpoint.getHeight());
     skippedBlocks.addSkipped(nextHeight, checkpoint.getHeight());
     storeBlock(checkpoint.lastBlock(), Hashing.hashRecord(checkpoint.lastBlock().block()));
@@ -158,7 +162,8 @@ public final class ChainView implements ChainReader {
   private void storeBlock(SignedBlock signed, Hash hash) {
     Block block = signed.block();
     storeRecords(block.operators(), block.ledgers(), block.epochs(), block.parameters());
-    storeFreezeRecords(block.witnessSets(), block.lostMembers());
+    storeFreezeRecords(
+        block.witnessSets(), block.lostMembers(), BlockChanges.listDeclaredBases(block));
     capacity.applyRecords(block.capacity());
     recordResignations(BlockChanges.listResignedOperators(block.ledgers(), this), block.height());
     BlockChanges.groupTransfers(block)
@@ -236,18 +241,21 @@ public final class ChainView implements ChainReader {
   /**
    * Returns whether the view holds ledger's vault events and payouts, and the block hashes, within
    * the inclusive bounds. Otherwise a read of them throws, and the node fetches them and then calls
-   * the replica's onChainAdvanced.
+   * the replica's onExtractsFetched.
    */
   public boolean requestExtracts(int ledger, long fromHeight, long throughHeight) {
     long missingHeight = findMissingExtract(ledger, fromHeight, throughHeight);
     if (missingHeight != SkippedBlocks.NONE) {
-      extractListener.accept(ledger, missingHeight);
+      extractListener.accept(ledger, new HeightRanges.Range(missingHeight, throughHeight));
     }
     return missingHeight == SkippedBlocks.NONE;
   }
 
-  /** listener gets the ledger and the lowest missing height of each unsatisfied request. */
-  void setExtractListener(BiConsumer<Integer, Long> listener) {
+  /**
+   * listener gets the ledger and the range of each unsatisfied request, from its lowest missing
+   * height.
+   */
+  void setExtractListener(BiConsumer<Integer, HeightRanges.Range> listener) {
     extractListener = listener;
   }
 
@@ -326,7 +334,11 @@ public final class ChainView implements ChainReader {
     return rows.hasRow(Table.BLOCK.createKey(RESIGNATION_ROWS, operator));
   }
 
-  private void storeFreezeRecords(List<WitnessSet> witnessSets, List<LostMembers> lostMembers) {
+  private void storeFreezeRecords(
+      List<WitnessSet> witnessSets, List<LostMembers> lostMembers, List<DeclaredBase> bases) {
+    for (DeclaredBase base : bases) {
+      rows.putRow(DeclaredBase.class, createBaseKey(base.ledger(), base.height()), base);
+    }
     for (WitnessSet witnessSet : witnessSets) {
       rows.putRow(
           WitnessSet.class,
@@ -356,12 +368,29 @@ public final class ChainView implements ChainReader {
     return lost == null ? List.of() : lost.members();
   }
 
+  /** Returns whether the block at height resumed ledger from a declared base. */
+  public boolean hasDeclaredBase(int ledger, long height) {
+    return rows.hasRow(createBaseKey(ledger, height));
+  }
+
+  private static byte[] createBaseKey(int ledger, long height) {
+    return Table.BLOCK
+        .beginKey(DECLARED_BASE_ROWS, Integer.BYTES + Long.BYTES)
+        .putInt(ledger)
+        .putLong(height)
+        .array();
+  }
+
   private static byte[] createEpochRowKey(int rowKind, int ledger, int epoch) {
     return Table.BLOCK.createKey(rowKind, createEpochKey(ledger, epoch));
   }
 
-  /** Returns whether a block above {@link #getUntrackedHeight} paid the WITHDRAWAL entry. */
-  boolean isPaid(int ledger, Hash entryHash) {
+  /**
+   * Returns whether a block above {@link #getUntrackedHeight} paid the WITHDRAWAL entry, which its
+   * ledger booked at entryHeight.
+   */
+  boolean isPaid(int ledger, Hash entryHash, long entryHeight) {
+    requireExtracts(ledger, entryHeight + 1, tip.height());
     return rows.findRow(Height.class, createPayoutKey(ledger, entryHash)) != null;
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.PayoutApproval;
@@ -51,6 +52,9 @@ public final class PayoutSubmitter {
 
   /** The total of a damaged header. */
   private static final long UNKNOWN_TOTAL = -1;
+
+  /** The view cannot yet tell whether an update's withdrawals are paid. */
+  private static final int AWAITS_EXTRACTS = -1;
 
   /** foundAt is the chain height at which this process first saw the entry. */
   private record Payout(Location location, long amount, long chainHeight, long foundAt) {}
@@ -107,10 +111,14 @@ public final class PayoutSubmitter {
       restartScan(certified.height());
     }
     if (chainHeight != chain.getHeight()) {
+      if (!Stream.concat(unpaid.values().stream(), untracked.values().stream())
+          .allMatch(payout -> requestPayouts(payout.chainHeight()))) {
+        return;
+      }
       chainHeight = chain.getHeight();
       submitted.clear();
-      unpaid.keySet().removeIf(hash -> chain.isPaid(ledger, hash));
-      untracked.keySet().removeIf(hash -> chain.isPaid(ledger, hash));
+      unpaid.entrySet().removeIf(this::isPaid);
+      untracked.entrySet().removeIf(this::isPaid);
       retryDamagedUpdates();
     }
     if (unpaidAmount <= 0) {
@@ -127,6 +135,17 @@ public final class PayoutSubmitter {
         submitPayout(payout.location());
       }
     }
+  }
+
+  /**
+   * Returns whether the view can tell if an entry of entryHeight is paid; otherwise fetches that.
+   */
+  private boolean requestPayouts(long entryHeight) {
+    return chain.requestExtracts(ledger, entryHeight + 1, chain.getHeight());
+  }
+
+  private boolean isPaid(Map.Entry<Hash, Payout> entry) {
+    return chain.isPaid(ledger, entry.getKey(), entry.getValue().chainHeight());
   }
 
   /** All members compute the same window, so that their approvals coincide. */
@@ -163,8 +182,13 @@ public final class PayoutSubmitter {
         count < MAX_SCANNED_UPDATES_PER_CALL && entryCount < MAX_UNPAID_ENTRIES;
         count++) {
       if (scannedHeight < certified.height()) {
-        scannedHeight = findNextWithdrawalHeight(certified.height());
-        entryCount += addEntries(scannedHeight);
+        long height = findNextWithdrawalHeight(certified.height());
+        int addedCount = addEntries(height);
+        if (addedCount == AWAITS_EXTRACTS) {
+          return;
+        }
+        scannedHeight = height;
+        entryCount += addedCount;
         dropExcessEntries();
       } else if (isDroppedEntryDue()) {
         restartScan(scanFloor);
@@ -186,7 +210,10 @@ public final class PayoutSubmitter {
   private void retryDamagedUpdates() {
     int retryCount = Math.min(damagedHeights.size(), MAX_SCANNED_UPDATES_PER_CALL);
     for (int count = 0; count < retryCount; count++) {
-      addEntries(damagedHeights.removeFirst());
+      long height = damagedHeights.removeFirst();
+      if (addEntries(height) == AWAITS_EXTRACTS) {
+        damagedHeights.add(height);
+      }
       dropExcessEntries();
     }
   }
@@ -230,7 +257,7 @@ public final class PayoutSubmitter {
             UNKNOWN_TOTAL);
   }
 
-  /** Returns the number of withdrawals in the update. */
+  /** Returns the number of withdrawals in the update, or AWAITS_EXTRACTS. */
   private int addEntries(long height) {
     long total = getWithdrawnTotal(height);
     if (total != UNKNOWN_TOTAL && total == getWithdrawnTotal(height - 1)) {
@@ -245,9 +272,12 @@ public final class PayoutSubmitter {
     int entryCount = 0;
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index) instanceof Result.WalletEntry entry && entry.isPayableWithdrawal()) {
+        if (!requestPayouts(entry.chainHeight())) {
+          return AWAITS_EXTRACTS;
+        }
         entryCount++;
         Hash hash = entry.computeHash();
-        if (!chain.isPaid(ledger, hash)) {
+        if (!chain.isPaid(ledger, hash, entry.chainHeight())) {
           (entry.chainHeight() < chain.getUntrackedHeight() ? untracked : unpaid)
               .putIfAbsent(
                   hash,

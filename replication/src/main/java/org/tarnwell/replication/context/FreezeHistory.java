@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
-import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.replication.chain.ChainView;
 
 /**
@@ -51,11 +50,9 @@ public final class FreezeHistory {
   private Freeze updateFreeze(Freeze previous, EpochRecord ended, EpochRecord next) {
     // Format 1 recorded no endedAt.
     long resumedAt = Math.max(ended.endedAt(), next.registeredAt());
-    boolean hasDeclaredBase =
-        chain.listVaultEvents(next.ledger(), next.registeredAt() - 1, next.registeredAt()).stream()
-            .anyMatch(event -> event.kind() == VaultEvent.Kind.BASE_DECLARED);
     boolean isDeclared =
-        hasDeclaredBase || !chain.listLostMembers(ended.ledger(), ended.epoch()).isEmpty();
+        chain.hasDeclaredBase(next.ledger(), next.registeredAt())
+            || !chain.listLostMembers(ended.ledger(), ended.epoch()).isEmpty();
     // Format 4 gives every open epoch a witness set. Before it, a freeze ended in its first block
     // only if the reports proved that nothing was lost.
     boolean hasTimedOut =

@@ -45,6 +45,11 @@ public abstract class ForwardingHost implements NodeHost {
   }
 
   @Override
+  public CheckpointSource getCheckpointSource() {
+    return host.getCheckpointSource();
+  }
+
+  @Override
   public void fetchAccount(PublicKey key, Consumer<ChainFact.Account> callback) {
     host.fetchAccount(key, callback);
   }

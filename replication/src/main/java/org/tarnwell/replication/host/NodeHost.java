@@ -40,6 +40,8 @@ public interface NodeHost {
   /** Asks the chain for an account once. callback does not run if the chain does not answer. */
   void fetchAccount(PublicKey key, Consumer<ChainFact.Account> callback);
 
+  CheckpointSource getCheckpointSource();
+
   /** Runs callback once all earlier writes are durable. Callbacks run in order. */
   void syncStore(Runnable callback);
 

@@ -279,6 +279,10 @@ final class LeaderSession implements Role {
       return;
     }
     chainHeight = Math.max(chainHeight, ledger.getChainHeight());
+    if (!log.requestExtracts(chainHeight)
+        || !log.requestExtracts(rules.getRecord().registeredAt())) {
+      return;
+    }
     chainHeight = Math.max(chainHeight, ledger.getMinChainHeight(epoch, context.chain()));
     int handoverEpoch = parts.handoverPolicy.findDueSuccessor(epoch, chainHeight);
     List<Integer> acknowledgements =

@@ -116,6 +116,12 @@ public final class Replica {
     finishEvent();
   }
 
+  /** Resumes the updates that waited for the extracts of skipped blocks. */
+  public void onExtractsFetched() {
+    parts.synchronizer.getIngest().drainCandidates();
+    finishEvent();
+  }
+
   public void onMessage(int peer, PeerMessage message) {
     if (router.routeMessage(peer, message)) {
       finishEvent();

@@ -432,6 +432,10 @@ public final class UpdateIngest {
         || getPermission(candidate) != UpdateValidator.Permission.APPEND) {
       return false;
     }
+    // The first update of an epoch also depends on the events up to the epoch's registration.
+    if (!log.requestExtracts(header.chainHeight()) || !log.requestExtracts(epoch.registeredAt())) {
+      return false;
+    }
     // It may be valid on the chain that its proposer follows, so there is no verdict.
     if (header.chainHeight() >= ledger.getChainHeight()
         && context.chain().conflictsWith(candidate.update)) {

@@ -118,7 +118,7 @@ class CheckpointTest {
     blocks.subList(0, 5).forEach(view::applyBlock);
     advanceToTip();
     List<Long> requestedHeights = new ArrayList<>();
-    view.setExtractListener((_, height) -> requestedHeights.add(height));
+    view.setExtractListener((_, range) -> requestedHeights.add(range.fromHeight()));
 
     assertThat(view.listVaultEvents(0, 0, 5)).isEqualTo(fixture.view.listVaultEvents(0, 0, 5));
     assertThatThrownBy(() -> view.listVaultEvents(0, 0, 6)).hasMessageContaining("height=6");

@@ -26,6 +26,7 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.host.CheckpointSource;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeFactory;
 import org.tarnwell.replication.host.NodeHost;
@@ -74,6 +75,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   private final CredentialCache credentials;
   private final TransactionSubmitter submitter;
   private final AccountReader accountReader;
+  private final CheckpointSource checkpointSource;
   private final NodeEvents node;
   private final ChainFollower follower;
   private final CallQueue calls;
@@ -117,6 +119,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     HttpConnector connector =
         new HttpConnector(loop, settings.network().certificateAuthority(), _ -> true);
     this.submitter = new TransactionSubmitter(connector, settings.network().chainUrl());
+    this.checkpointSource = new CheckpointReader(connector, settings.network().chainUrl());
     this.accountReader = new AccountReader(connector, settings);
     this.node = factory.createNode(settings, store, this);
     this.follower = new ChainFollower(loop, connector, settings.network().chainUrl(), node, store);
@@ -330,6 +333,11 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     if (follower.findFork() == null) {
       submitter.submitTransaction(transaction);
     }
+  }
+
+  @Override
+  public CheckpointSource getCheckpointSource() {
+    return checkpointSource;
   }
 
   @Override

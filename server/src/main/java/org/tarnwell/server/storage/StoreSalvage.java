@@ -6,8 +6,11 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.SignedExtractPage;
 import org.tarnwell.replication.chain.ChainView;
+import org.tarnwell.replication.chain.ExtractLoader;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.log.LedgerSalvage;
 import org.tarnwell.replication.storage.IndexMigration;
@@ -22,9 +25,14 @@ public final class StoreSalvage {
    * Returns one result for each ledger that source holds, and does not change source.
    *
    * @param source a store's directory, or one that contains it
+   * @param extractSource see {@link ExtractLoader}
    */
   public static List<LedgerSalvage.Result> salvageStore(
-      Path dataDirectory, ResourceLimits limits, NodeSettings settings, Path source)
+      Path dataDirectory,
+      ResourceLimits limits,
+      NodeSettings settings,
+      Path source,
+      BiFunction<Integer, Long, SignedExtractPage> extractSource)
       throws IOException {
     Path nested = source.resolve(DirectoryLock.STORE_DIRECTORY);
     Path sourceStore = Files.isDirectory(nested) ? nested : source;
@@ -52,7 +60,11 @@ public final class StoreSalvage {
       new IndexMigration(store, store::syncBlocking).migrateStore(indexSeed);
       LedgerSalvage.Target target =
           new LedgerSalvage.Target(
-              store, store::syncBlocking, chain, settings.verifier(), indexSeed);
+              store,
+              store::syncBlocking,
+              new ExtractLoader(chain, extractSource),
+              settings.verifier(),
+              indexSeed);
       List<LedgerSalvage.Result> results = new ArrayList<>();
       for (LedgerRecord ledger : chain.listLedgers()) {
         LedgerSalvage.Result result = LedgerSalvage.salvageLedger(target, replaced, ledger.id());

@@ -19,6 +19,7 @@ import org.tarnwell.protocol.chain.VoidHead;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.replication.chain.CheckpointIndex;
 import org.tarnwell.settlement.BaseSearch;
 import org.tarnwell.settlement.Chain;
 import org.tarnwell.settlement.VoidPayouts;
@@ -26,10 +27,14 @@ import org.tarnwell.settlement.VoidPayouts;
 /** The chain process. Its blocks and snapshots are durable; its mempool is not. */
 public final class SimulatedChain implements ChainReader {
   private static final int SNAPSHOT_INTERVAL_BLOCKS = 5;
+  private static final int MAX_BLOCKS_PER_PAGE = 64;
 
   private final World world;
   private final Signer signer;
   private final List<SignedBlock> blocks = new ArrayList<>();
+  private final SimulatedDisk checkpointDisk = new SimulatedDisk();
+  private CheckpointIndex.Schedule schedule = CheckpointIndex.Schedule.DEFAULT;
+  private CheckpointIndex checkpoints;
   private Chain chain;
   private byte[] snapshot = new byte[0];
   private int snapshotHeight;
@@ -40,6 +45,24 @@ public final class SimulatedChain implements ChainReader {
     this.world = world;
     signer = world.getGenesis().keys().createChainSigner(FakeSignatureScheme.SCHEME);
     chain = Chain.createChain(world.getGenesis().genesis(), signer, world.getVerifier());
+    checkpoints = new CheckpointIndex(checkpointDisk, signer, schedule);
+  }
+
+  /** A node requests checkpoints once it is a page behind, so no page exceeds their interval. */
+  public void setCheckpointSchedule(CheckpointIndex.Schedule newSchedule) {
+    schedule = newSchedule;
+    reopenCheckpoints();
+  }
+
+  private void reopenCheckpoints() {
+    checkpoints = new CheckpointIndex(checkpointDisk, signer, schedule);
+    for (SignedBlock block : blocks.subList((int) checkpoints.getHeight(), blocks.size())) {
+      checkpoints.addBlock(block, this);
+    }
+  }
+
+  public CheckpointIndex getCheckpoints() {
+    return checkpoints;
   }
 
   /** Returns the state machine, whose records stay readable while the process is down. */
@@ -135,6 +158,7 @@ public final class SimulatedChain implements ChainReader {
     } else {
       chain = Chain.restoreChain(snapshot, signer, world.getVerifier());
       blocks.subList(snapshotHeight, blocks.size()).forEach(chain::replayBlock);
+      reopenCheckpoints();
       world.getNodes().forEach(SimulatedNode::fetchBlocks);
     }
     scheduleBlock(++startCount);
@@ -197,9 +221,11 @@ public final class SimulatedChain implements ChainReader {
     submitTransaction(sender, transaction);
   }
 
-  BlockPage createPage(long fromHeight, int limit) {
+  BlockPage createPage(long fromHeight) {
     int fromIndex = (int) Math.min(fromHeight - 1, blocks.size());
-    int toIndex = Math.min(blocks.size(), fromIndex + limit);
+    int toIndex =
+        Math.min(
+            blocks.size(), fromIndex + Math.min(MAX_BLOCKS_PER_PAGE, schedule.intervalBlocks()));
     return new BlockPage(getHeight(), List.copyOf(blocks.subList(fromIndex, toIndex)));
   }
 
@@ -219,6 +245,8 @@ public final class SimulatedChain implements ChainReader {
   private void createBlock() {
     SignedBlock block = chain.createBlock(world.getEpochMillis());
     blocks.add(block);
+    checkpoints.addBlock(block, this);
+    checkpointDisk.syncThrough(checkpointDisk.getCurrentEvent());
     // The interval grows with the height, so that long runs spend linear time on snapshots.
     if (snapshotHeight == 0
         || blocks.size() - snapshotHeight

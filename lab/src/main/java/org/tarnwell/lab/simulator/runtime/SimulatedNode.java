@@ -25,6 +25,7 @@ import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.host.CheckpointSource;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeSettings;
@@ -34,7 +35,6 @@ import org.tarnwell.replication.message.PeerMessage;
 
 /** One operator's machine: a disk, and the process that currently runs on it. */
 public final class SimulatedNode {
-  private static final int MAX_BLOCKS_PER_PAGE = 64;
   private static final long BACKGROUND_TASK_MICROS = 2000;
   private static final long MAX_SKEW_MILLIS = 2000;
   private static final Answer CONNECTION_CLOSED =
@@ -360,8 +360,7 @@ public final class SimulatedNode {
       return;
     }
     current.fetchingBlocks = true;
-    BlockPage page =
-        world.getChain().createPage(current.node.getChainHeight() + 1, MAX_BLOCKS_PER_PAGE);
+    BlockPage page = world.getChain().createPage(current.node.getChainHeight() + 1);
     Runnable arrival =
         () -> {
           long previousHeight = current.node.getChainHeight();
@@ -505,6 +504,11 @@ public final class SimulatedNode {
       } else {
         interceptor.submitTransaction(id, transaction);
       }
+    }
+
+    @Override
+    public CheckpointSource getCheckpointSource() {
+      return new SimulatedCheckpointSource(world, id, this::runTask);
     }
 
     @Override

@@ -1,4 +1,4 @@
-package org.tarnwell.replication.chain;
+package org.tarnwell.replication.host;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -6,8 +6,8 @@ import org.tarnwell.protocol.chain.SignedCheckpoint;
 import org.tarnwell.protocol.chain.SignedExtractPage;
 
 /**
- * The chain's {@link CheckpointIndex}, as a node reaches it. Each callback runs exactly once, as a
- * later event, with an unverified answer, or with null if the chain has none or is unreachable.
+ * The chain's checkpoints and extracts, as a node reaches them. Each callback runs exactly once, as
+ * a later event, with an unverified answer, or with null if the chain has none or is unreachable.
  */
 public interface CheckpointSource {
   void fetchCheckpoint(long fromHeight, Consumer<@Nullable SignedCheckpoint> callback);
