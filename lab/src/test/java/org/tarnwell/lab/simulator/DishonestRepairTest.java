@@ -12,7 +12,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.coalition.Strategy;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
 import org.tarnwell.lab.simulator.runtime.Interceptor;
@@ -102,18 +101,18 @@ class DishonestRepairTest extends LostCommitFixture {
             });
   }
 
-  /** Makes nodes sign cursor, and send it with their true void head. */
-  private void forgeCursors(List<Integer> nodes, ChannelCursor cursor, boolean hasVoidHead) {
+  private PeerMessage signCursor(int node, ChannelCursor cursor) {
+    return new PeerMessage.SignedCursor(
+        0, cursor, scenario.world.getNode(node).getSigner().signRecord(cursor));
+  }
+
+  private void forgeCursors(List<Integer> nodes, ChannelCursor cursor) {
     for (int node : nodes) {
       forgeMessages(
           node,
           message ->
               message instanceof PeerMessage.SignedCursor answer && answer.cursor().ledger() == 4
-                  ? new PeerMessage.SignedCursor(
-                      0,
-                      cursor,
-                      scenario.world.getNode(node).getSigner().signRecord(cursor),
-                      hasVoidHead ? answer.voidHead() : null)
+                  ? signCursor(node, cursor)
                   : message);
     }
     restoreMessages(withheldCursors);
@@ -146,13 +145,21 @@ class DishonestRepairTest extends LostCommitFixture {
 
   @Test
   void minorityThatUnderstatesTheCursorReleasesNothing() {
-    forgeCursors(listPeerMembers().subList(0, 1), createCursor(0, Hash.ZERO), false);
+    forgeCursors(listPeerMembers().subList(0, 1), createCursor(0, Hash.ZERO));
     assertRepairedOnce();
   }
 
   @Test
-  void oneMemberWithTheVoidCertificateSuffices() {
-    forgeCursors(listPeerMembers().subList(0, 2), getTrueCursor(), false);
+  void oneNodeWithTheVoidCertificateSuffices() {
+    for (int node : List.of(4, 5, 6)) {
+      forgeMessages(
+          node,
+          message ->
+              message instanceof PeerMessage.VoidHeadProof answer
+                  ? new PeerMessage.VoidHeadProof(0, 4, answer.proof(), List.of(Hash.ZERO))
+                  : message);
+    }
+    restoreMessages(withheldCursors);
     assertRepairedOnce();
   }
 
@@ -192,13 +199,28 @@ class DishonestRepairTest extends LostCommitFixture {
             List.of());
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void majorityCannotInventADebit(boolean hasVoidHead) {
-    forgeCursors(listPeerMembers(), createCursorWithInventedDebit(), hasVoidHead);
+  /** The true void head precedes the invented debit. */
+  @Test
+  void majorityCannotInventADebit() {
+    List<PeerMessage.VoidHeadProof> proofs =
+        scenario.recordMessages(PeerMessage.VoidHeadProof.class);
+    forgeCursors(listPeerMembers(), createCursorWithInventedDebit());
+    int operator = scenario.world.getChain().getCurrentEpoch(4).operator();
+    scenario
+        .world
+        .getNetwork()
+        .getDropFilters()
+        .add(
+            (sender, recipient, message) -> {
+              if (recipient == operator && message instanceof PeerMessage.FetchVoidHead) {
+                scenario.injectMessage(sender, operator, new PeerMessage.FetchVoidHead(4, 0, 1));
+              }
+              return false;
+            });
     scenario.simulation.runBlocks(5);
 
     assertThat(getState().isChannelHeld(4)).isTrue();
+    assertThat(proofs).isNotEmpty();
     assertThat(getState().findRepairTarget(4)).isNull();
     assertThat(scenario.getBalance(0)).isEqualTo(unrepairedBalance);
     assertCredited(0, 3);
@@ -234,11 +256,7 @@ class DishonestRepairTest extends LostCommitFixture {
           message ->
               switch (message) {
                 case PeerMessage.SignedCursor answer when answer.cursor().ledger() == 4 ->
-                    new PeerMessage.SignedCursor(
-                        0,
-                        forged,
-                        scenario.world.getNode(node).getSigner().signRecord(forged),
-                        answer.voidHead());
+                    signCursor(node, forged);
                 case PeerMessage.MessagePage page ->
                     new PeerMessage.MessagePage(
                         0, 4, page.scan(), page.nextScan(), page.inbound(), List.of(credit));
@@ -253,7 +271,7 @@ class DishonestRepairTest extends LostCommitFixture {
   @Test
   void majorityThatUnderstatesTheCursorAffectsOnlyItsChannel() {
     scenario.simulation.getModel().recordCapture(scenario.world.getChain().getCurrentEpoch(4));
-    forgeCursors(listPeerMembers(), createCursor(0, Hash.ZERO), false);
+    forgeCursors(listPeerMembers(), createCursor(0, Hash.ZERO));
     scenario.simulation.runBlocks(3);
 
     assertThat(getState().isChannelHeld(4)).isFalse();

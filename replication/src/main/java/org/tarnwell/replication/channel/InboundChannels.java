@@ -301,8 +301,6 @@ public final class InboundChannels {
   }
 
   public void onTick() {
-    // A restart cannot replay them from deliveries whose evidence is trimmed.
-    sourceCertificates.storeCertificates();
     hasDisplacedDelivery = false;
     Ledger ledger = log.findLedger();
     EpochRecord epoch = leadership.findLiveEpoch();
@@ -470,7 +468,6 @@ public final class InboundChannels {
 
   /** Offers the sources' certificates to their open report windows, again in every block. */
   public void onChainAdvanced() {
-    sourceCertificates.storeCertificates();
     sourceCertificates.submitCertificates();
   }
 }

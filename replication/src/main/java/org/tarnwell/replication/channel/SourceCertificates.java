@@ -1,60 +1,57 @@
 package org.tarnwell.replication.channel;
 
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.UpdateEvidence.DeliveryProof;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
 
 /**
- * The newest certificate of each source of deliveries. A takeover of that source must not fall
- * behind it, or a credit would survive its debit.
+ * The newest certificate of each source of deliveries. A declared base that reaches it loses fewer
+ * updates. After a restart they come from the stored proofs and the log's replay.
  */
 final class SourceCertificates {
   private final NodeContext context;
-  private final Rows rows;
-  private final int ledgerId;
   private final Map<Integer, Certificate> bySource = new TreeMap<>();
-  private final Set<Integer> unstoredSources = new TreeSet<>();
 
   SourceCertificates(NodeContext context, int ledgerId) {
     this.context = context;
-    this.rows = new Rows(context.store());
-    this.ledgerId = ledgerId;
-    rows.scanRows(Certificate.class, createKey(0), createKey(Integer.MAX_VALUE), Integer.MAX_VALUE)
-        .forEach(certificate -> bySource.put(certificate.header().ledger(), certificate));
+    // Formats 1 to 3 stored only the certificates.
+    scanRows(Certificate.class, Table.SOURCE_CERTIFICATE, ledgerId).forEach(this::keepIfNewer);
+    scanRows(DeliveryProof.class, Table.SOURCE_PROOF, ledgerId)
+        .forEach(stored -> keepIfNewer(stored.proof().header().certificate()));
   }
 
-  private byte[] createKey(int source) {
-    return Table.SOURCE_CERTIFICATE.createKey(ledgerId, source);
+  private <T> List<T> scanRows(Class<T> type, Table table, int ledgerId) {
+    return new Rows(context.store())
+        .scanRows(
+            type, table.createKey(ledgerId), table.createKey(ledgerId + 1), Integer.MAX_VALUE);
   }
 
   void addCertificate(Entry.Delivery delivery) {
     Certificate certificate = delivery.proof().header().certificate();
-    Header header = certificate.header();
-    Certificate held = bySource.get(header.ledger());
-    if (held == null
-        || header.epoch() > held.header().epoch()
-        || (header.epoch() == held.header().epoch() && header.height() > held.header().height())) {
-      bySource.put(header.ledger(), certificate);
-      unstoredSources.add(header.ledger());
+    if (keepIfNewer(certificate)) {
       context.submitToReportWindow(certificate);
     }
   }
 
-  /** Stores the changes, of which the log's replay would restore only those after the snapshot. */
-  void storeCertificates() {
-    for (int source : unstoredSources) {
-      rows.putRow(
-          Certificate.class, createKey(source), Objects.requireNonNull(bySource.get(source)));
+  private boolean keepIfNewer(Certificate certificate) {
+    Header header = certificate.header();
+    Certificate held = bySource.get(header.ledger());
+    boolean isNewer =
+        held == null
+            || header.epoch() > held.header().epoch()
+            || (header.epoch() == held.header().epoch()
+                && header.height() > held.header().height());
+    if (isNewer) {
+      bySource.put(header.ledger(), certificate);
     }
-    unstoredSources.clear();
+    return isNewer;
   }
 
   void submitCertificates() {

@@ -20,9 +20,9 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.ReadNonce;
+import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
-import org.tarnwell.protocol.update.UpdateEvidence;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
@@ -249,18 +249,18 @@ public sealed interface PeerMessage {
   @Tag(120)
   record FetchCursor(int ledger, int peerLedger, long heldAt) implements PeerMessage {}
 
-  /**
-   * Answers {@link FetchCursor}.
-   *
-   * @param voidHead leads from the cursor's inbound head to a certificate of ledger; null if the
-   *     sender has none
-   */
+  /** Answers {@link FetchCursor}. */
   @Tag(121)
-  record SignedCursor(
-      int ledger,
-      ChannelCursor cursor,
-      Signature signature,
-      UpdateEvidence.@Nullable DeliveryProof voidHead)
+  record SignedCursor(int ledger, ChannelCursor cursor, Signature signature)
+      implements PeerMessage {}
+
+  /** Asks a present or former replica of ledger for the proof of peerLedger's last delivery. */
+  @Tag(124)
+  record FetchVoidHead(int ledger, int peerLedger, long inboundSequence) implements PeerMessage {}
+
+  /** Answers {@link FetchVoidHead}. laterMessages lead from the inbound head to the proven one. */
+  @Tag(125)
+  record VoidHeadProof(int ledger, int peerLedger, ResultProof proof, List<Hash> laterMessages)
       implements PeerMessage {}
 
   /** Asks a replica of ledger for a page of its past messages from and to peerLedger. */

@@ -80,6 +80,13 @@ public final class ChannelRepairs {
     }
   }
 
+  public void onVoidHead(int sender, PeerMessage.VoidHeadProof answer) {
+    HeldChannel channel = channels.get(answer.peerLedger());
+    if (channel != null) {
+      channel.onVoidHead(sender, answer);
+    }
+  }
+
   public void onPage(int sender, PeerMessage.MessagePage page) {
     HeldChannel channel = channels.get(page.peerLedger());
     if (channel != null) {

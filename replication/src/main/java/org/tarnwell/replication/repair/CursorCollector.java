@@ -1,6 +1,5 @@
 package org.tarnwell.replication.repair;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,23 +15,26 @@ import org.tarnwell.protocol.update.ChannelCursor;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.RepairStep;
-import org.tarnwell.protocol.update.UpdateEvidence.DeliveryProof;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.message.PeerMessage;
 
-/** Builds the first step of a channel's repair from the answers of the peer ledger's members. */
+/** Builds the first step of a channel's repair from the answers of the peer ledger's nodes. */
 final class CursorCollector {
+  /** A newcomer has no proof of a delivery, so the participants of this many epochs are asked. */
+  private static final int MAX_HOLDER_EPOCHS = 16;
+
   private final NodeContext context;
   private final PeerMessage.FetchCursor request;
 
   /** Each member's newest answer with a valid signature. */
   private final Map<Integer, PeerMessage.SignedCursor> answers = new TreeMap<>();
 
-  /** A member gets one signature check per request. */
+  // Only one answer per request is checked.
   private final Set<Integer> askedMembers = new HashSet<>();
+  private final Set<Integer> askedHolders = new HashSet<>();
 
-  /** The cursor of a majority. Its signatures are valid, but it may lack its void head. */
-  private @Nullable ChannelCursor agreedCursor;
+  /** The newest cursor of a majority, without a void head. */
+  private RepairStep.@Nullable Cursor agreedStep;
 
   /** Its signatures are valid. */
   private Entry.@Nullable ChannelRepair entry;
@@ -44,11 +46,13 @@ final class CursorCollector {
 
   /** Returns the entry if it would apply to ledger now. */
   Entry.@Nullable ChannelRepair findEntry(Ledger ledger) {
-    return entry != null && isApplicable(ledger, entry) ? entry : null;
+    return entry != null && ledger.checkRepair(entry, context.chain()) == Admission.APPLIED
+        ? entry
+        : null;
   }
 
   @Nullable ChannelCursor findAgreedCursor() {
-    return agreedCursor;
+    return agreedStep == null ? null : agreedStep.cursor();
   }
 
   void requestCursors() {
@@ -62,61 +66,73 @@ final class CursorCollector {
   }
 
   /** Returns whether the answer has completed an entry. */
-  boolean onAnswer(Ledger ledger, int member, PeerMessage.SignedCursor answer) {
+  boolean onCursor(Ledger ledger, int member, PeerMessage.SignedCursor answer) {
     ChannelCursor cursor = answer.cursor();
     EpochRecord epoch = context.chain().findCurrentEpoch(request.ledger());
     if (epoch == null
         || !askedMembers.remove(member)
-        || findEntry(ledger) != null
         || cursor.epoch() != epoch.epoch()
         || !context.verifySignature(member, cursor, answer.signature())) {
       return false;
     }
     answers.put(member, answer);
-    List<NodeSignature> signatures = new ArrayList<>();
-    List<@Nullable DeliveryProof> proofs = new ArrayList<>();
-    proofs.add(null);
-    answers.forEach(
-        (signer, other) -> {
-          if (other.cursor().equals(cursor)) {
-            signatures.add(new NodeSignature(signer, other.signature()));
-            proofs.add(other.voidHead());
-          }
-        });
     int majority = epoch.getThresholds().majority();
+    List<NodeSignature> signatures =
+        answers.entrySet().stream()
+            .filter(other -> other.getValue().cursor().equals(cursor))
+            .map(other -> new NodeSignature(other.getKey(), other.getValue().signature()))
+            .limit(majority)
+            .toList();
     if (signatures.size() < majority) {
       return false;
     }
-    agreedCursor = cursor;
-    entry = buildEntry(ledger, cursor, List.copyOf(signatures.subList(0, majority)), proofs);
-    return entry != null;
+    askedMembers.clear();
+    agreedStep = new RepairStep.Cursor(cursor, signatures, null, List.of());
+    if (offerStep(ledger, agreedStep)) {
+      return true;
+    }
+    requestVoidHeads(epoch.epoch(), cursor);
+    return false;
   }
 
-  /** Uses the first of proofs that is valid. Null stands for a step that needs none. */
-  private Entry.@Nullable ChannelRepair buildEntry(
-      Ledger ledger,
-      ChannelCursor cursor,
-      List<NodeSignature> signatures,
-      List<@Nullable DeliveryProof> proofs) {
-    for (DeliveryProof proof : proofs) {
-      Entry.ChannelRepair candidate =
-          new Entry.ChannelRepair(
-              request.ledger(),
-              proof == null
-                  ? new RepairStep.Cursor(cursor, signatures, null, List.of())
-                  : new RepairStep.Cursor(
-                      cursor, signatures, proof.proof(), proof.laterMessages()));
-      List<SignatureCheck> checks = EntryChecks.listChecks(candidate, context.chain());
-      if (checks != null
-          && isApplicable(ledger, candidate)
-          && checks.stream().allMatch(context.settings().verifier()::verifySignature)) {
-        return candidate;
+  private void requestVoidHeads(int currentEpoch, ChannelCursor cursor) {
+    askedHolders.clear();
+    PeerMessage fetch =
+        new PeerMessage.FetchVoidHead(
+            request.ledger(), request.peerLedger(), cursor.inboundSequence());
+    for (int number = currentEpoch; number > currentEpoch - MAX_HOLDER_EPOCHS; number--) {
+      EpochRecord epoch = context.chain().findEpoch(request.ledger(), number);
+      for (int node : epoch == null ? List.<Integer>of() : epoch.listParticipants()) {
+        if (askedHolders.add(node)) {
+          context.sendMessage(node, fetch);
+        }
       }
     }
-    return null;
   }
 
-  private boolean isApplicable(Ledger ledger, Entry.ChannelRepair candidate) {
-    return ledger.checkRepair(candidate, context.chain()) == Admission.APPLIED;
+  /** Returns whether the answer has completed an entry. */
+  boolean onVoidHead(Ledger ledger, int sender, PeerMessage.VoidHeadProof answer) {
+    return agreedStep != null
+        && askedHolders.remove(sender)
+        && offerStep(
+            ledger,
+            new RepairStep.Cursor(
+                agreedStep.cursor(),
+                agreedStep.signatures(),
+                answer.proof(),
+                answer.laterMessages()));
+  }
+
+  private boolean offerStep(Ledger ledger, RepairStep.Cursor step) {
+    Entry.ChannelRepair candidate = new Entry.ChannelRepair(request.ledger(), step);
+    List<SignatureCheck> checks = EntryChecks.listChecks(candidate, context.chain());
+    if (checks == null
+        || ledger.checkRepair(candidate, context.chain()) != Admission.APPLIED
+        || !checks.stream().allMatch(context.settings().verifier()::verifySignature)) {
+      return false;
+    }
+    entry = candidate;
+    askedHolders.clear();
+    return true;
   }
 }

@@ -18,7 +18,7 @@ final class HeldChannel {
   /** The ticks between two {@code repair_waiting} events. */
   private static final int LOG_TICKS = 30 * NodeContext.TICKS_PER_BLOCK;
 
-  /** The tick of the first one. */
+  /** The tick of the first one. From then on, the peer is asked only once a block. */
   private static final int FIRST_LOG_TICK = 5 * NodeContext.TICKS_PER_BLOCK;
 
   final long heldAt;
@@ -99,7 +99,13 @@ final class HeldChannel {
   }
 
   void onCursor(int sender, PeerMessage.SignedCursor answer) {
-    if (cursors.onAnswer(getLedger(), sender, answer)) {
+    if (cursors.onCursor(getLedger(), sender, answer)) {
+      checkStep();
+    }
+  }
+
+  void onVoidHead(int sender, PeerMessage.VoidHeadProof answer) {
+    if (cursors.onVoidHead(getLedger(), sender, answer)) {
       checkStep();
     }
   }
@@ -121,7 +127,9 @@ final class HeldChannel {
       checkStep();
     }
     // A peer that loses updates too can no longer serve the target, and signs another cursor.
-    if (!isDue && findPlan() == null && (fetch == null || isBlockTick)) {
+    if (!isDue
+        && findPlan() == null
+        && (isBlockTick || (fetch == null && tickCount < FIRST_LOG_TICK))) {
       cursors.requestCursors();
     }
     if (!isDue && tickCount % LOG_TICKS == FIRST_LOG_TICK) {

@@ -38,17 +38,15 @@ public final class RepairServer {
 
   private final NodeContext context;
   private final LedgerHead log;
-  private final SourceProofs sourceProofs;
 
   /** One scan for each requester, in the order of service. */
   private final Map<Requester, ChannelScan> scans = new LinkedHashMap<>();
 
   private boolean isBusy;
 
-  public RepairServer(NodeContext context, LedgerHead log, SourceProofs sourceProofs) {
+  public RepairServer(NodeContext context, LedgerHead log) {
     this.context = context;
     this.log = log;
-    this.sourceProofs = sourceProofs;
   }
 
   /**
@@ -69,11 +67,7 @@ public final class RepairServer {
     }
     int peer = request.peerLedger();
     ChannelCursor cursor = ledger.getCursor(peer, epoch.epoch(), request.heldAt());
-    return new PeerMessage.SignedCursor(
-        peer,
-        cursor,
-        context.signRecord(cursor),
-        sourceProofs.findProof(peer, cursor.inboundSequence()));
+    return new PeerMessage.SignedCursor(peer, cursor, context.signRecord(cursor));
   }
 
   /** Queues the request of node, which is a participant of the request's peer ledger. */

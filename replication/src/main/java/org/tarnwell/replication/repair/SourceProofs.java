@@ -7,10 +7,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.UpdateEvidence.DeliveryProof;
 import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
 
@@ -47,7 +49,7 @@ public final class SourceProofs {
   }
 
   private void takeCommitted() {
-    while (!uncommitted.isEmpty() && uncommitted.getFirst().height() <= log.getCertifiedHeight()) {
+    while (!uncommitted.isEmpty() && uncommitted.getFirst().height() <= log.getFinalHeight()) {
       Entry.Delivery delivery = uncommitted.removeFirst().delivery();
       unstored.put(delivery.getSource(), delivery);
     }
@@ -60,29 +62,30 @@ public final class SourceProofs {
         (source, delivery) ->
             rows.putRow(
                 DeliveryProof.class,
-                createKey(source),
+                createKey(log.getLedgerId(), source),
                 new DeliveryProof(delivery.proof(), delivery.laterMessages())));
     unstored.clear();
   }
 
-  /** Returns a proof whose laterMessages start after inboundSequence, or null. */
-  @Nullable DeliveryProof findProof(int source, long inboundSequence) {
-    storeProofs();
-    DeliveryProof stored = rows.findRow(DeliveryProof.class, createKey(source));
+  /** Answers from the store alone, so that a node that has left the ledger answers too. */
+  public static @Nullable PeerMessage findVoidHead(Rows rows, PeerMessage.FetchVoidHead request) {
+    DeliveryProof stored =
+        rows.findRow(DeliveryProof.class, createKey(request.ledger(), request.peerLedger()));
     if (stored == null || !(stored.proof().result() instanceof Result.ChannelHead head)) {
       return null;
     }
-    long laterCount = head.sequence() - inboundSequence;
-    int storedCount = stored.laterMessages().size();
-    return laterCount < 0 || laterCount > storedCount
+    List<Hash> hashes = stored.laterMessages();
+    long laterCount = head.sequence() - request.inboundSequence();
+    return laterCount < 0 || laterCount > hashes.size()
         ? null
-        : new DeliveryProof(
+        : new PeerMessage.VoidHeadProof(
+            request.peerLedger(),
+            request.ledger(),
             stored.proof(),
-            List.copyOf(
-                stored.laterMessages().subList(storedCount - (int) laterCount, storedCount)));
+            hashes.subList(hashes.size() - (int) laterCount, hashes.size()));
   }
 
-  private byte[] createKey(int source) {
-    return Table.SOURCE_PROOF.createKey(log.getLedgerId(), source);
+  private static byte[] createKey(int ledger, int source) {
+    return Table.SOURCE_PROOF.createKey(ledger, source);
   }
 }

@@ -35,6 +35,10 @@ record MessageRouter(ReplicaParts parts) {
         parts.repairs.onCursor(peer, cursor);
         return false;
       }
+      case PeerMessage.VoidHeadProof proof -> {
+        parts.repairs.onVoidHead(peer, proof);
+        return false;
+      }
       case PeerMessage.MessagePage page -> {
         parts.repairs.onPage(peer, page);
         return false;
@@ -174,6 +178,7 @@ record MessageRouter(ReplicaParts parts) {
           PeerMessage.ChannelPull _,
           PeerMessage.CompareChannel _,
           PeerMessage.FetchCursor _,
+          PeerMessage.FetchVoidHead _,
           PeerMessage.FetchMessages _,
           PeerMessage.ConfirmHistory _,
           PeerMessage.HistoryHeld _,

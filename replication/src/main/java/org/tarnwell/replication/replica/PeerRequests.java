@@ -14,7 +14,9 @@ import org.tarnwell.replication.log.Archive;
 import org.tarnwell.replication.log.BranchReader;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.repair.SourceProofs;
 import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.witness.Witness;
 
 /**
@@ -87,6 +89,8 @@ public final class PeerRequests {
       case PeerMessage.FetchCursor fetch ->
           sendResponse(
               peer, () -> replica == null ? null : replica.parts.repairServer.signCursor(fetch));
+      case PeerMessage.FetchVoidHead fetch ->
+          sendResponse(peer, () -> SourceProofs.findVoidHead(new Rows(context.store()), fetch));
       case PeerMessage.FetchMessages fetch -> {
         if (replica != null) {
           replica.parts.repairServer.onFetchMessages(peer, fetch);
@@ -125,6 +129,7 @@ public final class PeerRequests {
       case PeerMessage.ChannelPull pull -> isParticipant(peer, pull.destination());
       case PeerMessage.CompareChannel request -> isParticipant(peer, request.peerLedger());
       case PeerMessage.FetchCursor fetch -> isParticipant(peer, fetch.peerLedger());
+      case PeerMessage.FetchVoidHead fetch -> isParticipant(peer, fetch.peerLedger());
       case PeerMessage.FetchMessages fetch -> isParticipant(peer, fetch.peerLedger());
       default -> true;
     };

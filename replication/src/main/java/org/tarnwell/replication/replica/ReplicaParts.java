@@ -72,7 +72,7 @@ final class ReplicaParts {
     inbound = new InboundChannels(node, log, sessions);
     divergedChannels = new DivergedChannels(node, log, this::resumeHeldUpdates);
     sourceProofs = new SourceProofs(new Rows(node.store()), log);
-    repairServer = new RepairServer(node, log, sourceProofs);
+    repairServer = new RepairServer(node, log);
     repairs = new ChannelRepairs(node, log, sessions);
     inboundTags = new InboundTags(node);
     deliveryChecks = new DeliveryChecks(node, log, inbound);
