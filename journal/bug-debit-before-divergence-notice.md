@@ -1,6 +1,6 @@
 # A debit on a diverged channel was lost if the source had no notice yet
 
-**Status:** fixed, except for the debits in flight that belong to [the loss itself](bug-lost-debit-stalls-ledger.md).
+**Status:** fixed. The debits in flight complete after [the channel's repair](bug-lost-debit-stalls-ledger.md).
 
 **Found by** the developer of [the first fix](bug-voided-message-swallows-payments.md) that closed such a channel, in the simulator. An independent tester showed it with a restarted node.
 

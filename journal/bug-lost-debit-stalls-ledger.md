@@ -1,32 +1,32 @@
-# The loss of every copy of an update that others processed stalls the ledger, or breaks its channel
+# The loss of every copy of an update that others processed stalled the ledger, or broke its channel
 
-**Status:** open. The fix is designed, and its accounting is prototyped. None of it is in the product.
+**Status:** fixed. [ledger.md](../docs/ledger.md#repair-after-a-declared-base) has the rules, and [What remains](#what-remains) their conditions.
 
 **Found by** an independent tester of the operator's tools.
 
-## How it shows
+## How it showed
 
 The members of a ledger restore older backups on empty disks, its operator is gone, and the administrator forces a declaration.
 
-- If the chain gets a certificate of the lost updates, it fixes a base that no log reaches. The certificate can come from an anchor, a withdrawal, or another ledger's nodes during the report window.
-  The ledger never commits again, and no balance can be read. Its nodes log `base_waiting`.
-- Otherwise the ledger resumes and reuses the sequence numbers of its void messages. Both ledgers then [refuse payments to each other](bug-voided-message-swallows-payments.md).
+- If the chain got a certificate of the lost updates, it fixed a base that no log reached. The certificate could come from an anchor, a withdrawal, or another ledger's nodes during the report window.
+  The ledger never committed again, and no balance could be read.
+- Otherwise the ledger resumed and reused the sequence numbers of its void messages. Both ledgers then [refused payments to each other](bug-voided-message-swallows-payments.md).
 
-These tests are marked as expected to fail. All but the first are in `DivergedChannelTest`, and pause the other ledger during the report window.
+These tests were expected to fail, and now pass with unchanged assertions. The first two have the added step `declare-base`. All but the first are in `DivergedChannelTest`.
 
-| Test | Result |
+| Test | Former result |
 | --- | --- |
-| `LostStateScenariosTest.ledgerResumesAfterTheLossOfACreditedDebit` | The ledger stalls |
-| `ledgerResumesAfterTheLossOfAnAnchoredUpdate` | It stalls without any debit, because its own anchor fixed the base |
-| `payerOfAVoidDebitIsDebitedOnce` | The payee keeps 5, and the payer pays 0 |
-| `payeeOfAVoidCreditIsCreditedOnce` | The payer on the other ledger pays 5, and the payee gets 0 |
-| `paymentInFlightOnADivergedChannelIsRefunded` | A refused payment of 1,000 is never refunded |
-| `channelReopensAfterAVoidDebit` | A later payment is not executed |
+| `LostStateScenariosTest.ledgerResumesAfterTheLossOfACreditedDebit` | The ledger stalled |
+| `ledgerResumesAfterTheLossOfAnAnchoredUpdate` | It stalled without any debit, because its own anchor fixed the base |
+| `payerOfAVoidDebitIsDebitedOnce` | The payee kept 5, and the payer paid 0 |
+| `payeeOfAVoidCreditIsCreditedOnce` | The payer on the other ledger paid 5, and the payee got 0 |
+| `paymentInFlightOnADivergedChannelIsRefunded` | A refused payment of 1,000 was never refunded |
+| `channelReopensAfterAVoidDebit` | A later payment was not executed |
 
 ## Cause
 
-A void update can have three effects outside its ledger: messages that a peer ledger processed, acknowledgements on which the peer deleted its own messages, and payments from the vault.
-Nothing repeats them in the resumed ledger. So the chain must never go below a certificate, although only hashes of that state remain.
+A void update can have four effects outside its ledger: messages that a peer ledger processed, acknowledgements on which the peer deleted its own messages, withdrawals that the vault paid, and anchors that moved money through the pool.
+Nothing repeated them in the resumed ledger. So the chain could never go below a certificate, although only hashes of that state remained.
 
 ## Earlier attempt and review
 
@@ -59,52 +59,70 @@ So a lower base must not be released alone: it replaces a stall with created mon
 
 ## Design
 
-The peer's state never changes. The resumed ledger repeats exactly what the peer has seen, so both hash chains continue. Lost local payments stay lost, as `--force` says.
+The peer's state machine does nothing new. The resumed ledger repeats exactly what others have seen, so both hash chains continue. Lost local payments stay lost, as `--force` says.
 
-1. **Lower base.** `DeclareBase`, under the chain's key, names a certified update that a node holds, and the paid withdrawals above it. It is a separate transaction, because the stall shows only after the window has closed.
-   The chain ends that update's epoch there, voids the later epochs, lowers `anchoredHeight`, and starts an epoch.
-2. **Withdrawals.** Each listed withdrawal becomes a vault event, which the first update debits before any request. The chain checks that it paid the entry.
-3. **Held channels.** After any declared base, the ledger's state marks every channel as held, also those without a record. A held channel takes no delivery and queues no message, not even the acknowledgement of `scanChannel`.
-   This is a validity rule, because one message makes the repair impossible.
-4. **Peer's cursors.** In its first update after that block, each peer emits a result with its inbound sequence and head, and its acknowledged sequence and head. It accepts no void delivery by then.
-5. **Repair.** `ChannelRepair` carries that result's proof and releases the channel. It is empty if nothing was lost.
-   The sent messages must lead to the peer's inbound head, and on to a `ChannelHead` under a void certificate. The received ones must lead to the peer's acknowledged head.
-   A received credit is repeated unless a sent refund names it. Each repeated debit consumes its id, and each credit marks its payment request as paid.
-6. **Shortfall.** The payer pays what it has. The void epoch's operator covers the rest from its liquidity, to which a forfeited stake is added instead of being burned.
-   The wallet owes that amount, and its later refunds and credits repay it first. If liquidity or headroom is short, only that channel stays held until anyone adds liquidity.
-   A withdrawal cannot wait like that, so `DeclareBase` must bring the liquidity that its list needs.
+1. **Lower base.** `DeclareBase`, under the chain's key, names a certified update that a node holds, and the paid withdrawals above it. It is a separate transaction, because the stall shows only after the report window has closed.
+2. **Hold.** Any declared base is a vault event, which holds every channel. This is a validity rule, because one message makes the repair impossible. For the same reason the epoch's first update cannot name an earlier block.
+3. **Cursor.** A majority of the peer's members signs its inbound and acknowledged heads. They cannot change after the declaration's block: no void epoch is live, and a held channel proves nothing.
+4. **Messages.** The ledger repeats both directions in the order that their acknowledgements give. A received credit is repeated unless the next sent message refunds it.
+5. **Advance.** A wallet that lacks the amount borrows it from the headroom, and its inflows repay it. So the order of the channels' repairs changes no final balance.
+6. **Pool.** An anchor whose `paidToPool` is below the vault's gets the difference back. A void draw needs no rule: the ledger books it and pays it back.
 
-| Rejected option | Reason |
+If both ledgers of a channel lose updates, at most one has anything to repeat. Otherwise each one's surviving state would follow a message that the other sent after its own surviving state, which is a cycle in time.
+So a cursor below the acknowledged message releases the channel, and members sign cursors while their own channels are held.
+
+### What the review of the first design changed
+
+| First design | Now | Reason |
+| --- | --- | --- |
+| Each peer emits its cursor as a result, in its first update after the declaration | Its members sign the cursor on request | The result needs an event for every ledger and a lookup in the history. Its certificate outlives its epoch, so retired keys could forge it, and it is stale if the peer then loses updates |
+| The chain records void heads, which the peer's nodes submit | The entry carries the void proof. `approve-repair` replaces a late or missing one | No state on the chain and no submitter. The administrator's signature was needed in both |
+| `DeclareBase` brings the liquidity for its withdrawals | The ledger records a deficit, and stops outflows until it is covered | The chain knows no balance, so it could not check that amount. The first design rejected a deficit because the last wallet to withdraw would pay; now no wallet withdraws |
+| A forfeited stake covers shortfalls | Only liquidity does | It arrives 30 blocks late, and only after a conviction |
+| Nothing for the pool | Item 6 | A void history pays 5 to the pool and then receives 5. Its repair nets to 0, so the vault stayed 5 short. Without the rule 29 of the property test's 60 seeds fail |
+| Parts carry the hashes of all later messages | A stack of checkpoints in the state | One update holds under 400,000 hashes, which an old backup exceeds |
+
+| Other rejected option | Reason |
 | --- | --- |
 | Restart the channel at sequence 1, and settle the difference of totals | It cannot say which wallet pays or is paid |
 | Renumber the messages that were queued after the base | The ledger may meanwhile accept a credit that a void message refunded |
-| Record a deficit | Balances would exceed the vault, so the last wallet to withdraw pays |
 | Hold all requests until every peer has answered | One stalled or dishonest ledger would stall this one |
-| Put the payer's signature in every credit | It would prevent the forgery below, but costs every payment a signed request per message |
+| Put the payer's signature in every credit | It would make the void certificate unnecessary, but costs every payment a signed request per message |
+| New entry types for an advance | Released SDKs could not read that wallet's history |
+| An advance as a local `CREDIT`, and its repayment as a `DEBIT` | Clients require the other half of a local transfer, and a merchant would count the credit as a payment |
+| No debt: the operator bears each shortfall | A wallet that is paid on one channel and pays on another would gain by the order of the repairs, and keep the advance after a refund |
+| Let a repair exceed the headroom, as a deficit | The peer's majority could invent credits of any size |
 
 ## Dishonest members
 
-This is reasoning, and nobody else has checked it.
+| Who | Attempt | Result | Test in `ChannelRepairTest` |
+| --- | --- | --- | --- |
+| A minority of either ledger | Forges a cursor or a void proof | It lacks the signatures | `AuditorTest.findsARepairWithoutValidSignatures` |
+| The peer's majority | Invents debits | They lack the void certificate | `refusesACursorWithInventedDebits` |
+| The peer's majority | Invents lost credits; void messages prove only their count | They need headroom, like any credit that it can send | `inventedCreditNeedsHeadroom` |
+| The peer's majority | Understates its cursor, or never answers | Only its own channel is affected, after 3 blocks without spending | `heldChannelProcessesAndQueuesNoMessage` |
+| The resumed ledger's leader | Repeats a debit that the peer never processed, or one twice | The cursor excludes the first, and the released channel the second | `refusesMessagesThatDoNotLeadToTheCursor` |
+| The same | Uses an old cursor, or sends before the hold | The update is invalid | `refusesAStaleCursor`, `firstUpdateCannotPrecedeTheDeclaration` |
+| The keys of an epoch before the base, with any ledger's majority | Certify invented debits | Their certificate does not count | `refusesACertificateOfAnEpochBeforeTheBase` |
+| The void epoch's keys, with any ledger's majority | The same | Possible for 30 blocks after the ledger resumes. They could take the vault while their epoch ran | `lateVoidCertificateNeedsTheAdministratorsApproval` |
+| The resumed ledger's members | Hide their logs, so that the administrator lowers the base | Local payments above it are lost, as with `--force`. The command asks every holder first | |
+| A payer | Spends its restored balance before the repair | It can only if the peer takes over 3 blocks. It then owes the advance | `repairWaitsForLiquidityThatCoversTheShortfall` |
 
-| Who | Attempt | Result |
+## Tests and cost
+
+`NetworkPropertyTest` rolls back 4 ledgers at random, about 11 times a seed, also both ends of a channel and during a repair. It then requires the supply, each vault, and one outcome per debit.
+It has 60 seeds, and passed 2,000 once. Without the hold, the void refusals or the void withdrawals, all 60 fail.
+
+An ordinary payment pays for a few tests of empty maps, and nothing more is stored. `LedgerBenchmark 5000 100`, three alternating runs of which the last three rounds count, on a shared machine:
+
+| | Debit | Credit |
 | --- | --- | --- |
-| A minority of either ledger | Forges or withholds a repair | It has no certificate, and any other member can send the repair |
-| The peer's majority | Invents debits | They lack the void certificate |
-| The peer's majority | Invents lost credits; void messages prove only their count | They need headroom, like any credit that it can send today |
-| The peer's majority | Understates its cursor, or never answers | Only its own channel is affected |
-| The resumed ledger's leader | Repeats a void debit that the peer never processed, or repeats one twice | The peer's cursor excludes the first, and the released channel the second |
-| The void epoch's keys, with any ledger's majority | Certify invented debits afterwards, when they have no stake to lose | **Possible.** They could take the vault while the epoch ran, but not later. So the chain records void heads for `ENDED_EPOCH_BLOCKS` after the epoch's end, and later only with the administrator's signature. A repair needs that record |
-| The resumed ledger's members | Hide their logs, so that the administrator lowers the base | Local payments above it are lost, as with `--force`. The command must ask every holder, and refuse if one serves the base |
-| A payer | Spends its restored balance before the repair | The operator pays, and keeps a claim on the wallet. Deferring requests for up to 3 blocks while a channel is held leaves only slow peers |
+| Before | 4.1 to 5.0 µs | 3.0 to 3.6 µs |
+| After | 4.1 to 4.8 µs | 3.0 to 3.3 µs |
 
-## Next steps
+## What remains
 
-Steps 1 to 5 fix the resumed ledger and can be released without step 6. They change the ledger's validity rules, so they need a new format once format 4 is released.
-
-1. Let `SourceCertificates` store each source's newest `ResultProof` and `laterMessages`, instead of only its certificate. Every void delivery in the prototype's logs was already pruned.
-2. Add the held mark to `LedgerState` and snapshots, the cursor result to `UpdateContext`, and an empty `ChannelRepair`. Then delete `DivergedChannels`' comparison, except for the timeouts of earlier formats.
-3. Add the chain's record of void heads. Restore `ChannelRepairs` from the prototype, and add the checks of design item 5. It must return `INVALID` or `DEFERRED` where it now throws, and take a long repair in parts.
-4. Have the peer serve the messages. Those that it received are in its pruned bodies. Those that it sent need a replay, which the prototype starts at genesis; a node needs a snapshot before the loss, or must store sent messages with its results.
-5. Add the wallet's debt and the shortfall rule. The four tests of a resumed ledger should then pass. Add the prototype's failing rows and the table of dishonest members as tests, and let `Atomicity` and `Solvency` follow a repaired ledger.
-6. Add `DeclareBase`, the withdrawal event and `chain declare-base`, from `Epochs.lowerBase`. An epoch's `end` can then change, so `FreezeHistory`, the archived epochs and the clients must not cache it.
-   Test a holder of the void updates that returns, and two peers that both lost updates. This step may also end the stalls after the loss of [a base](bug-base-without-a-copy.md) or [a recent update](bug-lost-recent-update-stalls-ledger.md).
+- **A lost local payment has a cost if its payee passed the money on.** The payer has it back, and the payee owes an advance that it may never repay. The liquidity bears that, first that of the base's operator. No rule can do better, because no record names the payer.
+- **Two waits need a person.** A channel stays held while the headroom is short, and after 30 blocks or without the void proof until `approve-repair`. The administrator then trusts the peer's head.
+- **Until a peer answers**, its void payments are counted on both ledgers or on neither, and the audit fails.
+- **A channel that diverged before format 4** has reused its sequence numbers, so it stays closed.

@@ -1,6 +1,6 @@
 # After a freeze voided a processed message, new payments were debited and never credited
 
-**Status:** fixed. A [comparison of the heads](bug-debit-before-divergence-notice.md) has since replaced the fix below, which left two cases open.
+**Status:** fixed. A [comparison of the heads](bug-debit-before-divergence-notice.md) has since replaced the fix below, which left two cases open, and a [repair](bug-lost-debit-stalls-ledger.md) now reopens the channel.
 
 **Found by** an independent tester of the operator's tools.
 

@@ -52,7 +52,7 @@ Batches take about 1.6 times as long, for the reads and commits that detect a co
 | A ledger whose other participants restart beside a dead member | That member returns, or about 35 s pass | [Rollbacks](bug-undetected-rollback.md) |
 | A freeze that redraws most seats | Most newcomers prove their presence: at least 1 block | [Redraws](bug-redraw-seats-dead-majority.md) |
 | Payments between two ledgers, after a freeze of either that outlasted its first block, and after each later start of the node | A majority of the other ledger's members has compared the channel: a round trip or a tick | [Diverged channels](bug-debit-before-divergence-notice.md) |
-| Payments between two ledgers whose channel has diverged; they are refused | The source repeats the voided messages exactly, so usually for good | [Closed channels](bug-voided-message-swallows-payments.md) |
+| Payments between two ledgers whose channel has diverged; they are refused | The source repeats the voided messages exactly. That was usually never, and its [repair](bug-lost-debit-stalls-ledger.md) now does it | [Closed channels](bug-voided-message-swallows-payments.md) |
 | The backup of a stopped node or chain that starts meanwhile; it fails | It is repeated | [Backups](bug-backup-locks-out-restart.md) |
 | `liquidity release --id` without `--ledger` | The operator's former ledgers commit | [Handovers](bug-liquidity-repeat-after-handover.md) |
 | A rotation to an existing key | The wallet's whole history is read | [Rotations back](bug-gap-blocks-rotation-to-existing-key.md) |
