@@ -16,4 +16,4 @@ and `join` checked only that the node's process ran.
 **Tests.** `StartupRedeemerTest.startedNodeRedeemsASeizedStakeBeforeItHasReadTheChain` and `JoinBehindChainIT` both failed before the fix.
 
 **Cost.** One more request to the chain per block during the read. `join` waits for the node, and fails after `--timeout` with both heights.
-An existing operator [still loses its ledger](bug-chain-replay-loses-ledger.md).
+An existing operator [still lost its ledger](bug-chain-replay-loses-ledger.md), until checkpoints shortened the read.
