@@ -78,6 +78,24 @@ MUTANTS = {
     "send signatures before their sync": [
         Edit("EpochSession", "member.sendEcho(ready.echo());", "member.sendEcho(ready.echo()); context.host().scheduleTask(0, () -> sendSignatures(ready));"),
     ],
+    # A node that starts from checkpoints. It answers "none" for the blocks that it has skipped.
+    "checkpoint: a member executes without the extracts": [
+        Edit("UpdateIngest", "!log.requestExtracts(header.chainHeight()) || !log.requestExtracts(epoch.registeredAt())", "false"),
+        Edit("ChainView", "private void requireExtracts(int ledger, long fromHeight, long throughHeight) {", "private void requireExtracts(int ledger, long fromHeight, long throughHeight) { if (true) { return; }"),
+    ],
+    "checkpoint: a leader proposes without the extracts": [
+        Edit("LeaderSession", "&& requestExtracts();", ";"),
+        Edit("ChainView", "private void requireExtracts(int ledger, long fromHeight, long throughHeight) {", "private void requireExtracts(int ledger, long fromHeight, long throughHeight) { if (true) { return; }"),
+    ],
+    "checkpoint: extracts omit the vault events": [
+        Edit("CheckpointIndex", "found.vaultEvents()", "List.of()"),
+    ],
+    "checkpoint: ended epochs are omitted": [
+        Edit("CheckpointBuilder", "List.copyOf(epochs.values())", "epochs.values().stream().filter(epoch -> epoch.end() == null).toList()"),
+    ],
+    "checkpoint: a restart forgets the skipped heights": [
+        Edit("SkippedBlocks", "readRanges(Table.BLOCK.createKey(SKIPPED_ROW))", "HeightRanges.EMPTY"),
+    ],
     # Defects that reviews found in the first release.
     "a majority removes a member that is present": [
         Edit("Removals", "ledgers.forEach(id -> state.ledgers.get(id).removals.remove(operator.id()));", ""),

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -247,7 +248,14 @@ final class LeaderSession implements Role {
         && log.getHeight() - rules.getCertifiedHeight() < MAX_UPDATES_IN_FLIGHT
         && !window.isFull()
         && log.isNextIn(rules.getRecord())
-        && !isBehindChain();
+        && !isBehindChain()
+        && requestExtracts();
+  }
+
+  private boolean requestExtracts() {
+    long stateHeight = Objects.requireNonNull(log.findLedger()).getChainHeight();
+    return log.requestExtracts(Math.max(chainHeight, stateHeight))
+        && log.requestExtracts(rules.getRecord().registeredAt());
   }
 
   private boolean hasWork() {
@@ -279,10 +287,6 @@ final class LeaderSession implements Role {
       return;
     }
     chainHeight = Math.max(chainHeight, ledger.getChainHeight());
-    if (!log.requestExtracts(chainHeight)
-        || !log.requestExtracts(rules.getRecord().registeredAt())) {
-      return;
-    }
     chainHeight = Math.max(chainHeight, ledger.getMinChainHeight(epoch, context.chain()));
     int handoverEpoch = parts.handoverPolicy.findDueSuccessor(epoch, chainHeight);
     List<Integer> acknowledgements =

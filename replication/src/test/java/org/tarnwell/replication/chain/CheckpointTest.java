@@ -3,18 +3,30 @@ package org.tarnwell.replication.chain;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.BlockExtract;
+import org.tarnwell.protocol.chain.CapacityPolicy;
+import org.tarnwell.protocol.chain.CapacityRecords;
+import org.tarnwell.protocol.chain.Checkpoint;
 import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.LedgerCapacity;
+import org.tarnwell.protocol.chain.Load;
+import org.tarnwell.protocol.chain.LostMembers;
 import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.SignedCheckpoint;
 import org.tarnwell.protocol.chain.SignedExtractPage;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.storage.MemoryStore;
@@ -111,6 +123,71 @@ class CheckpointTest {
         }
       }
     }
+  }
+
+  @Test
+  void viewHasTheRareRecordsOfASkippedBlock() {
+    LostMembers lost = new LostMembers(3, 1, List.of(4));
+    LedgerCapacity capacity = new LedgerCapacity(3, new Load(5, 6), 1, false);
+    CapacityPolicy policy = new CapacityPolicy(List.of(new Load(7, 8)), 2, 1);
+    Block rare =
+        new Block(
+            BLOCK_COUNT + 1,
+            Hashing.hashRecord(blocks.getLast().block()),
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(new VaultEvent(3, VaultEvent.Kind.BASE_DECLARED, 0, null, null)),
+            List.of(),
+            0,
+            List.of(),
+            null,
+            Block.VERSION,
+            List.of(),
+            List.of(lost),
+            new CapacityRecords(policy, List.of(), List.of(capacity)));
+    CheckpointBuilder builder = new CheckpointBuilder(getCheckpoint(1).checkpoint());
+    builder.addBlock(rare, fixture.view);
+    // As after a restart of the chain. The last block has none of those records.
+    Checkpoint checkpoint =
+        new CheckpointBuilder(builder.createCheckpoint(blocks.getLast()))
+            .createCheckpoint(blocks.getLast());
+
+    view.applyCheckpoint(
+        new SignedCheckpoint(checkpoint, fixture.signers.getLast().signRecord(checkpoint)));
+
+    assertThat(view.listLostMembers(3, 1)).containsExactly(4);
+    assertThat(view.hasDeclaredBase(3, rare.height())).isTrue();
+    assertThat(view.hasDeclaredBase(2, rare.height())).isFalse();
+    assertThat(view.getCapacity().findPolicy()).isEqualTo(policy);
+    assertThat(view.getCapacity().getLedger(3)).isEqualTo(capacity);
+  }
+
+  /** A new field of a block must reach the nodes that skip it, unless no node stores it. */
+  @Test
+  void everyFieldOfABlockIsCarriedOrUnused() {
+    List<String> carried =
+        Stream.of(Checkpoint.class, BlockExtract.class)
+            .flatMap(type -> Stream.of(type.getRecordComponents()))
+            .map(RecordComponent::getName)
+            .toList();
+
+    assertThat(
+            Stream.of(Block.class.getRecordComponents())
+                .map(RecordComponent::getName)
+                .filter(name -> !carried.contains(name)))
+        .containsExactly(
+            "height",
+            "parent",
+            "timestampMs",
+            "transactions",
+            "outcomes",
+            "stakeEvents",
+            "poolBalance",
+            "deferredLedgers");
   }
 
   @Test

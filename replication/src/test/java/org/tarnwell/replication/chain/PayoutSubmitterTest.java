@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,7 @@ import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.MemoryStore;
 import org.tarnwell.replication.storage.ResultStore;
 import org.tarnwell.replication.storage.Table;
 
@@ -252,6 +254,40 @@ class PayoutSubmitterTest {
     runBlocks(3, 3);
     assertThat(getPaidAmount()).isEqualTo(1);
     assertThat(fixture.submitted).hasOnlyElementsOfType(Transaction.ApprovePayout.class);
+  }
+
+  @Test
+  void submitsOnlyTheUnpaidWithdrawalAfterACheckpoint() {
+    appendUpdate(1, 7, true);
+    startNodes();
+    runBlocks(2, 0);
+    appendUpdate(1, 5, true);
+    appendUpdate(1, 100, true);
+    submitters.getFirst().submitPayouts(head, true);
+    CheckpointIndex index =
+        new CheckpointIndex(
+            new MemoryStore(), fixture.signers.getLast(), new CheckpointIndex.Schedule(1, 100));
+    fixture.createBlock();
+    appendUpdate(1, 3, true);
+    fixture.createBlock();
+    fixture.view.listBlocks(1).forEach(block -> index.addBlock(block, fixture.view));
+    fixture.view = new ChainView(new MemoryStore(), fixture.createSettings(0));
+    assertThat(fixture.view.applyCheckpoint(Objects.requireNonNull(index.findCheckpoint(1))))
+        .isTrue();
+    List<HeightRanges.Range> requests = new ArrayList<>();
+    fixture.view.setExtractListener((_, range) -> requests.add(range));
+    fixture.submitted.clear();
+    startNodes();
+
+    submitters.getFirst().submitPayouts(head, true);
+    assertThat(fixture.submitted).isEmpty();
+    assertThat(requests).isNotEmpty();
+    fixture.view.applyExtracts(
+        Objects.requireNonNull(index.findExtracts(0, requests.getFirst().fromHeight())));
+    runBlocks(1, 0);
+
+    assertThat(fixture.submitted).hasSize(1);
+    assertThat(getPaidAmount()).isEqualTo(115);
   }
 
   @Test

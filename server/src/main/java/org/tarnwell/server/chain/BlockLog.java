@@ -57,6 +57,10 @@ public final class BlockLog {
   private final Verifier verifier;
   private final OverviewIndex overviewIndex = new OverviewIndex();
   private final CheckpointIndex checkpoints;
+
+  /** At most the interval of checkpoints, which a node requests once it is a page behind. */
+  private final int maxPageBlocks;
+
   private final ParameterEdits parameterEdits;
   private final TipMarker tipMarker;
   private boolean isCurrent;
@@ -71,6 +75,7 @@ public final class BlockLog {
   BlockLog(RocksStore store, BlockJournal journal, Genesis genesis, Signer signer, Options options)
       throws IOException {
     this.uptime = options.uptime();
+    this.maxPageBlocks = Math.min(MAX_PAGE_BLOCKS, options.schedule().intervalBlocks());
     this.checkpoints = new CheckpointIndex(store, signer, options.schedule());
     this.store = store;
     this.genesis = genesis;
@@ -309,7 +314,7 @@ public final class BlockLog {
     List<SignedBlock> blocks = new ArrayList<>();
     long bytes = 0;
     for (long height = fromHeight;
-        height <= getHeight() && blocks.size() < MAX_PAGE_BLOCKS && bytes < MAX_PAGE_BYTES;
+        height <= getHeight() && blocks.size() < maxPageBlocks && bytes < MAX_PAGE_BYTES;
         height++) {
       byte[] block = store.getValue(createBlockKey(height));
       if (block == null) {
