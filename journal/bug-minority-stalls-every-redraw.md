@@ -10,7 +10,7 @@ A payment is still pending after 100 blocks, although the quorum has an honest m
 **Why it stays.** A commit needs more votes than a majority, for the reason given in [J28](bug-j28-minority-pauses-ledger.md). A withheld vote leaves no evidence, and excluding a member on the
 others' word would give a coalition free redraws. Only more honest operators help.
 
-**Witnesses widen it in small networks.** With 8 operators, two dishonest ones can withhold a write quorum of witnesses, and one dishonest member of 5 then stalls a ledger that it could not stall before format 4.
-With three dishonest operators no redraw seats five honest members. A random seed showed that. Committing without the witnesses would let two liars [void that commit](bug-liars-with-late-members.md).
+**Witnesses widened it in small networks.** With 8 operators, two silent ones withhold a write quorum of witnesses, and one silent member of 5 stalled a ledger that it could not stall before format 4.
+An [unwitnessed epoch](unwitnessed-epochs.md) now ends that stall. It remains if that member or those witnesses acknowledge to some members only; that entry has the argument.
 
-**Test.** `ExemptedCasesTest.oneSilentMemberStallsNoLedgerBesideSilentWitnesses` is marked as expected to fail. `ExemptedCasesTest.honestMajorityPaysAlthoughEveryRedrawSeatsAMemberThatWithholdsVotes` is marked as expected to fail.
+**Test.** `ExemptedCasesTest.honestMajorityPaysAlthoughEveryRedrawSeatsAMemberThatWithholdsVotes` is marked as expected to fail.

@@ -6,10 +6,9 @@
 
 It is the cost of the fix of [J5](bug-j5-repeated-id.md), whose developer showed it in the simulator. While no running majority of the members holds the whole history, new requests get `UNAVAILABLE`,
 also by escalation. Credits and reads go on, and nobody is accused. It takes the loss of most members' disks, or a redraw whose newcomers need longer for the copy than the 10 blocks that a handover waits.
-A freeze does not wait for the copy.
 
-If a failure ends that majority while a request is in flight, the update stays uncommitted and the ledger freezes. The reports then conflict, so the window lasts `dispute_blocks`.
-In a quorum of 3, that takes one member that backfills and one that dies.
+If a failure ends that majority while a request is in flight, the update stays uncommitted and the ledger freezes. Honest members [do not report it](member-selected-bases.md#a-member-that-backfills), so the freeze ends as usual.
+It waits for the copy only if a member is missing and a report lists such an update: a false one, or one whose signer prevoted before it heard of the gap.
 
 ## Why it is not fixed
 

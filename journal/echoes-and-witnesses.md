@@ -53,7 +53,7 @@ A write and a read must share an honest one of those, so they need 5 of their an
 With 6 and 6, a dead operator and member would pause nothing, but a dead operator and two members would wait for an
 administrator. The pause is the lesser cost.
 
-An independent check **accepted** that pause as a limit: the thresholds can only move the cost, and the brief's network has 400 operators. The endless stall beside dishonest witnesses stays a [known issue](bug-minority-stalls-every-redraw.md).
+An independent check **accepted** that pause as a limit: the thresholds can only move the cost, and the brief's network has 400 operators. [Unwitnessed epochs](unwitnessed-epochs.md) end the stall that no new member ends.
 
 ## Measurements
 

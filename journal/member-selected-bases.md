@@ -72,8 +72,27 @@ The earlier figures come from runs of release 0.3.0, and were not repeated. The 
 
 - A quorum that loses most of its disks used to recover by itself, from every participant and every replaced store, while nobody lied. It now waits for `declare-lost`. A member cannot
   declare itself: two liars with intact reports, beside three honest members that lost their disks, would choose the base.
-- A member that backfills [cannot endorse](bug-payments-wait-for-backfilling-majority.md) an update whose id it cannot check, unless a majority reports it. Skipping that check would let one dishonest
-  reporter and a dishonest proposer apply an id twice.
+
+### A member that backfills
+
+It [cannot endorse](bug-payments-wait-for-backfilling-majority.md) an update whose id it cannot check, unless a majority reports it. With 3 members, one dead and one backfilling, a single payment request in flight froze the ledger for the whole backfill.
+
+| Option | Outcome |
+| --- | --- |
+| Endorse it from the snapshot | One dishonest reporter and a dishonest proposer apply an id twice. The state holds only recent ids. |
+| Endorse its parent, since the member knows that it never prevoted | Safe for that member, but the reporter cannot follow: a liar would say the same after the dead member had completed a unanimous commit. |
+| Withhold the echo | Only half of the seats wait for it. |
+| **Vote instead of prevoting while another member has a gap** | Chosen. Reports list only prevotes, and a lock proves itself. It costs the locked path for updates with such ids, during backfills only. |
+
+The first version voted on that update alone. The prevote on its child then reported both, so the locked path now lasts until a proof covers it.
+`BackfillingMembersTest` closes the freeze within 3 blocks for 3, 5 and 7 members while the backfill stays blocked; before, it was still open after 30.
+
+### Why an intact operator does not replace `--force`
+
+If every member has lost its disk and the operator has not, the operator adds its certificate after the declaration, and no salvage is needed. The declaration still needs `--force`, because the chain cannot know that nothing is lost.
+The operator holds every commit only if it led throughout. A failover needs neither the operator nor the chain, and only the members store it.
+`NecessaryWaitTest.declarationOfEveryMemberNeedsForceBesideAnIntactOperator` has two runs with equal reports, in one of which the operator lacks a completed payment.
+Counting the operator as a survivor would need each failover on the chain, or acknowledged by the operator, before its first commit. The first costs a block per failover, and the second fails when failover is needed.
 
 ## Tests
 

@@ -116,6 +116,8 @@ MUTANTS = (
     Mutant("ignore the witnesses' lock", "proof = witnessedLock.update();", "", "takeover/BaseEndorser.java", "lab", "SilentMinorityTest"),
     Mutant("endorse an unchecked selection", "!selected.hashes().isEmpty() && !hasCheckedChain(selected)", "false", "takeover/BaseEndorser.java", "lab", "SelectionFetchTest"),
     Mutant("endorse a fork after a proof", "return log.containsUpdate(selected.proven()) &&", "return", "takeover/BaseEndorser.java", "lab", "SelectionFetchTest"),
+    Mutant("name members beside writable witnesses", "Math.max(rules.getCertifiedHeight(), rules.computeWitnessedHeight())", "rules.getCertifiedHeight()", "witness/WitnessWriter.java", "lab", "UnwitnessedEpochTest"),
+    Mutant("prevote an id that a member cannot check", "member.lockUncheckableUpdates();", "", "replica/EpochSession.java", "lab", "BackfillingMembersTest"),
     Mutant("endorse only once", "if (base.equals(ownBase) ||", "if (ownBase != null ||", "takeover/BaseEndorser.java", "lab", "SelectionFetchTest"),
     Mutant("keep no dropped update", "droppedUpdates.addUpdate(getStoredUpdate(dropped));", "", "log/LedgerHead.java", "lab", "SelectionFetchTest"),
     Mutant("ban a selected update's proposer", "validator.isSelected(candidate.getId()) ?", "false ?", "sync/UpdateIngest.java", "lab", "SelectionFetchTest"),

@@ -211,6 +211,7 @@ export interface NodeHealth {
   chainHeight: bigint;
   ledgers: NodeHealth_LedgerHealth[];
   problems: string[];
+  witnessWaits?: NodeHealth_WitnessWait[];
 }
 export interface NodeHealth_LedgerHealth {
   ledger: number;
@@ -220,6 +221,11 @@ export interface NodeHealth_LedgerHealth {
   view: number;
   votingMemberCount: number;
   headroom: bigint;
+}
+export interface NodeHealth_WitnessWait {
+  ledger: number;
+  epoch: number;
+  witnesses: number[];
 }
 export interface PaymentToken {
   id: string;
@@ -1223,6 +1229,7 @@ export interface Schema {
   "LedgerCall": LedgerCall;
   "NodeHealth": NodeHealth;
   "NodeHealth.LedgerHealth": NodeHealth_LedgerHealth;
+  "NodeHealth.WitnessWait": NodeHealth_WitnessWait;
   "PaymentToken": PaymentToken;
   "ProblemCode": ProblemCode;
   "ReadGrant": ReadGrant;
@@ -1466,8 +1473,9 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Health": {"constants":["serving","degraded","stalled"]},
   "HeldUpdate": {"fields":[["operator","operator","int"],["header","header","Header?"],["proof","proof","HeaderProof?"],["storedHeight","stored_height","long"]]},
   "LedgerCall": {"fields":[["ledger","ledger","int"],["escalate","escalate","boolean"],["call","call","Call"],["credential","credential","Credential?"]],"plainFieldCount":3,"formats":[1,1,1,2]},
-  "NodeHealth": {"fields":[["operator","operator","int"],["chainHeight","chain_height","long"],["ledgers","ledgers","NodeHealth.LedgerHealth[]"],["problems","problems","string[]"]]},
+  "NodeHealth": {"fields":[["operator","operator","int"],["chainHeight","chain_height","long"],["ledgers","ledgers","NodeHealth.LedgerHealth[]"],["problems","problems","string[]"],["witnessWaits","witness_waits","NodeHealth.WitnessWait[]"]],"plainFieldCount":4,"formats":[1,1,1,1,4]},
   "NodeHealth.LedgerHealth": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["health","health","Health"],["leader","leader","int"],["view","view","int"],["votingMemberCount","voting_member_count","int"],["headroom","headroom","long"]]},
+  "NodeHealth.WitnessWait": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["witnesses","witnesses","int[]"]]},
   "PaymentToken": {"domain":121,"fields":[["id","id","uuid"],["sender","sender","Address"],["recipient","recipient","Address"],["amount","amount","long"],["memo","memo","string"]]},
   "ProblemCode": {"constants":["malformed","too_large","bad_signature","expired","expiry_too_far","not_found","not_operator","unavailable","destination_unavailable","overloaded","timeout","conflict","unauthorized","invalid_transaction","rationed"]},
   "ReadGrant": {"domain":120,"fields":[["ledger","ledger","int"],["node","node","int"],["expiry","expiry","long"]]},

@@ -218,12 +218,12 @@ final class FreezeCommands {
       addClause(clauses, "members=%s have not reported", ledger.missingMembers());
       addClause(clauses, "members=%s lost their data", ledger.recoveredMembers());
       if (ledger.witnessShortfall() > 0) {
+        clauses.add("a witness read needs " + ledger.witnessShortfall() + " more");
+        addClause(clauses, "witnesses=%s do not answer", ledger.unreachableWitnesses());
         addClause(
             clauses,
-            "a witness read needs "
-                + ledger.witnessShortfall()
-                + " of witnesses=%s, which do not answer",
-            ledger.unreachableWitnesses());
+            "witnesses=%s run, but lost their data or do not answer the members",
+            ledger.silentWitnesses());
       }
     }
     if (ledger.missingBaseHeight() > 0) {

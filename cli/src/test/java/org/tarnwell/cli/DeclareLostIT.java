@@ -113,6 +113,30 @@ class DeclareLostIT {
     }
   }
 
+  /** A read needs 5 of the 8 witnesses. */
+  @Test
+  void statusNamesTheWipedWitnessesThatAFreezeWaitsFor() throws Exception {
+    try (TestCluster cluster = startCluster(8, 5)) {
+      Path payer = directory.resolve("payer.key");
+      cluster.createFundedWallet(payer, 0, 1000);
+      for (int witness : List.of(6, 7)) {
+        ManagedProcess wiped = cluster.processes.getNode(witness);
+        wiped.killProcess();
+        FileTrees.deleteTree(wiped.getFiles().getDataDirectory());
+        wiped.startProcess();
+      }
+      cluster.processes.getNode(4).killProcess();
+      cluster.processes.getNode(5).killProcess();
+
+      waitForStatus(
+          cluster,
+          "members=[4, 5] have not reported; a witness read needs 1 more; witnesses=[4, 5] do not answer; witnesses=[6, 7] run, but lost their data");
+
+      cluster.processes.getNode(4).startProcess();
+      assertThat(waitForBalance(cluster, payer)).isEqualTo("1000");
+    }
+  }
+
   @Test
   void salvagedStoreKeepsAPaymentThatEveryParticipantLost() throws Exception {
     try (TestCluster cluster = startCluster(8, 3)) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Signer;
@@ -14,7 +15,9 @@ final class Witnesses {
   /** The chain cannot see a witness lose its disk, so every witness set expires. */
   static final int MAX_AGE_BLOCKS = 8640;
 
-  /** The age before which unavailable witnesses cause no renewal. */
+  /**
+   * The age before which unavailable witnesses cause no renewal, and at which a lack of any does.
+   */
   static final int MIN_AGE_BLOCKS = 100;
 
   private final ChainState state;
@@ -34,11 +37,35 @@ final class Witnesses {
     }
     for (EpochRecord epoch : ledger.listOpenEpochs()) {
       if (!ledger.witnessSets.containsKey(epoch.epoch())) {
-        WitnessSet witnessSet = selectWitnesses(epoch);
+        WitnessSet witnessSet =
+            wouldStallAgain(ledger, epoch)
+                ? WitnessSet.createUnwitnessed(epoch, state.getNextHeight())
+                : selectWitnesses(epoch);
         ledger.witnessSets.put(epoch.epoch(), witnessSet);
         state.blockWitnessSets.add(witnessSet);
       }
     }
+  }
+
+  /**
+   * Returns whether epoch follows a freeze that a silent member caused beside unwritable witnesses,
+   * and seats that member again. All other members must report so: an unwitnessed epoch waits for a
+   * declaration if a minority withholds its reports, so a minority must not be able to cause one.
+   */
+  private boolean wouldStallAgain(LedgerState ledger, EpochRecord epoch) {
+    List<Report> reports = ledger.pastReports;
+    if (reports.isEmpty()
+        || epoch.epoch() != ledger.currentEpoch
+        || !WitnessSelection.needsWitnesses(epoch)) {
+      return false;
+    }
+    EpochRecord frozen = ledger.getEpoch(reports.getFirst().epoch());
+    return frozen.endedAt() == state.getNextHeight()
+        && epoch.listMembers().stream()
+            .anyMatch(
+                member ->
+                    reports.stream().filter(report -> report.notVoting().contains(member)).count()
+                        >= frozen.getThresholds().voteThreshold());
   }
 
   /** Marks the ledgers whose witness sets are outdated for renewal; runs at a block's end. */
@@ -53,14 +80,17 @@ final class Witnesses {
   private boolean isOutdated(LedgerState ledger) {
     WitnessSet current = ledger.witnessSets.get(ledger.currentEpoch);
     if (current == null
-        || current.witnesses().isEmpty()
+        || !WitnessSelection.needsWitnesses(ledger.getCurrentEpoch())
         || ledger.isFrozen()
         || ledger.pendingEpoch != 0) {
       return false;
     }
     long ageBlocks = state.getNextHeight() - current.assignedAt();
-    if (ageBlocks < MIN_AGE_BLOCKS || ageBlocks >= MAX_AGE_BLOCKS) {
-      return ageBlocks >= MAX_AGE_BLOCKS;
+    if (ageBlocks < MIN_AGE_BLOCKS) {
+      return false;
+    }
+    if (ageBlocks >= MAX_AGE_BLOCKS || current.isUnwitnessed()) {
+      return true;
     }
     long unavailableCount = countUnavailable(current);
     int toleratedCount =

@@ -21,7 +21,7 @@ final class ReportBuilder {
   private List<Hash> hashes = List.of();
   private @Nullable Header handover;
   private Verdict verdict = Verdict.BLAMELESS;
-
+  private List<Integer> notVoting = List.of();
   private boolean recovered;
   private @Nullable Hash secret;
 
@@ -53,6 +53,11 @@ final class ReportBuilder {
     return this;
   }
 
+  ReportBuilder withNotVoting(List<Integer> members) {
+    notVoting = members;
+    return this;
+  }
+
   ReportBuilder withRecovered(boolean value) {
     recovered = value;
     return this;
@@ -74,7 +79,7 @@ final class ReportBuilder {
             handover,
             verdict,
             null,
-            List.of(),
+            notVoting,
             recovered,
             secret);
     return new SignedReport(report, signer.signRecord(report));

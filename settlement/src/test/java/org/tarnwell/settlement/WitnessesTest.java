@@ -175,6 +175,32 @@ class WitnessesTest {
     assertThat(getNewestSet(network, 0).witnesses()).containsExactly(0, 1, 2, 3, 4, 5, 6);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3,3,false", "5,3,false", "5,4,true", "7,5,false", "7,6,true"})
+  void omitsTheWitnessesOfOneEpochIfAVoteThresholdNamesASeatedMember(
+      int quorumSize, int namingCount, boolean isUnwitnessed) {
+    TestNetwork network = TestNetwork.createNetwork(quorumSize);
+    List<Integer> members = network.listMembers(0);
+    List<Integer> named = List.of(members.getLast());
+    network.commitTransactions(
+        network.createFreeze(
+            network.createReports(
+                0,
+                quorumSize,
+                report ->
+                    members.indexOf(report.getMember()) < namingCount
+                        ? report.withNotVoting(named)
+                        : report),
+            null));
+    assertThat(getNewestSet(network, 0).epoch()).isEqualTo(2);
+    assertThat(getNewestSet(network, 0).isUnwitnessed()).isEqualTo(isUnwitnessed);
+
+    network.createBlocks(Witnesses.MIN_AGE_BLOCKS + 1);
+
+    assertThat(getNewestSet(network, 0).epoch()).isEqualTo(isUnwitnessed ? 3 : 2);
+    assertThat(getNewestSet(network, 0).isUnwitnessed()).isFalse();
+  }
+
   @Test
   void renewsNoEpochEarlyIfNoBetterWitnessesExist() {
     TestNetwork network = new TestNetwork(8, 5, 50, 1);

@@ -24,12 +24,15 @@ public final class SeedRunner {
    * @param capturedSeedCount the seeds in which any ledger lost its honest majority, and so all
    *     checks
    * @param stalledSeedCount the seeds in which any other ledger was exempt from {@code Liveness}
+   * @param noMajoritySeedCount the seeds in which any other ledger lost its intact majority, and so
+   *     its deadlines
    * @param coveragePoints the number of seeds that reached each case
    */
   public record Summary(
       int seedCount,
       int capturedSeedCount,
       int stalledSeedCount,
+      int noMajoritySeedCount,
       int ledgerCount,
       int capturedLedgerCount,
       List<Failure> failures,
@@ -43,6 +46,7 @@ public final class SeedRunner {
   private int seedCount;
   private int capturedSeedCount;
   private int stalledSeedCount;
+  private int noMajoritySeedCount;
   private int ledgerCount;
   private int capturedLedgerCount;
   private long cpuNanos;
@@ -104,6 +108,7 @@ public final class SeedRunner {
       FaultModel model = simulation.getModel();
       capturedSeedCount += Math.min(1, model.countCapturedLedgers());
       stalledSeedCount += Math.min(1, model.countStalledLedgers());
+      noMajoritySeedCount += Math.min(1, model.countLedgersWithoutMajority());
       ledgerCount += simulation.getWorld().getChainLedgerCount();
       capturedLedgerCount += model.countCapturedLedgers();
       simulation
@@ -125,6 +130,7 @@ public final class SeedRunner {
         seedCount,
         capturedSeedCount,
         stalledSeedCount,
+        noMajoritySeedCount,
         ledgerCount,
         capturedLedgerCount,
         List.copyOf(failures),

@@ -80,14 +80,16 @@ public final class SimulateCommand implements Callable<Integer> {
           Locale.ROOT,
           "%d seeds, %d failed, %.0f ms of CPU per seed%n"
               + "%d seeds exempted %d of %d ledgers from all checks, as captured%n"
-              + "%d seeds exempted a ledger from Liveness, as stalled%n",
+              + "%d seeds exempted a ledger from Liveness, as stalled%n"
+              + "%d seeds exempted a ledger from the deadlines, as without an intact majority%n",
           summary.seedCount(),
           summary.failures().size(),
           summary.cpuMsPerSeed(),
           summary.capturedSeedCount(),
           summary.capturedLedgerCount(),
           summary.ledgerCount(),
-          summary.stalledSeedCount());
+          summary.stalledSeedCount(),
+          summary.noMajoritySeedCount());
     }
     return summary.failures().isEmpty() ? 0 : 1;
   }

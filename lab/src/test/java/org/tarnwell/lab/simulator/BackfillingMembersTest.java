@@ -131,7 +131,26 @@ class BackfillingMembersTest {
     scenario.finishScenario();
   }
 
-  /** Member 3 cannot tell this from a dishonest operator and member 2 that repeat an id. */
+  /** The backfill stays blocked. Member 2 votes on the update, and so does not report it. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 7})
+  void ledgerResumesAfterAFailureLeavesAMinorityWithTheHistory(int memberCount) {
+    Scenario scenario = createScenario(memberCount, 1);
+    int freezeCount = scenario.listOutcomes().size();
+
+    // They have echoed the update, so that the others could prevote it.
+    List<Integer> crashed = scenario.listMembers().subList(0, memberCount / 2);
+    scenario.dropMessages(
+        (sender, _, message) -> crashed.contains(sender) && !(message instanceof PeerMessage.Echo));
+    submitToOperator(scenario);
+    crashed.forEach(member -> scenario.faults.crashNode(member, Scenario.UNTIL_HEALED));
+
+    scenario.simulation.runUntil(
+        "a closed report window", 3, () -> scenario.listOutcomes().size() > freezeCount);
+    assertThat(scenario.getReplica(memberCount).backfillHeight()).isPositive();
+    scenario.finishScenario();
+  }
+
   @Test
   void ledgerResumesAfterAFailureLeavesOneMemberWithTheHistory() {
     Scenario scenario = createScenario(3, 1);
@@ -139,11 +158,6 @@ class BackfillingMembersTest {
 
     scenario.faults.crashNode(1, Scenario.UNTIL_HEALED);
     submitToOperator(scenario);
-
-    // Member 2 reports an update whose id member 3 cannot check, and member 1 may have prevoted it.
-    scenario.simulation.runBlocks(30);
-    assertThat(scenario.listOutcomes()).hasSize(freezeCount);
-    scenario.world.getNetwork().getDropFilters().clear();
 
     scenario.simulation.runUntil(
         "a closed report window", 3, () -> scenario.listOutcomes().size() > freezeCount);

@@ -29,25 +29,6 @@ class ExemptedCasesTest {
         () -> assertThat(payment.getState()).isEqualTo(SimulatedRequest.State.COMPLETED));
   }
 
-  /** Three of eight operators ignore ledger 0, so every quorum of 5 seats one of them. */
-  @Test
-  void oneSilentMemberStallsNoLedgerBesideSilentWitnesses() {
-    Scenario scenario = new Scenario(Topology.createTopology(8, 5).withEncoding(false), 1);
-    List<Integer> silent = List.of(5, 6, 7);
-    scenario.dropMessages((sender, _, _) -> silent.contains(sender));
-    SimulatedRequest payment = scenario.payLocally();
-
-    scenario.simulation.runBlocks(20);
-
-    SimulatedRequest.State state = payment.getState();
-    assertThat(scenario.listOutcomes()).isNotEmpty();
-    scenario.finishScenario();
-    assertThat(payment.getState()).isEqualTo(SimulatedRequest.State.COMPLETED);
-    expectFailure(
-        "minority-stalls-every-redraw",
-        () -> assertThat(state).isEqualTo(SimulatedRequest.State.COMPLETED));
-  }
-
   /** Only member 5 holds the proposal that the operator's disk loses, and it is down meanwhile. */
   @Test
   void operatorOnAnUndetectedOldDiskIsNotConvicted() {

@@ -152,6 +152,7 @@ class WitnessScenariosTest {
     assertThat(payment.isFinal()).isFalse();
     assertThat(scenario.awaitOutcome(payment, 7)).isEqualTo(SimulatedRequest.State.COMPLETED);
     assertThat(scenario.listMembers()).doesNotContain(1);
+    assertThat(getWitnessSet(scenario).isUnwitnessed()).isFalse();
     scenario.finishScenario();
   }
 

@@ -1,6 +1,7 @@
 package org.tarnwell.protocol.api;
 
 import java.util.List;
+import org.tarnwell.protocol.encoding.Since;
 
 /**
  * The body of a node's {@code /v1/status}. It is not signed.
@@ -9,7 +10,19 @@ import java.util.List;
  * @param problems one sentence for each condition that needs the operator, with its fix
  */
 public record NodeHealth(
-    int operator, long chainHeight, List<LedgerHealth> ledgers, List<String> problems) {
+    int operator,
+    long chainHeight,
+    List<LedgerHealth> ledgers,
+    List<String> problems,
+    @Since(4) List<WitnessWait> witnessWaits) {
+  /** The witnesses that have not answered this member's read in a frozen epoch. */
+  public record WitnessWait(int ledger, int epoch, List<Integer> witnesses) {}
+
+  public NodeHealth(
+      int operator, long chainHeight, List<LedgerHealth> ledgers, List<String> problems) {
+    this(operator, chainHeight, ledgers, problems, List.of());
+  }
+
   /**
    * A ledger as one participant sees it.
    *

@@ -15,7 +15,8 @@ import org.tarnwell.protocol.update.UpdateId;
  * @param hashes the header hashes after proof, up to its head
  * @param handover its head's header, if that is a handover
  * @param invalidUpdate the proposal that it found invalid, with verdict FRAUD
- * @param notVoting the members that it observed not to vote; the chain of format 2 ignores it
+ * @param notVoting the members that had not acknowledged a lock whose write to the witnesses was
+ *     overdue; the chain of formats 2 and 3 ignores it
  * @param recovered whether it lost its disk in this epoch
  */
 @Domain(12)

@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param assignedAt the height of the block that published it; above the epoch's registeredAt only
  *     if an earlier format registered the epoch
- * @param witnesses operator ids in ascending order; empty for a quorum that needs every vote
+ * @param witnesses operator ids in ascending order; empty for a quorum that needs every vote, and
+ *     for an unwitnessed epoch, whose writeThreshold is 0 and whose readThreshold is unreachable
  * @param maxFaultyCount how many witnesses can be Byzantine while each of the quorums that they
  *     were taken from has an honest majority
  */
@@ -19,4 +20,13 @@ public record WitnessSet(
     List<Integer> witnesses,
     int maxFaultyCount,
     int writeThreshold,
-    int readThreshold) {}
+    int readThreshold) {
+  /** Returns a set with which a vote threshold commits alone, and only reports end a freeze. */
+  public static WitnessSet createUnwitnessed(EpochRecord epoch, long assignedAt) {
+    return new WitnessSet(epoch.ledger(), epoch.epoch(), assignedAt, List.of(), 0, 0, 1);
+  }
+
+  public boolean isUnwitnessed() {
+    return writeThreshold == 0;
+  }
+}

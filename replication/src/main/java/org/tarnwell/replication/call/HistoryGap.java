@@ -39,6 +39,11 @@ public final class HistoryGap {
         && mayHoldId(context, log, log.getStorage().getState().backfillHeight(), request);
   }
 
+  /** Returns whether a replica with any gap may be unable to rule out a repeat of request. */
+  public static boolean mayAnyGapHoldId(NodeContext context, LedgerHead log, Request request) {
+    return mayHaveForgottenId(context, log, request, Long.MAX_VALUE);
+  }
+
   private static boolean mayHoldId(
       NodeContext context, LedgerHead log, long gapHeight, Request request) {
     return mayHaveForgottenId(context, log, request, Long.MAX_VALUE)

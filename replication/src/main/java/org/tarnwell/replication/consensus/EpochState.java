@@ -2,6 +2,7 @@ package org.tarnwell.replication.consensus;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.encoding.Since;
@@ -31,7 +32,7 @@ public record EpochState(
   public static final EpochState INITIAL =
       new EpochState(false, false, null, null, null, 0, null, null);
 
-  /** What the member had observed when it froze. Only format 1 filled notVoting. */
+  /** What the member had observed when it froze. See {@link Report#notVoting}. */
   public record Freeze(
       Verdict verdict, @Nullable UpdateId invalidUpdate, List<Integer> notVoting) {}
 

@@ -44,18 +44,23 @@ final class LockAcknowledgements {
     return memberHeights.getOrDefault(member, 0L);
   }
 
+  /** Returns the height that a write quorum of witnesses has acknowledged. */
+  long computeWitnessedHeight() {
+    if (witnessSet == null) {
+      return 0;
+    }
+    return witnessSet.isUnwitnessed()
+        ? Long.MAX_VALUE
+        : computeQuorumHeight(witnessHeights.values(), witnessSet.writeThreshold());
+  }
+
   /** Returns the height through which every freeze finds a lock. */
   long computeAcknowledgedHeight() {
-
-    long unanimousHeight = computeQuorumHeight(memberHeights.values(), thresholds.memberCount());
-    if (witnessSet == null) {
-      return unanimousHeight;
-    }
-    long witnessedHeight =
+    return Math.max(
+        computeQuorumHeight(memberHeights.values(), thresholds.memberCount()),
         Math.min(
             computeQuorumHeight(memberHeights.values(), thresholds.voteThreshold()),
-            computeQuorumHeight(witnessHeights.values(), witnessSet.writeThreshold()));
-    return Math.max(unanimousHeight, witnessedHeight);
+            computeWitnessedHeight()));
   }
 
   /** Returns the greatest height that threshold of heights reach, or 0. */

@@ -107,7 +107,14 @@ final class EpochSession {
     collector = new SignatureCollector(record.getThresholds(), context::verifyAttestation);
     takeover =
         new TakeoverCoordinator(
-            context, log, rules, peers, parts.writer, witnessReader, parts.branchFetcher);
+            context,
+            log,
+            rules,
+            peers,
+            parts.writer,
+            witnessWriter,
+            witnessReader,
+            parts.branchFetcher);
     fraud = new FraudReporter(context, log, rules, collector, parts.inboundTags, takeover);
     leadPolicy = new LeadPolicy(context, log, rules, peers, parts.meter);
     viewChanger = new ViewChanger(context, log, rules, peers, parts.synchronizer, parts.writer);
@@ -164,6 +171,7 @@ final class EpochSession {
 
   /** Signs what is due and stores the rules' state. The signatures leave after the sync. */
   void flushRules() {
+    member.lockUncheckableUpdates();
     Ready ready = rules.takeReady();
     if (ready.state() != null) {
       rows.putRow(EpochState.class, createKey(), ready.state());

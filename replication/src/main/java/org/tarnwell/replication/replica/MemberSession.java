@@ -4,16 +4,20 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.call.HistoryGap;
 import org.tarnwell.replication.channel.OutboundTags;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.log.UncheckedSignatures;
 import org.tarnwell.replication.message.ChannelTags;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.witness.WitnessWriter;
@@ -44,6 +48,12 @@ final class MemberSession {
   private final List<Long> headHeightsAtTicks = new ArrayList<>();
 
   private @Nullable SignedAttestation unshared;
+
+  /** The height through which {@link #lockUncheckableUpdates} has inspected the log. */
+  private long inspectedHeight;
+
+  /** No update above this height is known to have an id that a member cannot check. */
+  private long uncheckableHeight;
 
   MemberSession(
       ReplicaParts parts, SigningRules rules, PeerTable peers, WitnessWriter witnessWriter) {
@@ -105,11 +115,41 @@ final class MemberSession {
     }
   }
 
+  /**
+   * Takes the locked path until a proof covers each update with an id that a backfilling member may
+   * be unable to check. After a prevote on that update or a descendant, this member would report
+   * it, and the other could not endorse it. Call it before the rules sign.
+   */
+  void lockUncheckableUpdates() {
+    long firstHeight = Math.max(inspectedHeight, rules.getCertifiedHeight()) + 1;
+    inspectedHeight = log.getHeight();
+    if (firstHeight <= inspectedHeight
+        && rules.isMember()
+        && members.stream().anyMatch(this::isBackfilling)
+        && LongStream.rangeClosed(firstHeight, inspectedHeight).anyMatch(this::hasUncheckableId)) {
+      uncheckableHeight = inspectedHeight;
+    }
+    if (uncheckableHeight > rules.getProofHeight()) {
+      rules.requestLock(log.getHeight());
+    }
+  }
+
+  private boolean hasUncheckableId(long height) {
+    Update update = log.getStorage().findUpdate(height);
+    return update != null
+        && UncheckedSignatures.listRequests(update).stream()
+            .anyMatch(signed -> HistoryGap.mayAnyGapHoldId(context, log, signed.request()));
+  }
+
+  private boolean isBackfilling(int member) {
+    PeerMessage.Status status = peers.findRecentStatus(member);
+    return status != null && !status.hasHistory();
+  }
+
   /** They cannot check every id, and then prevote only after a majority has. */
   private void sendToBackfillingMembers(SignedAttestation prevote) {
     for (int member : members) {
-      PeerMessage.Status status = peers.findRecentStatus(member);
-      if (status != null && !status.hasHistory() && member != rules.getLeader()) {
+      if (isBackfilling(member) && member != rules.getLeader()) {
         context.sendMessage(member, new PeerMessage.Attest(log.getLedgerId(), prevote));
       }
     }

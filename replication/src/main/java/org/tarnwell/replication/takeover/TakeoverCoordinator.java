@@ -30,6 +30,7 @@ import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.sync.BranchFetcher;
 import org.tarnwell.replication.sync.LogWriter;
 import org.tarnwell.replication.witness.WitnessReader;
+import org.tarnwell.replication.witness.WitnessWriter;
 import org.tarnwell.settlement.ReportChecks;
 
 /**
@@ -45,6 +46,7 @@ public final class TakeoverCoordinator {
   private final PeerTable peers;
 
   private final LogWriter writer;
+  private final WitnessWriter witnessWriter;
   private final Thresholds thresholds;
   private final AccusationPool accusations;
 
@@ -70,6 +72,7 @@ public final class TakeoverCoordinator {
       SigningRules rules,
       PeerTable peers,
       LogWriter writer,
+      WitnessWriter witnessWriter,
       WitnessReader witnesses,
       BranchFetcher fetcher) {
     this.context = context;
@@ -78,6 +81,7 @@ public final class TakeoverCoordinator {
     this.peers = peers;
 
     this.writer = writer;
+    this.witnessWriter = witnessWriter;
     renewal = new Deadline(peers.getClock(), context.getTimeouts().getAbsenceMicros());
     thresholds = rules.getRecord().getThresholds();
     accusations = new AccusationPool(context, log.getEpochs(), rules.getRecord());
@@ -130,7 +134,8 @@ public final class TakeoverCoordinator {
 
   public void freezeEpoch(Verdict verdict, @Nullable UpdateId invalidUpdate) {
     boolean wasFrozen = rules.getState().freeze() != null;
-    rules.freezeEpoch(new EpochState.Freeze(verdict, invalidUpdate, List.of()));
+    rules.freezeEpoch(
+        new EpochState.Freeze(verdict, invalidUpdate, witnessWriter.listBlockingMembers()));
     if (!wasFrozen) {
       context.host().logEvent("freeze", log.getLedgerId(), "epoch=" + rules.getRecord().epoch());
       renewal.restartTimeout(context.getTimeouts().getAbsenceMicros());

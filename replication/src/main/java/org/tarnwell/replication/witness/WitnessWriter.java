@@ -1,5 +1,6 @@
 package org.tarnwell.replication.witness;
 
+import java.util.List;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.update.QuorumProof;
@@ -23,6 +24,11 @@ public final class WitnessWriter {
   private long dueMicros;
 
   private boolean isScheduled;
+
+  /** The oldest written lock that may lack a write quorum, and the time of its first write. */
+  private long pendingHeight;
+
+  private long pendingSinceMicros;
 
   public WitnessWriter(NodeContext context, SigningRules rules) {
     this.context = context;
@@ -51,15 +57,38 @@ public final class WitnessWriter {
             });
   }
 
+  /**
+   * Returns the members that have not acknowledged a lock whose write has lacked a quorum for the
+   * retry timeout. Only this node's own writes count, so no participant can fake that.
+   */
+  public List<Integer> listBlockingMembers() {
+    boolean isOverdue =
+        isWritePending()
+            && context.getTimeMicros() - pendingSinceMicros
+                >= context.getTimeouts().getRetryMicros();
+    return rules.getRecord().listMembers().stream()
+        .filter(member -> isOverdue && rules.getLockedHeight(member) < pendingHeight)
+        .toList();
+  }
+
+  private boolean isWritePending() {
+    return pendingHeight > Math.max(rules.getCertifiedHeight(), rules.computeWitnessedHeight());
+  }
+
   private void writeLock() {
     EpochRecord epoch = rules.getRecord();
     WitnessSet set = context.chain().findWitnessSet(epoch.ledger(), epoch.epoch());
     if (set != null
+        && !set.witnesses().isEmpty()
         && rules.isOpen()
         && rules.getState().proof() instanceof QuorumProof.Lock lock) {
       dueMicros =
           Math.max(dueMicros, context.getTimeMicros() - (BURST_WRITES - 1) * INTERVAL_MICROS)
               + INTERVAL_MICROS;
+      if (!isWritePending()) {
+        pendingHeight = lock.header().height();
+        pendingSinceMicros = context.getTimeMicros();
+      }
       PeerMessage write = new PeerMessage.WriteLock(epoch.ledger(), LockId.createId(lock));
       set.witnesses().forEach(witness -> context.sendMessage(witness, write));
     }

@@ -14,7 +14,10 @@ public record BlockedLedgers(long chainHeight, List<Ledger> ledgers) {
    * @param lostMembers those that are declared lost
    * @param isEndorsed whether the base is fixed, so that only the next epoch's seats are awaited
    * @param unreachableWitnesses those whose nodes do not answer the chain
-   * @param witnessShortfall how many of those must return before the members can read the witnesses
+   * @param silentWitnesses those whose nodes answer the chain but not a member's read, as after the
+   *     loss of a disk
+   * @param witnessShortfall how many of these witnesses must answer before the members can read the
+   *     witnesses
    * @param missingBaseHeight the height of the epoch's start if most members lack it, or else 0
    */
   public record Ledger(
@@ -28,6 +31,7 @@ public record BlockedLedgers(long chainHeight, List<Ledger> ledgers) {
       List<Integer> lostMembers,
       boolean isEndorsed,
       List<Integer> unreachableWitnesses,
+      List<Integer> silentWitnesses,
       int witnessShortfall,
       long missingBaseHeight) {}
 }

@@ -147,6 +147,13 @@ final class FreezeAdministration {
       WitnessSet witnessSet = chain.findWitnessSet(id);
       List<Integer> witnesses = witnessSet == null ? List.of() : witnessSet.witnesses();
       List<Integer> unreachableWitnesses = listUnreachable(witnesses);
+      List<Integer> silentWitnesses =
+          witnesses.stream()
+              .filter(
+                  witness ->
+                      monitor.isAnswering(witness) && monitor.isAwaitedWitness(epoch, witness))
+              .toList();
+      int answerCount = witnesses.size() - unreachableWitnesses.size() - silentWitnesses.size();
       int readThreshold =
           witnessSet == null || witnesses.isEmpty() ? 0 : witnessSet.readThreshold();
       ledgers.add(
@@ -161,7 +168,8 @@ final class FreezeAdministration {
               freeze.lostMembers(),
               freeze.isEndorsed(),
               unreachableWitnesses,
-              Math.max(0, readThreshold - (witnesses.size() - unreachableWitnesses.size())),
+              silentWitnesses,
+              Math.max(0, readThreshold - answerCount),
               missingHeights.getOrDefault(id, 0L)));
     }
     return new BlockedLedgers(chain.getReader().getHeight(), ledgers);

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.NodeHealth;
@@ -48,6 +49,19 @@ final class NodeMonitor {
   boolean isAnswering(int operator) {
     NodeProbe probe = probes.get(operator);
     return probe != null && probe.findStatus() != null;
+  }
+
+  /** Returns whether a member of epoch says that its read of witness has had no answer. */
+  boolean isAwaitedWitness(EpochRecord epoch, int witness) {
+    return epoch.listMembers().stream()
+        .flatMap(member -> Stream.ofNullable(probes.get(member)))
+        .flatMap(probe -> Stream.ofNullable(probe.findStatus()))
+        .flatMap(status -> status.witnessWaits().stream())
+        .anyMatch(
+            wait ->
+                wait.ledger() == epoch.ledger()
+                    && wait.epoch() == epoch.epoch()
+                    && wait.witnesses().contains(witness));
   }
 
   @Nullable Reachability findReachability(int operator) {

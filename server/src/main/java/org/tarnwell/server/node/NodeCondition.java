@@ -2,6 +2,7 @@ package org.tarnwell.server.node;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -214,6 +215,18 @@ final class NodeCondition {
                         replica.votingMemberCount(),
                         replica.totals().getHeadroom()))
             .toList(),
-        List.copyOf(listProblems().values()));
+        List.copyOf(listProblems().values()),
+        listWitnessWaits(status));
+  }
+
+  private static List<NodeHealth.WitnessWait> listWitnessWaits(NodeStatus status) {
+    List<NodeHealth.WitnessWait> waits = new ArrayList<>();
+    for (NodeStatus.ReplicaStatus replica : status.replicas()) {
+      NodeStatus.FreezeWait wait = replica.freezeWait();
+      if (wait != null && !wait.witnesses().isEmpty()) {
+        waits.add(new NodeHealth.WitnessWait(replica.ledger(), replica.epoch(), wait.witnesses()));
+      }
+    }
+    return waits;
   }
 }

@@ -15,7 +15,6 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
-import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.update.UpdateId;
 
 /**
@@ -47,7 +46,6 @@ public final class FaultModel implements SimulationObserver {
 
   private final World world;
   private final Map<EpochKey, EpochFaults> faultsByEpoch = new HashMap<>();
-  private final Map<EpochKey, WitnessSet> witnessSets = new HashMap<>();
   private final BitSet byzantineNodes = new BitSet();
   private final Map<Integer, IntPredicate> targetsByNode = new HashMap<>();
   private final Map<Integer, Integer> blockedRedrawCounts = new HashMap<>();
@@ -62,13 +60,9 @@ public final class FaultModel implements SimulationObserver {
   private final List<Rollback> rollbacks = new ArrayList<>();
   private final long[] diskLostUntilMicros;
 
-  /** The last chain height at which each node may not have run on its replacement disk. */
-  private final long[] diskLostUntilHeights;
-
   public FaultModel(World world) {
     this.world = world;
     diskLostUntilMicros = new long[world.getNodes().size()];
-    diskLostUntilHeights = new long[world.getNodes().size()];
   }
 
   public boolean isByzantine(int node) {
@@ -116,6 +110,11 @@ public final class FaultModel implements SimulationObserver {
    */
   public boolean hasIntactMajority(int ledger) {
     return !isCaptured(ledger) && !ledgersWithoutMajority.get(ledger);
+  }
+
+  /** Returns the number of ledgers that are not captured, and have lost their intact majority. */
+  public int countLedgersWithoutMajority() {
+    return (int) ledgersWithoutMajority.stream().filter(ledger -> !isCaptured(ledger)).count();
   }
 
   public int countStalledLedgers() {
@@ -178,12 +177,9 @@ public final class FaultModel implements SimulationObserver {
     return diskLostUntilMicros[node] > 0;
   }
 
-  /** Returns whether node's disk may be newer than the block at chainHeight. */
-  boolean hasLostDiskSince(int node, long chainHeight) {
-    return diskLostUntilHeights[node] >= chainHeight;
-  }
-
-  /** Stops waiting for a frozen ledger that only a declaration which risks commits would resume. */
+  /**
+   * Stops waiting for a frozen ledger without an intact majority, whose declaration risks commits.
+   */
   void recordUnsafeDeclaration(int ledger) {
     ledgersWithoutMajority.set(ledger);
     world.logEvent("ledger_stalled", "ledger=" + ledger);
@@ -265,14 +261,6 @@ public final class FaultModel implements SimulationObserver {
 
   @Override
   public void onBlock(Block block) {
-    block
-        .witnessSets()
-        .forEach(set -> witnessSets.put(new EpochKey(set.ledger(), set.epoch()), set));
-    for (int node = 0; node < diskLostUntilMicros.length; node++) {
-      if (world.getLoop().getTimeMicros() < diskLostUntilMicros[node]) {
-        diskLostUntilHeights[node] = block.height();
-      }
-    }
     for (EpochRecord epoch : block.epochs()) {
       for (Seat seat : epoch.members()) {
         boolean diskLost = world.getLoop().getTimeMicros() < diskLostUntilMicros[seat.operator()];
@@ -310,22 +298,10 @@ public final class FaultModel implements SimulationObserver {
     return epoch.listMembers().stream()
             .filter(member -> !isCorruptSeat(member, epoch) && !isTerminated(member))
             .count()
-        < getRequiredMemberCount(epoch);
+        < epoch.getThresholds().voteThreshold();
   }
 
-  /** Returns the honest members that a commit needs: all, unless the witnesses can be written. */
-  private int getRequiredMemberCount(EpochRecord epoch) {
-    WitnessSet set = witnessSets.get(new EpochKey(epoch.ledger(), epoch.epoch()));
-    boolean isWritable =
-        set == null
-            || set.witnesses().stream()
-                    .filter(witness -> !isCorruptSeat(witness, epoch) && !isTerminated(witness))
-                    .count()
-                >= set.writeThreshold();
-    return isWritable ? epoch.getThresholds().voteThreshold() : epoch.members().size();
-  }
-
-  /** Returns the probability that a redraw for epoch seats enough honest members to commit. */
+  /** Returns the probability that a redraw for epoch seats a vote threshold of honest members. */
   private double computeLiveDrawProbability(EpochRecord epoch) {
     List<Integer> candidates =
         IntStream.range(0, world.getLedgerCount())
@@ -339,7 +315,7 @@ public final class FaultModel implements SimulationObserver {
                 .filter(node -> !isCorruptSeat(node, epoch) && !isTerminated(node))
                 .count();
     int size = Math.min(epoch.members().size(), candidates.size());
-    return IntStream.rangeClosed(getRequiredMemberCount(epoch), size)
+    return IntStream.rangeClosed(epoch.getThresholds().voteThreshold(), size)
             .mapToDouble(
                 count ->
                     countSubsets(honestCount, count)

@@ -27,6 +27,7 @@ public final class SimulatedAdministrator implements SimulationObserver {
   private final FaultModel model;
   private final BooleanSupplier networkHealthy;
   private final Set<Seat> seatsWithLostState = new HashSet<>();
+  private final Set<Seat> witnessesWithLostState = new HashSet<>();
 
   public SimulatedAdministrator(World world, FaultModel model, BooleanSupplier networkHealthy) {
     this.world = world;
@@ -42,6 +43,11 @@ public final class SimulatedAdministrator implements SimulationObserver {
         && status.hasLostState()
         && (model.hasLostDisk(sender) || model.hasRollback(sender))) {
       seatsWithLostState.add(new Seat(status.ledger(), status.epoch(), sender));
+    }
+    // A coalition's forged signature looks like a rollback to the node whose key it bears.
+    if (message instanceof PeerMessage.WitnessLost notice
+        && (model.hasLostDisk(sender) || model.hasRollback(sender) || model.isByzantine(sender))) {
+      witnessesWithLostState.add(new Seat(notice.ledger(), notice.epoch(), sender));
     }
   }
 
@@ -74,7 +80,8 @@ public final class SimulatedAdministrator implements SimulationObserver {
                 witness ->
                     !model.isCorruptSeat(witness, epoch)
                         && !model.isTerminated(witness)
-                        && !model.hasLostDiskSince(witness, epoch.registeredAt()))
+                        && !witnessesWithLostState.contains(
+                            new Seat(epoch.ledger(), epoch.epoch(), witness)))
             .count()
         >= set.readThreshold();
   }
@@ -92,7 +99,8 @@ public final class SimulatedAdministrator implements SimulationObserver {
     // Beside a liar, the declaration of a majority can void a commit.
     boolean isSafe =
         hasMajority || faulty.stream().noneMatch(member -> model.isCorruptSeat(member, epoch));
-    if (!isSafe || !tryDeclaration(faulty)) {
+    boolean isDeclared = isSafe && tryDeclaration(faulty);
+    if (!isDeclared && !hasMajority) {
       model.recordUnsafeDeclaration(epoch.ledger());
     }
   }

@@ -1,0 +1,125 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.byzantine.FalseHead;
+import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
+import org.tarnwell.protocol.chain.WitnessSet;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.message.PeerMessage;
+
+/** The epoch without witnesses that follows a stall by one member beside unwritable witnesses. */
+class UnwitnessedEpochTest {
+  private static Scenario createScenario(int operatorCount, int quorumSize) {
+    return new Scenario(Topology.createTopology(operatorCount, quorumSize).withEncoding(false), 1);
+  }
+
+  private static WitnessSet getWitnessSet(Scenario scenario) {
+    return Objects.requireNonNull(scenario.world.getChain().getState().findWitnessSet(0));
+  }
+
+  /** Makes the last member and all later operators ignore ledger 0. They keep their seats. */
+  private static SimulatedNetwork.MessageFilter silenceLastOperators(Scenario scenario) {
+    int lastMember = scenario.listMembers().getLast();
+    return scenario.dropMessages((sender, _, _) -> sender >= lastMember);
+  }
+
+  private static void assertPaymentCompletes(Scenario scenario, double timeoutBlocks) {
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), timeoutBlocks))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+  }
+
+  /** Every quorum that a redraw could select has a silent member. */
+  @ParameterizedTest
+  @CsvSource({"8,5", "10,7", "24,5"})
+  void oneSilentMemberStallsNoLedgerBesideSilentWitnesses(int operatorCount, int quorumSize) {
+    Scenario scenario = createScenario(operatorCount, quorumSize);
+    silenceLastOperators(scenario);
+
+    assertPaymentCompletes(scenario, 7);
+
+    assertThat(getWitnessSet(scenario).isUnwitnessed()).isTrue();
+    scenario.simulation.runBlocks(13);
+    assertPaymentCompletes(scenario, 0.2);
+    assertThat(scenario.listOutcomes()).hasSize(1);
+    scenario.finishScenario();
+  }
+
+  @Test
+  void renewalRestoresTheWitnessesAndALastingFaultRemovesThemAgain() {
+    Scenario scenario = createScenario(8, 5);
+    silenceLastOperators(scenario);
+    assertPaymentCompletes(scenario, 7);
+
+    scenario.simulation.runUntil("witnesses", 105, () -> !getWitnessSet(scenario).isUnwitnessed());
+
+    assertPaymentCompletes(scenario, 10);
+    assertThat(getWitnessSet(scenario).isUnwitnessed()).isTrue();
+    scenario.finishScenario();
+  }
+
+  /** Member 3 misses a commit, and then hears only two liars. No witness holds the lock. */
+  @Test
+  void freezeWaitsForAFourthReportAndKeepsAHiddenCommit() {
+    Scenario scenario = createScenario(8, 5);
+    SimulatedNetwork.MessageFilter silence = silenceLastOperators(scenario);
+    assertPaymentCompletes(scenario, 7);
+    scenario.world.getNetwork().getDropFilters().remove(silence);
+    scenario.simulation.runBlocks(1);
+    scenario.faults.setFalseHead(FalseHead.ECHOED);
+    scenario.corruptNodes(List.of(1, 2), Behavior.FALSE_REPORT);
+    scenario.dropMessages(
+        (_, recipient, message) ->
+            recipient == 3
+                && !(message instanceof PeerMessage.Status
+                    || message instanceof PeerMessage.Reports
+                    || message instanceof PeerMessage.Endorse
+                    || message instanceof PeerMessage.LockRead));
+    assertPaymentCompletes(scenario, 1);
+    UpdateId committed = scenario.getCommittedHead();
+    assertThat(scenario.getReplica(3).headHeight()).isLessThan(committed.height());
+    List.of(0, 4, 5).forEach(node -> scenario.faults.pauseNode(node, 12));
+    scenario.freezeLedger(0);
+
+    scenario.simulation.runBlocks(11);
+
+    assertThat(Objects.requireNonNull(scenario.findTakeover()).reporters()).contains(1, 2, 3);
+    assertThat(Objects.requireNonNull(scenario.getReplica(3).freezeWait()).members())
+        .containsExactly(4, 5);
+    scenario.world.getNetwork().getDropFilters().clear();
+    scenario.simulation.runUntil("the second outcome", 6, () -> scenario.listOutcomes().size() > 1);
+    assertThat(scenario.listOutcomes().getLast().base().height())
+        .isGreaterThanOrEqualTo(committed.height());
+    assertThat(getWitnessSet(scenario).isUnwitnessed()).isFalse();
+    scenario.finishScenario();
+  }
+
+  /** Two members that vote and withhold their acknowledgements also leave an uncertified lock. */
+  @Test
+  void minorityCannotRemoveWritableWitnesses() {
+    Scenario scenario = createScenario(24, 5);
+    List<PeerMessage.Reports> reports = scenario.recordMessages(PeerMessage.Reports.class);
+    scenario.dropMessages(
+        (sender, _, message) ->
+            (sender == 4 || sender == 5)
+                && (message instanceof PeerMessage.Echo
+                    || message instanceof PeerMessage.Locked
+                    || message instanceof PeerMessage.SignedLocked));
+
+    scenario.awaitOutcome();
+
+    assertThat(reports)
+        .flatMap(PeerMessage.Reports::reports)
+        .isNotEmpty()
+        .allMatch(signed -> signed.report().notVoting().isEmpty());
+    assertThat(getWitnessSet(scenario).isUnwitnessed()).isFalse();
+  }
+}
