@@ -101,7 +101,8 @@ public final class AdminClient {
       throws IOException, InterruptedException {
     HttpRequest.BodyPublisher body =
         HttpRequest.BodyPublishers.ofByteArray(Json.writeValue(settings));
-    return Json.readValue(CapacityStatus.class, sendRequest("POST", "/admin/v1/capacity", body));
+    return Json.readValue(
+        CapacityStatus.class, sendRequest("POST", "/admin/v1/set-capacity", body));
   }
 
   private static String joinIds(List<Integer> operators) {

@@ -45,6 +45,7 @@ public final class Replica {
   final HistoryConfirmer confirmer;
   private final HistoryScrubber scrubber;
   private final EvidenceTrimmer trimmer;
+  private final LoadReporter loadReporter;
   private final ReplacedStoreCheck replacedStores;
   private final NodeContext context;
   private final StoppableHost host;
@@ -66,6 +67,7 @@ public final class Replica {
     scrubber = new HistoryScrubber(context.withHost(host), log);
     confirmer = new HistoryConfirmer(context.withHost(host), log);
     trimmer = new EvidenceTrimmer(context, log);
+    loadReporter = new LoadReporter(context, log);
     replacedStores = new ReplacedStoreCheck(context.store(), id);
     router = new MessageRouter(parts);
     payouts =
@@ -214,6 +216,7 @@ public final class Replica {
     parts.pendingCalls.expireWaiters();
     parts.escalations.onTick();
     parts.certificateSubmitter.onTick();
+    loadReporter.onTick();
     Ledger ledger = log.findLedger();
     Certificate certificate = log.findCertificate();
     if (ledger != null && certificate != null) {

@@ -15,9 +15,11 @@ import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.BlockExtract;
 import org.tarnwell.protocol.chain.CapacityPolicy;
 import org.tarnwell.protocol.chain.CapacityRecords;
+import org.tarnwell.protocol.chain.CapacitySettings;
 import org.tarnwell.protocol.chain.Checkpoint;
 import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.LedgerCapacity;
+import org.tarnwell.protocol.chain.LedgerLoad;
 import org.tarnwell.protocol.chain.Load;
 import org.tarnwell.protocol.chain.LostMembers;
 import org.tarnwell.protocol.chain.OrderRequest;
@@ -43,7 +45,10 @@ class CheckpointTest {
   private final CheckpointIndex index = openIndex(indexStore);
   private ChainView view = new ChainView(store, fixture.createSettings(0));
 
-  /** Each block has a deposit, ledgers renew their epochs, and operator 7 resigns. */
+  /**
+   * Each block has a deposit, ledgers renew their epochs and change their loads, and operator 7
+   * resigns.
+   */
   CheckpointTest() {
     while (fixture.view.getHeight() < BLOCK_COUNT) {
       int height = (int) fixture.view.getHeight();
@@ -59,6 +64,12 @@ class CheckpointTest {
         fixture.requestEpoch(7, EpochRequest.Kind.RESIGN);
       } else if (height % 3 == 0) {
         fixture.requestEpoch(height / 3 % 4, EpochRequest.Kind.RENEW);
+      }
+      if (height % 20 == 4) {
+        CapacityPolicy policy = new CapacityPolicy(List.of(new Load(1, 1)), 2, 1);
+        List<LedgerLoad> loads = List.of(new LedgerLoad(height / 20, new Load(height, 0)));
+        fixture.submitValid(
+            fixture.chain.createCapacityChange(new CapacitySettings(policy, List.of(), loads)));
       }
       fixture.runSubmitters(1, _ -> true, _ -> true);
     }
@@ -112,8 +123,11 @@ class CheckpointTest {
       assertThat(view.listLedgers()).containsExactlyElementsOf(fixture.view.listLedgers());
       assertThat(view.getParameters()).isEqualTo(fixture.view.getParameters());
       assertThat(view.hasResigned(7)).isTrue();
+      assertThat(view.getCapacity().findPolicy()).isNotNull();
       assertThat(view.getUntrackedHeight()).isZero();
       for (int ledger = 0; ledger < ChainFixture.OPERATOR_COUNT; ledger++) {
+        assertThat(view.getCapacity().getLedger(ledger).peakLoad().entryRate())
+            .isEqualTo(ledger < 3 ? 20 * ledger + 4 : 0);
         for (int epoch = 1; epoch < fixture.getLedger(ledger).nextEpoch(); epoch++) {
           assertThat(view.findEpoch(ledger, epoch))
               .isNotNull()

@@ -145,7 +145,8 @@ public final class ChainRuntime {
         "POST", "/admin/v1/approve-repair", requireRecovered(bases::handleApproval));
     CapacityAdministration capacity = new CapacityAdministration(log.getChain(), adminTransactions);
     adminRouter.addRoute("GET", "/admin/v1/capacity", requireRecovered(capacity::handleStatus));
-    adminRouter.addRoute("POST", "/admin/v1/capacity", requireRecovered(capacity::handleChange));
+    adminRouter.addRoute(
+        "POST", "/admin/v1/set-capacity", requireRecovered(capacity::handleChange));
     if (Files.exists(dataDirectory.resolve(RESTORED_FILE))) {
       log.markRestored();
     }
