@@ -3,6 +3,7 @@ package org.tarnwell.ledger;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.tarnwell.protocol.update.ChannelMessage;
@@ -12,12 +13,13 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.RepairStep;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 /**
  * The messages of one channel in one stored update. They are derived from its body and results, so
- * that no payment has to store its message. A repair's lists may include messages of later updates.
+ * that no payment has to store its message.
  *
  * @param inbound the messages that the update processed
  * @param outbound the messages that it queued
@@ -42,6 +44,8 @@ public record ChannelHistory(
     /** 0 without a ChannelHead. */
     private long headSequence;
 
+    private long lastDebitSequence;
+
     Outcomes(ExecutedUpdate executed, int peer) {
       Header header = executed.update().header();
       chainHeight = header.timeMillis() == 0 ? 0 : header.chainHeight();
@@ -52,8 +56,22 @@ public record ChannelHistory(
           refusedSequences.add(refusal.channelSequence());
         } else if (result instanceof Result.Rejection rejection) {
           rejectedRequests.add(rejection.request());
+        } else if (result instanceof Result.WalletEntry entry
+            && entry.type() == EntryType.DEBIT
+            && Objects.requireNonNull(entry.counterparty()).ledger() == peer) {
+          lastDebitSequence = entry.channelSequence();
         }
       }
+    }
+
+    /**
+     * A repair's step stops at a debit or a received credit that lacks headroom. Its other messages
+     * may never apply, because another cursor can replace the target.
+     */
+    boolean wasRepeated(ChannelMessage sent, long inboundSequenceAfterStep) {
+      return sent.acknowledged() <= inboundSequenceAfterStep
+          && !(sent.payload() instanceof ChannelMessage.Credit
+              && sent.sequence() > lastDebitSequence);
     }
   }
 
@@ -73,11 +91,18 @@ public record ChannelHistory(
       }
       if (entry instanceof Entry.ChannelRepair(int source, RepairStep.Messages step)
           && source == peer) {
-        step.sent().forEach(message -> outbound.put(message.sequence(), message));
+        for (ChannelMessage message : step.sent()) {
+          if (!outcomes.wasRepeated(message, inboundSequence)) {
+            break;
+          }
+          outbound.put(message.sequence(), message);
+        }
       }
-      for (ChannelMessage message : listInbound(entry, peer)) {
-        inbound.put(message.sequence(), message);
-        inboundSequence = Math.min(inboundSequence, message.sequence() - 1);
+      for (ChannelMessage message : listInbound(entry, peer).reversed()) {
+        if (message.sequence() <= inboundSequence) {
+          inbound.put(message.sequence(), message);
+          inboundSequence = message.sequence() - 1;
+        }
       }
     }
     boolean isExact = !outbound.isEmpty();
@@ -97,7 +122,7 @@ public record ChannelHistory(
         && outbound.getFirst().sequence() - (isExact ? 1 : 0) <= afterSequence;
   }
 
-  /** Returns the consecutive messages from peer that entry holds. */
+  /** Returns the consecutive messages from peer that entry holds, processed or not. */
   public static List<ChannelMessage> listInbound(Entry entry, int peer) {
     return switch (entry) {
       case Entry.Delivery delivery when delivery.getSource() == peer -> delivery.messages();

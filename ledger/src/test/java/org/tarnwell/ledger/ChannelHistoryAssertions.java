@@ -27,7 +27,8 @@ final class ChannelHistoryAssertions {
                         replica.executeUpdate(update, ledger.chain).results()))
             .toList();
     NavigableMap<Long, ChannelMessage> expected =
-        new TreeMap<>(ledger.sentMessages.getOrDefault(peer, Map.of()));
+        new TreeMap<>(ledger.sentMessages.getOrDefault(peer, Map.of()))
+            .headMap(replica.getOutboundSequence(peer), true);
     NavigableMap<Long, ChannelMessage> outbound = new TreeMap<>();
     Map<Long, ChannelMessage> inbound = new TreeMap<>();
     long inboundSequence = replica.getInboundSequence(peer);
@@ -44,6 +45,9 @@ final class ChannelHistoryAssertions {
     }
     assertThat(inboundSequence).isZero();
     assertThat(outbound).isEqualTo(expected);
-    assertThat(inbound).isEqualTo(ledger.receivedMessages.getOrDefault(peer, Map.of()));
+    assertThat(inbound)
+        .isEqualTo(
+            new TreeMap<>(ledger.receivedMessages.getOrDefault(peer, Map.of()))
+                .headMap(replica.getInboundSequence(peer), true));
   }
 }

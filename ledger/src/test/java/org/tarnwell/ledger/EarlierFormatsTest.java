@@ -77,6 +77,7 @@ final class EarlierFormatsTest {
     assertThat(ledger.operator.createSnapshot())
         .map(chunk -> Hashing.hashBytes(chunk.getArray()).toString())
         .containsExactly(snapshotHash);
+    ChannelHistoryAssertions.assertLogYieldsMessages(ledger, 1 - ledgerId);
 
     ledger.restoreMember();
     assertThat(ledger.member.getState().hasFormatThreeRules()).isEqualTo(format == 3);

@@ -150,6 +150,11 @@ final class NetworkPropertyTest {
       }
       assertHistoriesMatchState(ledger);
       assertReplayMatches(ledger);
+      for (TestLedger peer : ledgers) {
+        if (peer.id != ledger.id) {
+          ChannelHistoryAssertions.assertLogYieldsMessages(ledger, peer.id);
+        }
+      }
     }
     assertThat(chain.poolBalance).isZero();
     assertThat(total).isEqualTo(supply);

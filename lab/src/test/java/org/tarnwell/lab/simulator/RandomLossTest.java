@@ -21,7 +21,7 @@ class RandomLossTest {
   private static final int NODE_COUNT = 8;
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Integer.getInteger("simulator.lossSeeds", 3));
+    return LongStream.rangeClosed(1, Integer.getInteger("simulator.lossSeeds", 4));
   }
 
   @ParameterizedTest
@@ -47,10 +47,15 @@ class RandomLossTest {
       node.replaceDisk(image.disk().createCopy(), true);
       scenario.world.getLoop().scheduleAfterBlocks(0.1, node::startNode);
     }
+    scenario.simulation.runBlocks(4);
     Runbook.declareRecoveredMembers(scenario);
     scenario.simulation.runBlocks(12);
     for (int ledger = 0; ledger < NODE_COUNT; ledger++) {
       if (Runbook.searchBase(scenario, ledger).isBaseMissing()) {
+        // The command refuses while new members are still copying the ledger.
+        if (!Runbook.searchBase(scenario, ledger).listObstacles().isEmpty()) {
+          scenario.simulation.runBlocks(2);
+        }
         Runbook.declareBase(scenario, ledger);
       }
     }
