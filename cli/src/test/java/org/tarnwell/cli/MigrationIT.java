@@ -79,6 +79,7 @@ class MigrationIT {
         repeatBusinessPayments();
       }
       cluster.requireCleanAudit();
+      startFromACheckpointOfOldBlocks();
       try (NetworkClient client = cluster.openClient()) {
         assertThat(TestCluster.listBlocks(client))
             .flatMap(Block::operators)
@@ -145,6 +146,17 @@ class MigrationIT {
             directory.resolve("operator-0.zip"))
         .requireSuccess();
     cluster.runCluster("up").requireSuccess();
+  }
+
+  private void startFromACheckpointOfOldBlocks() throws Exception {
+    CheckpointIT.shortenInterval(cluster);
+    ManagedProcess node = cluster.processes.getNode(0);
+    node.stopProcess();
+    CheckpointIT.moveStore(node);
+    cluster.runCluster("up").requireSuccess();
+    CheckpointIT.waitForEvent(node, "checkpoint_applied");
+    sendPayment("alice", "bob", 1, 102).requireSuccess();
+    cluster.requireCleanAudit();
   }
 
   private void sendNewPayments() throws Exception {
