@@ -13,4 +13,4 @@ others' word would give a coalition free redraws. Only more honest operators hel
 **Witnesses widened it in small networks.** With 8 operators, two silent ones withhold a write quorum of witnesses, and one silent member of 5 stalled a ledger that it could not stall before format 4.
 An [unwitnessed epoch](unwitnessed-epochs.md) now ends that stall. It remains if that member or those witnesses acknowledge to some members only; that entry has the argument.
 
-**Test.** `ExemptedCasesTest.honestMajorityPaysAlthoughEveryRedrawSeatsAMemberThatWithholdsVotes` is marked as expected to fail.
+**Test.** `ExemptedCasesTest.honestMajorityPaysAlthoughEveryRedrawSeatsAMemberThatWithholdsVotes` and `UnwitnessedEpochTest.smallNetworkWaitsSafelyBesideSelectiveAcknowledgementsAndResumes` are marked as expected to fail.

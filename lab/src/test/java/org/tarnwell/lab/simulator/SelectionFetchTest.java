@@ -233,6 +233,22 @@ class SelectionFetchTest {
     assertResumesAt(lock.header().computeId());
   }
 
+  /** A member that lost its state could not tell whether the first listed update is committed. */
+  @Test
+  void heldForkIsNotEndorsedAsTheChildOfAReportedUpdate() {
+    Hash sibling = leader.branch.createChild(1).header().computeId().hash();
+    scenario.dropMessages(
+        (sender, _, message) -> sender == 5 && message instanceof PeerMessage.Echo);
+    proposeUpdate(leader.branch, List.of(3, 4), "fork");
+    UpdateId forkHead = proposeUpdate(leader.branch, List.of(3, 4), "fork head").id();
+    assertThat(scenario.getReplica(4).headHeight()).isEqualTo(forkHead.height());
+    List<Hash> lie = List.of(sibling, forkHead.hash());
+
+    freezeWithFalseReports(lie, lie);
+
+    assertThat(listEndorsedBases(4)).isEmpty();
+  }
+
   /** Only members 1 to 3 have the forged signature in their shares, so 4 and 5 prevote. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

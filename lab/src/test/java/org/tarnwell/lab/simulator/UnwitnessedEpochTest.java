@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.Objects;
@@ -100,6 +101,50 @@ class UnwitnessedEpochTest {
         .isGreaterThanOrEqualTo(committed.height());
     assertThat(getWitnessSet(scenario).isUnwitnessed()).isFalse();
     scenario.finishScenario();
+  }
+
+  /** Operators 5 to 7 send only acknowledgements, and only to two honest members. */
+  private static void acknowledgeSelectively(Scenario scenario) {
+    List<Integer> dishonest = List.of(5, 6, 7);
+    // Their production code would otherwise complete a certificate, and answer the wallet.
+    scenario.dropMessages(
+        (_, recipient, message) ->
+            dishonest.contains(recipient) && Scenario.isCosignature(message));
+    scenario.dropMessages(
+        (sender, recipient, message) ->
+            dishonest.contains(sender)
+                && !(message instanceof PeerMessage.Locked
+                    && scenario.listMembers().stream()
+                        .filter(member -> !dishonest.contains(member))
+                        .limit(2)
+                        .anyMatch(member -> member == recipient)));
+  }
+
+  @Test
+  void selectiveAcknowledgementsStallNoLedgerOfALargeNetwork() {
+    Scenario scenario = createScenario(24, 5);
+    acknowledgeSelectively(scenario);
+
+    assertPaymentCompletes(scenario, 0.2);
+
+    assertThat(scenario.listOutcomes()).isEmpty();
+  }
+
+  @Test
+  void smallNetworkWaitsSafelyBesideSelectiveAcknowledgementsAndResumes() {
+    Scenario scenario = createScenario(8, 5);
+    acknowledgeSelectively(scenario);
+    SimulatedRequest payment = scenario.payLocally();
+
+    scenario.simulation.runBlocks(20);
+
+    SimulatedRequest.State state = payment.getState();
+    assertThat(scenario.listOutcomes()).isNotEmpty();
+    scenario.finishScenario();
+    assertThat(payment.getState()).isEqualTo(SimulatedRequest.State.COMPLETED);
+    expectFailure(
+        "minority-stalls-every-redraw",
+        () -> assertThat(state).isEqualTo(SimulatedRequest.State.COMPLETED));
   }
 
   /** Two members that vote and withhold their acknowledgements also leave an uncertified lock. */
