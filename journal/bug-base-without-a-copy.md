@@ -1,6 +1,6 @@
 # A ledger stalls for good if every copy of a freeze's base is lost
 
-**Status:** open.
+**Status:** fixed. The chain's administrator [declares a lower base](lower-base.md). No rule does so by itself, for the reason below.
 
 ## How it shows
 
@@ -8,7 +8,7 @@ A developer's random seeds with a majority of wiped disks showed it. Two of 3 me
 uncommitted. The chain makes them the base. Every node that holds them then loses its disk before another has fetched them. Each later epoch starts from
 that base, which nobody can reach, although the third member holds every completed payment.
 
-## Why it stays open
+## Why it needs a declaration
 
 Take a second execution, in which the third member is Byzantine. It prevotes those updates, so they commit on the unanimous path and a wallet gets its receipt. Then it denies
 having seen them. If the certificate reaches no other node, the chain receives the same reports, and after the disk losses every node receives the same messages, as in the first execution.
@@ -23,4 +23,7 @@ A rule that resumes below the base in the first therefore drops a completed paym
 
 ## Test
 
-`LostStateScenariosTest.ledgerResumesAfterTheLossOfItsUncommittedBase` is marked as expected to fail.
+`LoweredBaseTest.ledgerResumesWithEveryPaymentAfterTheLossOfItsUncommittedBase` requires the new base to be the last committed update.
+
+The earlier test had stopped showing this bug, and failed for another reason: its backups already held the base, member 1 fetched it during the freeze, and the next epoch only awaited `declare-lost`.
+The new one takes the backups first, also drops that fetch, and checks that the ledger still waits for the base after `declare-lost`.

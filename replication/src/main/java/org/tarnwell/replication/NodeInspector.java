@@ -53,11 +53,11 @@ record NodeInspector(
   }
 
   @Override
-  public @Nullable HeldUpdate findHeldUpdate(int ledger) {
+  public @Nullable HeldUpdate findHeldUpdate(int ledger, long height) {
     NodeContext current = context.get();
     return current == null || chain.findLedger(ledger) == null
         ? null
-        : HeldUpdates.readHeldUpdate(current, ledger);
+        : HeldUpdates.readHeldUpdate(current, ledger, height);
   }
 
   @Override

@@ -148,7 +148,7 @@ final class StubNode implements NodeEvents, NodeQueries {
   }
 
   @Override
-  public @Nullable HeldUpdate findHeldUpdate(int ledger) {
+  public @Nullable HeldUpdate findHeldUpdate(int ledger, long height) {
     return null;
   }
 

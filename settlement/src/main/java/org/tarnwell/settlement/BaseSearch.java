@@ -2,6 +2,7 @@ package org.tarnwell.settlement;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -33,6 +35,11 @@ public final class BaseSearch {
   private final Set<Integer> askedNodes = new HashSet<>();
   private final Map<Integer, HeldUpdate> answers = new TreeMap<>();
 
+  /** The nodes that were asked to prove the members' head. */
+  private final Set<Integer> askedProvers = new HashSet<>();
+
+  private @Nullable HeldUpdate provenHead;
+
   BaseSearch(
       ChainState state, int ledger, DeclaredBases declaredBases, Collection<Integer> ignored) {
     this.state = state;
@@ -47,20 +54,40 @@ public final class BaseSearch {
     return Objects.requireNonNullElse(epoch.start(), UpdateId.createOrigin(ledger.id));
   }
 
-  /** Returns the current members at first, and then every other node that may hold an update. */
+  /**
+   * Returns the current members at first, and then every other node that may hold an update. Logs
+   * keep few certificates, so a last round asks them all to prove the members' head.
+   */
   public List<Integer> listUnaskedNodes() {
+    Set<Integer> asked = getRequestedHeight() == 0 ? askedNodes : askedProvers;
     Collection<Integer> nodes =
         askedNodes.containsAll(epoch.listMembers()) && isBaseMissing()
             ? listHolders()
             : epoch.listMembers();
-    return nodes.stream().filter(node -> !askedNodes.contains(node)).toList();
+    return nodes.stream().filter(node -> !asked.contains(node)).toList();
+  }
+
+  /** Returns the height of the update to ask {@link #listUnaskedNodes} for; 0 for their highest. */
+  public long getRequestedHeight() {
+    UpdateId head = findMajority(HeldUpdate::head);
+    return head != null && isBaseMissing() && askedNodes.containsAll(listHolders())
+        ? head.height()
+        : 0;
   }
 
   /** answer is null if the node did not answer. */
   public void addAnswer(int operator, @Nullable HeldUpdate answer) {
-    askedNodes.add(operator);
-    if (answer != null && answer.operator() == operator) {
-      answers.put(operator, answer);
+    if (askedNodes.add(operator)) {
+      if (answer != null && answer.operator() == operator) {
+        answers.put(operator, answer);
+      }
+      return;
+    }
+    askedProvers.add(operator);
+    if (answer != null
+        && answer.computeId(ledger.id).equals(findMajority(HeldUpdate::head))
+        && isCommitted(answer)) {
+      provenHead = answer;
     }
   }
 
@@ -78,16 +105,24 @@ public final class BaseSearch {
         .toList();
   }
 
+  private @Nullable UpdateId findMajority(Function<HeldUpdate, UpdateId> getUpdate) {
+    List<UpdateId> updates = listMemberAnswers().stream().map(getUpdate).toList();
+    return updates.stream()
+        .filter(
+            update -> Collections.frequency(updates, update) >= epoch.getThresholds().majority())
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Returns a valid answer whose update a majority of the members holds, or null. */
   public @Nullable HeldUpdate findBase() {
-    List<UpdateId> updates =
-        listMemberAnswers().stream().map(answer -> answer.computeId(ledger.id)).toList();
+    return provenHead == null ? findCommittedBase() : provenHead;
+  }
+
+  private @Nullable HeldUpdate findCommittedBase() {
+    UpdateId update = findMajority(answer -> answer.computeId(ledger.id));
     return listMemberAnswers().stream()
-        .filter(
-            answer ->
-                updates.stream().filter(answer.computeId(ledger.id)::equals).count()
-                        >= epoch.getThresholds().majority()
-                    && isCommitted(answer))
+        .filter(answer -> answer.computeId(ledger.id).equals(update) && isCommitted(answer))
         .findFirst()
         .orElse(null);
   }
@@ -103,7 +138,7 @@ public final class BaseSearch {
 
   /** Returns the participants of every epoch from that of the members' update on. */
   private SortedSet<Integer> listHolders() {
-    HeldUpdate base = findBase();
+    HeldUpdate base = findCommittedBase();
     int firstEpoch = (base == null ? getAwaitedBase() : base.computeId(ledger.id)).epoch();
     SortedSet<Integer> holders = new TreeSet<>();
     for (int number = Math.max(1, firstEpoch); number < ledger.getNextEpoch(); number++) {

@@ -45,6 +45,7 @@ class DeclaredBaseTest {
         operator,
         header,
         new HeaderProof(List.of(), network.certifyHeader(header)),
+        header.computeId(),
         header.height());
   }
 
@@ -306,7 +307,7 @@ class DeclaredBaseTest {
         .containsExactly(
             "operator=0 does not answer, and may hold the base",
             "operator=3 holds committed updates through height=20");
-    answers.put(0, new HeldUpdate(0, null, null, 100));
+    answers.put(0, new HeldUpdate(0, null, null, UpdateId.createOrigin(0), 100));
     assertThat(searchBase(answers, 3).listObstacles())
         .singleElement()
         .asString()
@@ -317,13 +318,29 @@ class DeclaredBaseTest {
   }
 
   @Test
+  void baseIsTheMembersUncertifiedHeadOnlyIfANodeProvesIt() {
+    Header head = createFirstEpochHeader(20);
+    endEpoch();
+    HeaderProof proof = createAnswer(1, base).proof();
+    Map<Integer, HeldUpdate> answers = new HashMap<>();
+    for (int member = 1; member <= 3; member++) {
+      answers.put(member, new HeldUpdate(member, base, proof, head.computeId(), 20));
+    }
+
+    answers.put(0, new HeldUpdate(0, head, proof, head.computeId(), 20));
+    assertThat(requireNonNull(searchBase(answers).findBase()).header()).isEqualTo(base);
+    answers.put(0, createAnswer(0, head));
+    assertThat(requireNonNull(searchBase(answers).findBase()).header()).isEqualTo(head);
+  }
+
+  @Test
   void minorityCanNeitherChooseNorInvalidateTheBase() {
     endEpoch();
     network.createBlocks(BaseSearch.MIN_WAIT_BLOCKS);
     Header start =
         new Header(
             0, 1, 100, Hash.ZERO, 1, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, base.totals(), 2);
-    HeldUpdate withoutProof = new HeldUpdate(1, base, null, 10);
+    HeldUpdate withoutProof = new HeldUpdate(1, base, null, base.computeId(), 10);
 
     assertThat(
             searchBase(

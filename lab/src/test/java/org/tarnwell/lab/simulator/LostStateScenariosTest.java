@@ -1,7 +1,6 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -9,14 +8,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
-import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.LedgerLog;
-import org.tarnwell.replication.storage.Table;
 
 /** Freezes in which fewer than a majority of the members have an intact disk. */
 class LostStateScenariosTest {
@@ -185,39 +182,6 @@ class LostStateScenariosTest {
     assertResumesAfterDeclaration(scenario, loseCommitBesideFork(scenario, 3));
   }
 
-  /**
-   * Member 1 gets no more updates, so none commits. Without its report, the others put them in the
-   * base.
-   */
-  @Test
-  void ledgerResumesAfterTheLossOfItsUncommittedBase() {
-    Scenario scenario = new Scenario(3, 1);
-    scenario.dropMessages(
-        (_, recipient, message) ->
-            recipient == 1
-                && (message instanceof PeerMessage.Propose
-                    || message instanceof PeerMessage.Updates));
-    scenario.dropMessages(
-        (sender, _, message) -> sender == 1 && message instanceof PeerMessage.Reports);
-    scenario.simulation.runBlocks(0.05);
-    List<DiskImage> images = captureDisks(scenario, List.of(0, 2, 3));
-    UpdateId committed = scenario.getCommittedHead();
-    UpdateId base = scenario.awaitOutcome().base();
-    assertThat(base.height()).isGreaterThan(committed.height());
-    for (DiskImage image : images) {
-      stopNode(scenario, image.node(), 0.1);
-      scenario.world.getNode(image.node()).replaceDisk(image.disk().createCopy(), true);
-    }
-    scenario.world.getNetwork().getDropFilters().clear();
-    scenario.simulation.runBlocks(25);
-    assertThat(new LedgerLog(scenario.world.getNode(1).getDisk(), 0).findUpdate(committed.height()))
-        .isNotNull();
-
-    expectFailure(
-        "base-without-a-copy",
-        () -> assertThat(scenario.getCommittedHead().height()).isGreaterThan(base.height()));
-  }
-
   /** The destination's nodes bring the debit's certificate to the report window. */
   @Test
   void ledgerResumesAfterTheLossOfACreditedDebit() {
@@ -236,25 +200,6 @@ class LostStateScenariosTest {
     scenario.simulation.runBlocks(25);
 
     assertThat(scenario.getCommittedHead().epoch()).isGreaterThan(1);
-  }
-
-  /** The operator keeps running, so its memory holds a state after the lost update. */
-  @Test
-  void ledgerResumesAfterTheLossOfAnUpdateAboveEverySnapshot() {
-    Scenario scenario = new Scenario(3, 1);
-    long lostHeight = completePayment(scenario).height();
-    completePayment(scenario);
-    scenario.world.getNode(0).getDisk().deleteKey(Table.BODY.createKey(0, lostHeight));
-    for (int member : scenario.listMembers()) {
-      stopNode(scenario, member, 2);
-      scenario.world.getNode(member).replaceDisk(new SimulatedDisk(), false);
-    }
-    scenario.simulation.runBlocks(25);
-    assertThat(scenario.getReplica(1).headHeight()).isGreaterThanOrEqualTo(lostHeight - 1);
-
-    expectFailure(
-        "lost-recent-update-stalls-ledger",
-        () -> assertThat(scenario.getCommittedHead().epoch()).isGreaterThan(1));
   }
 
   /** The members' own copies are complete, but they cannot know that. */

@@ -1,9 +1,13 @@
 package org.tarnwell.lab.simulator;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
+import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.log.LedgerSalvage;
 import org.tarnwell.settlement.BaseSearch;
@@ -71,15 +75,18 @@ final class Runbook {
     BaseSearch search =
         scenario.world.getChain().getState().beginBaseSearch(ledger, List.of(ignoredHolders));
     while (!search.listUnaskedNodes().isEmpty()) {
-      for (int node : search.listUnaskedNodes()) {
-        search.addAnswer(node, null);
+      long height = search.getRequestedHeight();
+      List<Integer> nodes = search.listUnaskedNodes();
+      Map<Integer, @Nullable HeldUpdate> answers = new HashMap<>();
+      for (int node : nodes) {
         scenario
             .world
             .getNode(node)
             .postInput(
-                events -> search.addAnswer(node, events.getQueries().findHeldUpdate(ledger)));
+                events -> answers.put(node, events.getQueries().findHeldUpdate(ledger, height)));
       }
       scenario.simulation.runBlocks(0.01);
+      nodes.forEach(node -> search.addAnswer(node, answers.get(node)));
     }
     return search;
   }

@@ -25,11 +25,55 @@ public final class HeldUpdates {
 
   private HeldUpdates() {}
 
-  /** ledger must exist. */
-  public static HeldUpdate readHeldUpdate(NodeContext context, int ledger) {
+  /**
+   * Returns the highest committed update of ledger, which must exist. A positive height selects the
+   * update there instead, whose headers alone may remain, in any store.
+   */
+  public static HeldUpdate readHeldUpdate(NodeContext context, int ledger, long height) {
     Store store = context.store().getTolerantView();
     LedgerLog log = new LedgerLog(store, ledger);
-    LedgerEpochs epochs = new LedgerEpochs(context, ledger);
+    LedgerLog.SignedHeader head = log.findHeader(log.getState().headHeight());
+    long storedHeight = log.getState().headHeight();
+    for (Store replaced : context.store().listQuarantinedStores()) {
+      storedHeight = Math.max(storedHeight, readReplacedHeight(replaced, ledger));
+    }
+    Committed held =
+        height > 0
+            ? findProven(context, ledger, height)
+            : findHighest(store, log, ledger, new LedgerEpochs(context, ledger));
+    return new HeldUpdate(
+        context.self(),
+        held == null ? null : held.header(),
+        held == null ? null : held.proof(),
+        head == null ? UpdateId.createOrigin(ledger) : head.header().computeId(),
+        storedHeight);
+  }
+
+  private static @Nullable Committed findProven(NodeContext context, int ledger, long height) {
+    List<Store> stores = new ArrayList<>(List.of(context.store().getTolerantView()));
+    UpdateId start = Objects.requireNonNull(context.chain().findCurrentEpoch(ledger)).start();
+    // A ledger that commits needs no such proof, and its past totals are not public.
+    if (start == null
+        || height >= start.height()
+        || new LedgerLog(stores.getFirst(), ledger).getState().certifiedHeight() > start.height()) {
+      return null;
+    }
+    stores.addAll(context.store().listQuarantinedStores());
+    for (Store store : stores) {
+      try {
+        HeaderProof proof = new LedgerLog(store, ledger).findHeaderProof(height);
+        if (proof != null) {
+          return new Committed(proof.getHeader(), proof);
+        }
+      } catch (MalformedException _) {
+        // A row that cannot be decoded proves nothing, and must not stop the node.
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Committed findHighest(
+      Store store, LedgerLog log, int ledger, LedgerEpochs epochs) {
     List<Committed> candidates = new ArrayList<>(listEpochBounds(log, epochs));
     Certificate certificate = log.findCertificate(log.getState().certifiedHeight());
     if (certificate != null) {
@@ -39,21 +83,12 @@ public final class HeldUpdates {
     if (manifest != null) {
       candidates.add(new Committed(manifest.header(), manifest.proof()));
     }
-    long storedHeight = log.getState().headHeight();
-    for (Store replaced : context.store().listQuarantinedStores()) {
-      storedHeight = Math.max(storedHeight, readReplacedHeight(replaced, ledger));
-    }
-    Committed highest =
-        candidates.stream()
-            .filter(
-                candidate ->
-                    candidate.header().epoch() == 0
-                        || !epochs.isVoid(candidate.header().computeId()))
-            .max(Comparator.comparingLong(candidate -> candidate.header().height()))
-            .orElse(null);
-    return highest == null
-        ? new HeldUpdate(context.self(), null, null, storedHeight)
-        : new HeldUpdate(context.self(), highest.header(), highest.proof(), storedHeight);
+    return candidates.stream()
+        .filter(
+            candidate ->
+                candidate.header().epoch() == 0 || !epochs.isVoid(candidate.header().computeId()))
+        .max(Comparator.comparingLong(candidate -> candidate.header().height()))
+        .orElse(null);
   }
 
   /** Returns the start and end of the head's epoch, as far as log holds them. */

@@ -83,12 +83,13 @@ final class BaseAdministration {
   /** Adds the answers of one round of {@link BaseSearch#listUnaskedNodes}, which is not empty. */
   void askNodes(BaseSearch search, Runnable done) {
     List<Integer> nodes = search.listUnaskedNodes();
+    long height = search.getRequestedHeight();
     int[] unansweredCount = {nodes.size()};
     for (int node : nodes) {
       String url = Objects.requireNonNull(chain.getReader().findOperator(node)).apiUrl();
       HttpClientConnection connection = connector.createConnection(url, MAX_ANSWER_BYTES);
       connection.sendGet(
-          "/v1/ledgers/" + search.getAwaitedBase().ledger() + "/held-update",
+          "/v1/ledgers/" + search.getAwaitedBase().ledger() + "/held-update?height=" + height,
           TIMEOUT_MS,
           response -> {
             connection.close();

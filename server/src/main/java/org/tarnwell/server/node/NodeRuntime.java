@@ -239,7 +239,10 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
 
   private void handleHeldUpdate(Exchange exchange) {
     int ledger = WalletApi.parseLedger(exchange);
-    HeldUpdate held = node.getQueries().findHeldUpdate(ledger);
+    HeldUpdate held =
+        node.getQueries()
+            .findHeldUpdate(
+                ledger, exchange.parseQueryParameter("height", Long::parseLong).orElse(0L));
     if (held == null) {
       throw new ApiException(ProblemCode.UNAVAILABLE, "this node knows no ledger=" + ledger);
     }

@@ -1,0 +1,184 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
+import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.Table;
+
+/** Ledgers whose base no node serves, until the administrator declares a lower one. */
+class LoweredBaseTest {
+  private static Scenario createScenario(int operatorCount, int quorumSize) {
+    return Scenario.createWithLostCommits(Topology.createTopology(operatorCount, quorumSize), 1, 0);
+  }
+
+  private static UpdateId completePayment(Scenario scenario) {
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 1)).isEqualTo(State.COMPLETED);
+    return scenario.getCommittedHead();
+  }
+
+  private static void killNode(Scenario scenario, int node) {
+    scenario.simulation.getModel().markImpaired(node);
+    scenario.world.getNode(node).killNode();
+  }
+
+  private static void replaceDisk(
+      Scenario scenario, int node, SimulatedDisk disk, boolean isRestored, double downBlocks) {
+    killNode(scenario, node);
+    scenario.world.getNode(node).replaceDisk(disk, isRestored);
+    scenario
+        .world
+        .getLoop()
+        .scheduleAfterBlocks(downBlocks, scenario.world.getNode(node)::startNode);
+  }
+
+  private static void restoreDisks(Scenario scenario, List<DiskImage> images) {
+    images.forEach(
+        image -> replaceDisk(scenario, image.node(), image.disk().createCopy(), true, 0.1));
+  }
+
+  private static UpdateId getBase(Scenario scenario) {
+    return Objects.requireNonNull(scenario.getEpoch().start());
+  }
+
+  private static void assertResumes(Scenario scenario) {
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 10)).isEqualTo(State.COMPLETED);
+    scenario.finishScenario();
+    assertThat(IntStream.range(0, scenario.world.getNodes().size()))
+        .noneMatch(scenario::isConvicted);
+  }
+
+  /** Member 1 never received the updates that the others' reports made the base. */
+  @Test
+  void ledgerResumesWithEveryPaymentAfterTheLossOfItsUncommittedBase() {
+    Scenario scenario = createScenario(7, 3);
+    List<DiskImage> images = IntStream.of(0, 2, 3).mapToObj(scenario.faults::captureDisk).toList();
+    completePayment(scenario);
+    scenario.dropMessages(
+        (_, recipient, message) ->
+            recipient == 1
+                && (message instanceof PeerMessage.Propose
+                    || message instanceof PeerMessage.Updates
+                    || message instanceof PeerMessage.Branch));
+    scenario.dropMessages(
+        (sender, _, message) -> sender == 1 && message instanceof PeerMessage.Reports);
+    scenario.simulation.runBlocks(0.05);
+    UpdateId committed = scenario.getCommittedHead();
+    UpdateId lostBase = scenario.awaitOutcome().base();
+    assertThat(lostBase.height()).isGreaterThan(committed.height());
+    restoreDisks(scenario, images);
+    scenario.world.getNetwork().getDropFilters().clear();
+    Runbook.declareRecoveredMembers(scenario);
+    scenario.simulation.runBlocks(12);
+    assertThat(getBase(scenario)).isEqualTo(lostBase);
+
+    Runbook.declareBase(scenario, 0);
+
+    assertThat(getBase(scenario)).isEqualTo(committed);
+    assertResumes(scenario);
+  }
+
+  /**
+   * The operator serves the updates before the damaged one, and moves its store aside at a
+   * rollback.
+   */
+  @Test
+  void ledgerResumesBelowALostUpdateAboveEverySnapshot() {
+    Scenario scenario = createScenario(7, 3);
+    completePayment(scenario);
+    long lostHeight = completePayment(scenario).height();
+    completePayment(scenario);
+    scenario
+        .world
+        .getNode(0)
+        .getDisk()
+        .getDamagedKeys()
+        .add(Bytes.wrapArray(Table.BODY.createKey(0, lostHeight)));
+    for (int member : scenario.listMembers()) {
+      replaceDisk(scenario, member, new SimulatedDisk(), false, 2);
+    }
+    scenario.simulation.runBlocks(5);
+    Runbook.recoverLedgers(scenario);
+    scenario.simulation.runBlocks(12);
+    assertThat(Runbook.searchBase(scenario, 0).listObstacles())
+        .singleElement()
+        .asString()
+        .startsWith("operator=0 stores updates");
+
+    Runbook.declareBase(scenario, 0, 0);
+
+    assertThat(getBase(scenario).height()).isEqualTo(lostHeight - 1);
+    // Until it is removed, the status names the replaced store as the last copy of void payments.
+    killNode(scenario, 0);
+    scenario.world.getNode(0).getDisk().moveQuarantinedStores(new SimulatedDisk());
+    scenario.world.getNode(0).startNode();
+    assertResumes(scenario);
+  }
+
+  /** The holder returns as the deposed operator, or after the ledger has a new one. */
+  @ParameterizedTest
+  @CsvSource({"3,0", "3,15", "5,0", "5,15"})
+  void returningHolderOfVoidUpdatesIsNotConvictedAndForksNothing(int quorumSize, int absentBlocks) {
+    Scenario scenario = createScenario(12, quorumSize);
+    List<DiskImage> images =
+        scenario.listMembers().stream().map(scenario.faults::captureDisk).toList();
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 6, 5), 2)).isEqualTo(State.COMPLETED);
+    UpdateId voided = completePayment(scenario);
+    scenario.simulation.runBlocks(2);
+    killNode(scenario, 0);
+    restoreDisks(scenario, images);
+    Runbook.declareRecoveredMembers(scenario);
+    scenario.simulation.runBlocks(12);
+    assertThat(Runbook.searchBase(scenario, 0).listObstacles())
+        .containsExactly("operator=0 does not answer, and may hold the base");
+    Runbook.declareBase(scenario, 0, 0);
+    UpdateId base = getBase(scenario);
+    assertThat(base.height()).isLessThan(voided.height());
+
+    scenario.simulation.runBlocks(absentBlocks);
+    scenario.world.getNode(0).startNode();
+    scenario.simulation.runBlocks(10);
+
+    assertThat(scenario.world.getChain().getEpoch(0, 1).end()).isEqualTo(base);
+    for (int node : scenario.world.getChain().listParticipants(0)) {
+      LedgerLog.SignedHeader stored =
+          new LedgerLog(scenario.world.getNode(node).getDisk(), 0).findHeader(voided.height());
+      assertThat(Objects.requireNonNull(stored).header().epoch()).isGreaterThan(1);
+    }
+    assertResumes(scenario);
+  }
+
+  @Test
+  void holderThatReturnsInTimePreventsTheDeclaration() {
+    Scenario scenario = createScenario(8, 3);
+    List<DiskImage> images =
+        scenario.listMembers().stream().map(scenario.faults::captureDisk).toList();
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 4, 5), 2)).isEqualTo(State.COMPLETED);
+    killNode(scenario, 0);
+    restoreDisks(scenario, images);
+    Runbook.declareRecoveredMembers(scenario);
+    scenario.simulation.runBlocks(12);
+    assertThat(Runbook.searchBase(scenario, 0).isBaseMissing()).isTrue();
+
+    scenario.world.getNode(0).startNode();
+    scenario.simulation.runBlocks(3);
+
+    assertThat(Runbook.searchBase(scenario, 0, 0).listObstacles())
+        .singleElement()
+        .asString()
+        .startsWith("no majority");
+    assertResumes(scenario);
+  }
+}
