@@ -144,6 +144,10 @@ MUTANTS = {
     "refunds count towards a channel's backlog": [
         Edit("RequestRules", ".getCreditCount()", ".getBacklog()"),
     ],
+    "draws ignore the capacity classes": [Edit("SeatPools", "if (requiredClass == 0) {", "if (true) {")],
+    "an outgrown quorum keeps its members": [Edit("Relocations", "if (undersized.isEmpty()) {", "if (true) {")],
+    "each undersized member redraws the whole quorum": [Edit("Relocations", "if (availableClass > record.seatClass()) {", "if (true) {")],
+    "a relocation vacates a member that fits": [Edit("Relocations", "undersized.getFirst()", "ledger.seats.getFirst()")],
     "a delivery may fill an update": [
         Edit("EntryChecks", "static boolean isBounded(Entry.Delivery delivery, boolean countsRows) {", "static boolean isBounded(Entry.Delivery delivery, boolean countsRows) { if (true) { return true; }"),
     ],

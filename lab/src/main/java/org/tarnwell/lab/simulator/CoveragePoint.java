@@ -31,6 +31,8 @@ public enum CoveragePoint {
   REMOVAL_CANCELLED,
   MEMBER_REMOVED,
   ROTATION_COMPLETED,
+  /** The chain began to replace members that are too small for their ledger. */
+  RELOCATION_STARTED,
   /** A freeze found a registered successor, and the base was its handover. */
   HANDOVER_WON_RACE,
   /** A freeze found a registered successor, which the base cancelled. */

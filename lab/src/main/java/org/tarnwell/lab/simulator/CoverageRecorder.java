@@ -14,6 +14,7 @@ import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerCapacity;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedReport;
@@ -135,6 +136,10 @@ final class CoverageRecorder implements SimulationObserver {
     }
     recordIf(
         block.operators().stream().anyMatch(OperatorRecord::absent), CoveragePoint.MEMBER_REMOVED);
+    recordIf(
+        block.capacity() != null
+            && block.capacity().ledgers().stream().anyMatch(LedgerCapacity::relocating),
+        CoveragePoint.RELOCATION_STARTED);
     block.outcomes().forEach(this::recordOutcome);
     block.ledgers().forEach(this::recordLedger);
   }

@@ -3,7 +3,9 @@ package org.tarnwell.lab.simulator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
+import org.tarnwell.lab.simulator.fault.CapacityAdministrator;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
+import org.tarnwell.lab.simulator.invariant.SeatFit;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -38,6 +40,9 @@ final class RandomFaults {
 
   /** Runs one round of traffic and faults. Some faults are still in force afterwards. */
   void runRound(boolean isFirstRound) {
+    if (isFirstRound) {
+      world.getObservers().addAll(List.of(new CapacityAdministrator(world), new SeatFit(world)));
+    }
     simulation.runBlocks(scheduleFaults(isFirstRound));
     world.getLoop().runFor(attacks.getRemainingMicros());
   }
