@@ -46,10 +46,13 @@ public final class ChainAger {
   private final List<Signer> payers = new ArrayList<>();
   private final Genesis genesis;
   private final BlockLog log;
+  private final BlockJournal journal;
   private final long startNanos = System.nanoTime();
   private long orderCount;
 
-  private ChainAger(Path cluster, Genesis genesis, BlockLog log) throws IOException {
+  private ChainAger(Path cluster, Genesis genesis, BlockLog log, BlockJournal journal)
+      throws IOException {
+    this.journal = journal;
     this.genesis = genesis;
     this.log = log;
     for (int index = 0; index < genesis.operators().size(); index++) {
@@ -75,39 +78,34 @@ public final class ChainAger {
             new RocksStore(cluster.resolve("chain/data/store"), ResourceLimits.DEFAULTS, loop)) {
       BlockLog log = new BlockLog(store, journal, genesis, signer, options);
       while (log.indexNextBlock()) {}
-      ChainAger ager = new ChainAger(cluster, genesis, log);
-      ager.addUnsignedBlocks(Long.parseLong(arguments[1]), store, loop);
-      if (journal.readTip().height() == 0) {
-        journal.appendBlock(Hash.ZERO, log.readBlock(log.getHeight()));
+      ChainAger ager = new ChainAger(cluster, genesis, log, journal);
+      loop.postEvent(
+          () -> ager.addBlocks(Long.parseLong(arguments[1]), Long.parseLong(arguments[2]), loop));
+      Throwable failure = loop.runUntilStopped();
+      if (failure != null) {
+        throw new IllegalStateException(failure);
       }
-      for (long count = Long.parseLong(arguments[2]); count > 0; count--) {
-        ager.fillMempool(true);
-        ager.countOrders(log.appendBlock());
-      }
-      System.out.println("height=" + log.getHeight());
     }
   }
 
   /** Each block is an event of loop, so that the store writes as it does in the chain's process. */
-  private void addUnsignedBlocks(long count, RocksStore store, CoreLoop loop) {
-    loop.postEvent(() -> addUnsignedBlock(count, store, loop));
-    Throwable failure = loop.runUntilStopped();
-    if (failure != null) {
-      throw new IllegalStateException(failure);
-    }
-  }
-
-  private void addUnsignedBlock(long remainingCount, RocksStore store, CoreLoop loop) {
-    if (remainingCount == 0) {
-      store.syncBlocking();
+  private void addBlocks(long unsignedCount, long signedCount, CoreLoop loop) {
+    if (unsignedCount > 0) {
+      fillMempool(false);
+      SignedBlock signed = log.getChain().createBlock(System.currentTimeMillis());
+      log.storeBlock(signed);
+      countOrders(signed);
+      loop.postEvent(() -> addBlocks(unsignedCount - 1, signedCount, loop));
+    } else if (signedCount > 0) {
+      if (journal.readTip().height() == 0) {
+        journal.appendBlock(Hash.ZERO, log.readBlock(log.getHeight()));
+      }
+      fillMempool(true);
+      countOrders(log.appendBlock());
+      loop.postEvent(() -> addBlocks(0, signedCount - 1, loop));
+    } else {
       loop.stopLoop();
-      return;
     }
-    fillMempool(false);
-    SignedBlock signed = log.getChain().createBlock(System.currentTimeMillis());
-    log.storeBlock(signed);
-    countOrders(signed);
-    loop.postEvent(() -> addUnsignedBlock(remainingCount - 1, store, loop));
   }
 
   private void fillMempool(boolean isSigned) {
