@@ -1,18 +1,32 @@
-# Chosen ids keep their lookup in TypeScript
+# Chosen ids without a lookup in TypeScript
 
-**Problem.** The members now check every id, so the lookup before a chosen id's signature is not needed for safety. But it also decided `isRepeat`,
-which this SDK documents and Java's `sendPayment` never set. The answer to a `Submit` does not say whether its outcome is new.
+**Problem.** The members check every id, so the lookup before a chosen id's signature is not needed for safety. But it also decided `isRepeat`,
+which this SDK documents and Java's `sendPayment` never set. An outcome does not show which signature made it.
 
 | option | result |
 | --- | --- |
 | Keep the lookup | 1,008 to 1,087 payments/s, against 1,494 to 1,727 with ids that the SDK chooses |
 | Drop it, and `isRepeat` | Breaks programs that count results. |
 | Compare the outcome's time with the call's | A leader with another clock makes a new payment look like a repeat. |
-| Drop it while the wallet's other submissions are being answered, and compare heights | Built in `593f8dcb`, and reverted: 1,707 to 2,092, against 1,803 to 2,086 |
+| Compare the outcome's height with the newest that the client has verified | Built in `593f8dcb`, and reverted: without any fault, a call just after another process's could lack `isRepeat`. |
+| Send a `GetHead` or a linearizable read beside the `Submit` | Not built. A node queues them separately, so the payment can overtake them and look like a repeat. |
+| Send a `MultiTransfer` of one row, whose nonce names the call | Not built. The receipt takes another round trip, and a rejection would not use up the id. |
+| Let `Submit` ask for `CONFLICT` in place of an earlier outcome | Chosen, together with the heights |
 
-An outcome at or below a height that was verified before the call is a repeat for certain. One above it is new, unless another process committed it after
-that update, which was received at most 100 ms before the call. That exception is a wrong answer: a call that follows a completed one could lack `isRepeat`, which the manual promises. So the lookup stays.
+**Rule.** If a submission to the ledger has committed in the last 500 ms, the SDK signs a version 7 id at once and sets `refusesRepeat`. After `CONFLICT` it resends the request without that flag.
+The result is a repeat if its height was verified before the call, or if the conflict came while no other attempt of the call can have applied.
+Without that last condition, a payment whose answer was lost would be a repeat of itself. An idle client keeps the lookup, since a frozen ledger answers no `Submit`,
+and so does a call with `onSigned`, which must not get a request for a used id.
 
-The figures are of 256 workers on one wallet, three alternating runs of 4 s each, on 3 cores shared with 7 nodes. With 16 workers, chosen ids reach 464 to 545 against 610 to 656.
+**What remains.** Only for an outcome above the verified height, and so of about the last 500 ms, `isRepeat` is the leader's word, and is absent if the call's first answer was lost.
+No single round trip can do better: after a lost answer, the ledger holds the same entry whether this signature or another made it. The status and the receipt are proven in every case.
 
-**Next.** Add a call that submits a request and also says whether the ledger already had its outcome. The SDK can then drop the lookup for every version 7 id.
+## Results
+
+Payments per second in three alternating rounds after a warm-up, on 3 cores shared with 6 nodes. `time-chosen-ids.ts` has one wallet, and `ChosenIds.java` one per worker.
+
+| client | ids of the SDK | chosen ids | ratio |
+| --- | --- | --- | --- |
+| TypeScript, 256 workers | 1,792; 1,679; 1,847 | 1,665; 1,716; 1,814 | 93%, 102%, 98% |
+| TypeScript, 16 workers | 538; 610; 587 | 575; 559; 616 | 107%, 92%, 105% |
+| Java, 256 workers | 2,336; 2,498; 2,218 | 2,655; 2,434; 2,366 | 114%, 97%, 107% |

@@ -30,7 +30,7 @@ import {
 export type RequestResult = {
   id: string;
   /**
-   * The call sent nothing, because the id already had this outcome. Except for a refund or a batch, concurrent
+   * The call paid nothing, because the id already had this outcome. Except for a refund or a batch, concurrent
    * calls send one payment together and may all lack it.
    */
   isRepeat?: true;

@@ -231,6 +231,59 @@ test("the repeat of a withdrawal to the default account completes after each key
   assert.equal(await wallet.getBalance(), balance);
 });
 
+test("a busy client sends chosen version 7 ids without a lookup, and reports another client's payment as a repeat", async () => {
+  const { wallet: other, key } = await createFundedWallet(0, 10_000n);
+  const lookupBodies: string[] = [];
+  const recordingClient = cluster.createClient({
+    fetch(url, init) {
+      if (`${init?.body}`.includes("get_absence")) lookupBodies.push(`${init?.body}`);
+      return fetch(url, init);
+    },
+  });
+  const wallet = new Wallet(recordingClient, key);
+  const isLookedUp = (id: string) => lookupBodies.some((body) => body.includes(id));
+  let directCount = 0;
+  for (let index = 0; index < 20; index++) {
+    const [own, foreign] = [0, 1].map(() => ({
+      id: createRequestId(),
+      to: wallet.address,
+      amount: 1n,
+    }));
+    assert.ok(own && foreign);
+    assert.equal(formatResult(await wallet.sendPayment(own)), "completed");
+    // This update is newer than any that recordingClient has seen.
+    assert.equal(formatResult(await other.sendPayment(foreign)), "completed");
+    for (const payment of [foreign, own])
+      assert.equal(formatResult(await wallet.sendPayment(payment)), "completed repeat");
+    await assert.rejects(wallet.sendPayment({ ...own, amount: 2n }), ConflictError);
+    directCount += Number(!isLookedUp(own.id) && !isLookedUp(foreign.id));
+  }
+  assert.ok(directCount > 0);
+  assert.equal(await wallet.getBalance(), 10_000n - 40n * (await wallet.getFee()));
+});
+
+test("a payment whose answer is lost is no repeat of itself", async () => {
+  const { key } = await createFundedWallet(0);
+  const answeredBodies = new Set<string>();
+  const lossyClient = cluster.createClient({
+    async fetch(url, init) {
+      const body = `${init?.body}`;
+      const response = await fetch(url, init);
+      if (!body.includes("refuses_repeat") || answeredBodies.has(body)) return response;
+      const text = await response.text();
+      if (!text.includes('"outcome"')) return new Response(text, response);
+      answeredBodies.add(body);
+      throw new TypeError("connection reset");
+    },
+  });
+  const wallet = new Wallet(lossyClient, key);
+  for (let index = 0; index < 10; index++) {
+    const payment = { id: createRequestId(), to: wallet.address, amount: 1n };
+    assert.equal(formatResult(await wallet.sendPayment(payment)), "completed");
+  }
+  assert.ok(answeredBodies.size > 0);
+});
+
 test("a batch row whose id has the form of a request's has a status", async () => {
   const { wallet } = await createFundedWallet(0);
   let index = 0;

@@ -51,7 +51,11 @@ public final class CallHandler {
       Object client, LedgerCall call, Consumer<Answer> reply, long deadlineMicros) {}
 
   private record Submission(
-      Object client, SignedRequest request, boolean escalate, Consumer<Answer> reply) {}
+      Object client,
+      SignedRequest request,
+      boolean refusesRepeat,
+      boolean escalate,
+      Consumer<Answer> reply) {}
 
   private record Lookup(@Nullable Location location, @Nullable Answer outcome) {}
 
@@ -196,7 +200,8 @@ public final class CallHandler {
     Ledger ledger = Objects.requireNonNull(log.findLedger());
     switch (call) {
       case Call.Submit submit ->
-          verifyLater(new Submission(client, submit.request(), escalate, reply));
+          verifyLater(
+              new Submission(client, submit.request(), submit.refusesRepeat(), escalate, reply));
       case Call.GetOutcome get -> getOutcome(new RequestKey(get.wallet(), get.id()), reply);
       case Call.GetCredit get -> getCredit(ledger, get, reply);
       case Call.Read read -> readWallet(ledger, read, reply);
@@ -395,6 +400,10 @@ public final class CallHandler {
 
   private void answerSubmission(Submission submission, boolean hasSlot) {
     Answer answer = submitRequest(submission, hasSlot);
+    if (answer instanceof Answer.Outcome && submission.refusesRepeat()) {
+      UUID id = submission.request().request().id();
+      answer = Answer.Problem.createProblem(ProblemCode.CONFLICT, "id=" + id + " has an outcome");
+    }
     if (answer != null) {
       submission.reply().accept(answer);
     }
