@@ -101,11 +101,8 @@ final class AttemptSender {
       failed = result;
     }
     // A later attempt may be signed and still apply, so the failure is not the final status.
-    return new RequestResult(
+    return RequestResult.createUnknown(
         requestId,
-        Status.UNKNOWN,
-        null,
-        null,
         failed == null
             ? "this wallet has not paid the payment request or been paid for it; only its recipient, with its URI, can prove an expiry"
             : "the last attempt ended with %s, and no later one has an outcome"
@@ -119,7 +116,7 @@ final class AttemptSender {
   }
 
   private static boolean allowsNextAttempt(RequestResult result) {
-    return hasFailed(result)
+    return result.hasFailed()
         && result.getReason() != Reason.REQUEST_EXPIRED
         && result.getReason() != Reason.ALREADY_PAID;
   }
@@ -175,17 +172,13 @@ final class AttemptSender {
       if (debit != null
           && debit.type() == EntryType.DEBIT
           && payer.equals(debit.counterparty())
-          && !hasFailed(earlier)) {
+          && !earlier.hasFailed()) {
         if (refund.matchesMemo(debit.memo())) {
           return describeRepeat(earlier, debit, refund);
         }
         if (earlier.status() == Status.UNKNOWN) {
-          return new RequestResult(
-              NO_ID,
-              Status.UNKNOWN,
-              null,
-              null,
-              "an earlier refund of the payment has no final status: " + earlier.detail());
+          return RequestResult.createUnknown(
+              NO_ID, "an earlier refund of the payment has no final status: " + earlier.detail());
         }
         remainingAmount -= debit.amount();
       }
@@ -226,10 +219,6 @@ final class AttemptSender {
           Objects.requireNonNull(earlier.outcome()));
     }
     return earlier.markAsRepeat();
-  }
-
-  private static boolean hasFailed(RequestResult result) {
-    return result.status() != Status.COMPLETED && result.status() != Status.UNKNOWN;
   }
 
   /** Follows the outcome of id, or returns null if a majority of the members knows none. */

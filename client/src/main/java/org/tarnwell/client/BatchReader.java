@@ -13,9 +13,11 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.Limits;
@@ -52,6 +54,7 @@ final class BatchReader {
   private final WalletView firstView;
   private final UUID batchUuid;
   private final List<Payment> rows;
+  private final Map<Address, Integer> rowCounts = new LinkedHashMap<>();
   private final BatchPlan plan;
   private final LegacyClaims claims;
   private final Listener listener;
@@ -68,7 +71,7 @@ final class BatchReader {
   private long maxBalance;
   private long startTimeMillis;
   private int partCount;
-  private boolean isSending;
+  private volatile boolean isSending;
   private boolean hasUnassignedSlot;
 
   /** Reads the wallet first, so that no debit counts both as spent and as unpaid. */
@@ -86,6 +89,7 @@ final class BatchReader {
     this.batchUuid = batchUuid;
     this.rows = rows;
     this.plan = plan;
+    rows.forEach(row -> rowCounts.merge(row.recipient(), 1, Integer::sum));
     this.listener = listener;
     firstView = readWallet();
     claims = new LegacyClaims(batchUuid, rows, firstView.header());
@@ -123,12 +127,17 @@ final class BatchReader {
     return startTimeMillis;
   }
 
-  void readParts() throws InterruptedException {
+  /** Reads the parts and, unless those have paid every row, the rows of clients without parts. */
+  void readPayments() throws InterruptedException {
     for (ResultProof part;
         (part = findRecord(RequestIds.derivePartId(batchUuid, partCount))) != null; ) {
       addPart(part.result(), true);
     }
     window.awaitLookups();
+    if (plan.hasOpenRows()) {
+      readClaims();
+      readSlots(rowCounts);
+    }
   }
 
   /** Returns whether the log has grown. */
@@ -171,20 +180,17 @@ final class BatchReader {
   }
 
   private CompletableFuture<RequestResult> followRow(Action.Row row) {
-    CompletableFuture<RequestResult> result =
-        window
-            .runCall(() -> tracker.fetchOutcome(wallet, row.id(), client.computeDeadlineNs()))
-            .thenCompose(outcome -> followOutcome(row.id(), row.recipient(), outcome));
-    // Once a part is sent, the caller needs the other rows' results.
-    return !isSending
-        ? result
-        : result.exceptionallyCompose(
-            failure ->
-                Scheduler.unwrapFailure(failure) instanceof ClientException cause
-                    ? CompletableFuture.completedFuture(
-                        new RequestResult(
-                            row.id(), Status.UNKNOWN, null, null, "" + cause.getMessage()))
-                    : CompletableFuture.failedFuture(failure));
+    return window
+        .runCall(() -> tracker.fetchOutcome(wallet, row.id(), client.computeDeadlineNs()))
+        .thenCompose(outcome -> followOutcome(row.id(), row.recipient(), outcome))
+        .exceptionally(
+            failure -> {
+              // Once a part is sent, the caller needs the other rows' results.
+              if (isSending && Scheduler.unwrapFailure(failure) instanceof ClientException cause) {
+                return RequestResult.createUnknown(row.id(), "" + cause.getMessage());
+              }
+              throw new CompletionException(Scheduler.unwrapFailure(failure));
+            });
   }
 
   private CompletableFuture<RequestResult> followOutcome(
@@ -219,20 +225,16 @@ final class BatchReader {
         case UNKNOWN -> unknownDebits.put(id, new UnknownDebit(payment, result));
         default -> recordFailure(payment, result);
       }
-      if (isSending && rowIndex == null && !isFailure(result)) {
+      if (isSending && rowIndex == null && !result.hasFailed()) {
         unassignedResults.computeIfAbsent(payment, _ -> new ArrayDeque<>(1)).add(result);
       }
       reportRow(rowIndex, result);
     };
   }
 
-  private static boolean isFailure(RequestResult result) {
-    return result.status() != Status.COMPLETED && result.status() != Status.UNKNOWN;
-  }
-
   /** Keeps a failure for {@link #reportFailures}, because another run may retry its row. */
   void reportRow(@Nullable Integer rowIndex, RequestResult result) {
-    if (rowIndex != null && isFailure(result)) {
+    if (rowIndex != null && result.hasFailed()) {
       pendingFailures.put(rowIndex, result);
     } else if (rowIndex != null) {
       listener.onRowResult(rowIndex, result);
@@ -254,15 +256,11 @@ final class BatchReader {
     }
     List<Integer> rowIndexes = List.copyOf(pendingFailures.keySet());
     try {
-      Map<Address, Integer> rootSlots = new LinkedHashMap<>();
-      rowIndexes.forEach(rowIndex -> rootSlots.put(rows.get(rowIndex).recipient(), 1));
-      readWallet();
-      readSlots(rootSlots);
+      rereadSlots(rowIndexes.stream().map(rowIndex -> rows.get(rowIndex).recipient()));
     } catch (ClientException cause) {
       window.drainLookups();
       String detail = "an attempt failed, and the lookup of a retry too: " + cause.getMessage();
-      pendingFailures.replaceAll(
-          (_, failure) -> new RequestResult(failure.id(), Status.UNKNOWN, null, null, detail));
+      pendingFailures.replaceAll((_, failure) -> RequestResult.createUnknown(failure.id(), detail));
     }
     for (int rowIndex : rowIndexes) {
       RequestResult failure = Objects.requireNonNull(pendingFailures.remove(rowIndex));
@@ -283,7 +281,7 @@ final class BatchReader {
    * Finds the rows that were sent without a part. It reads each recipient's first slots, of which
    * release 0.2 may have used any subset, and the children of every used slot.
    */
-  void readSlots(Map<Address, Integer> firstSlotCounts) throws InterruptedException {
+  private void readSlots(Map<Address, Integer> firstSlotCounts) throws InterruptedException {
     Queue<Slot> unreadSlots = new ArrayDeque<>();
     firstSlotCounts.forEach(
         (recipient, count) -> {
@@ -291,7 +289,6 @@ final class BatchReader {
             unreadSlots.add(new Slot(recipient, BigInteger.valueOf(index), count));
           }
         });
-    long chainHeight = firstView.header().chainHeight();
     while (!unreadSlots.isEmpty()) {
       Slot slot = unreadSlots.remove();
       UUID id = RequestIds.deriveRowId(batchUuid, slot.recipient, slot.index);
@@ -299,12 +296,7 @@ final class BatchReader {
         addChildren(slot, unreadSlots);
       } else {
         window.startLookup(
-            () ->
-                followSlot(
-                    id,
-                    slot.recipient,
-                    () ->
-                        wallet.outcomes().findOutcome(id, chainHeight, client.computeDeadlineNs())),
+            () -> followSlot(id, slot.recipient),
             result -> {
               if (result.isPresent()) {
                 addLegacySlot(slot.recipient, result.get());
@@ -327,25 +319,16 @@ final class BatchReader {
     }
   }
 
-  /** Looks up the ids of a part that the leader has refused. Returns whether one is used. */
-  boolean readRowIds(List<Action.Row> partRows) throws InterruptedException {
-    for (Action.Row row : partRows) {
-      window.startLookup(
-          () ->
-              followSlot(
-                  row.id(),
-                  row.recipient(),
-                  () -> tracker.askLeader(wallet, row.id(), client.computeDeadlineNs())),
-          result -> result.ifPresent(found -> addLegacySlot(row.recipient(), found)));
-    }
-    window.awaitLookups();
-    return partRows.stream().anyMatch(row -> plan.isUsed(row.id()));
+  /** Reads the recipients' slots as of now, for the rows that other runs have sent meanwhile. */
+  void rereadSlots(Stream<Address> recipients) throws InterruptedException {
+    readWallet();
+    readSlots(recipients.distinct().collect(Collectors.toMap(key -> key, rowCounts::get)));
   }
 
-  private CompletableFuture<Optional<RequestResult>> followSlot(
-      UUID id, Address recipient, Supplier<CompletableFuture<Optional<Answer.Outcome>>> lookup) {
+  private CompletableFuture<Optional<RequestResult>> followSlot(UUID id, Address recipient) {
+    long chainHeight = firstView.header().chainHeight();
     return window
-        .runCall(lookup)
+        .runCall(() -> wallet.outcomes().findOutcome(id, chainHeight, client.computeDeadlineNs()))
         .thenCompose(
             outcome ->
                 outcome.isEmpty()
@@ -374,7 +357,7 @@ final class BatchReader {
     }
   }
 
-  /** Passes history each unrefunded debit up to the first view that is in no known slot. */
+  /** Passes history each earlier debit that is in no known slot, and reads the removed rows. */
   void readHistory(BatchHistory history) throws InterruptedException {
     client
         .getHistoryReader()
@@ -392,6 +375,8 @@ final class BatchReader {
               }
               return false;
             });
+    readSlots(history.listRemovedRecipients(rowCounts.keySet()));
+    resolveUnknownDebits();
   }
 
   /**
@@ -428,7 +413,7 @@ final class BatchReader {
    * row. A refund precedes the retry of its row, so this read shows it if the lookups saw the
    * retry.
    */
-  void resolveUnknownDebits() throws InterruptedException {
+  private void resolveUnknownDebits() throws InterruptedException {
     window.awaitLookups();
     if (!unknownDebits.isEmpty()) {
       readNewEntries();

@@ -7,16 +7,19 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
@@ -25,6 +28,9 @@ import org.tarnwell.protocol.wallet.Reason;
 
 /** One run of a batch (docs/client.md, "Batches"): its review, and then its parts. Blocks. */
 final class BatchSender implements BatchReader.Listener {
+  /** A ledger that is down must not delay the review of the other rows for long. */
+  private static final long RECIPIENT_TIMEOUT_NS = 5_000_000_000L;
+
   private record Failure(RequestResult result, @Nullable Reason reason) {}
 
   private final NetworkClient client;
@@ -37,7 +43,6 @@ final class BatchSender implements BatchReader.Listener {
   private final BatchReader reader;
   private final @Nullable RequestResult[] results;
   private final Map<Payment, Deque<Failure>> earlierFailures = new HashMap<>();
-  private int completedCount;
   private boolean isReviewed;
 
   /**
@@ -71,15 +76,10 @@ final class BatchSender implements BatchReader.Listener {
     rows.forEach(row -> routes.computeIfAbsent(row.recipient().ledger(), client::getRoute));
     for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
       int ledger = rows.get(rowIndex).recipient().ledger();
-      try {
-        Scheduler.awaitResult(Objects.requireNonNull(routes.get(ledger)));
-      } catch (ClientException exception) {
-        throw exception.getCode() == ProblemCode.NOT_FOUND
-            ? new InvalidRowException(
-                rowIndex,
-                ProblemCode.NOT_FOUND,
-                "ledger=" + ledger + " of the recipient does not exist")
-            : exception;
+      CompletableFuture<?> route = Objects.requireNonNull(routes.get(ledger));
+      if (Scheduler.awaitResult(Scheduler.mapNotFound(route)).isEmpty()) {
+        String reason = "ledger=" + ledger + " of the recipient does not exist";
+        throw new InvalidRowException(rowIndex, ProblemCode.NOT_FOUND, reason);
       }
     }
   }
@@ -87,7 +87,6 @@ final class BatchSender implements BatchReader.Listener {
   @Override
   public void onRowResult(int rowIndex, RequestResult result) {
     results[rowIndex] = limitProofs(result);
-    completedCount += result.status() == Status.COMPLETED ? 1 : 0;
     if (isReviewed || !keepsProofs) {
       onResult.accept(rowIndex, result);
     }
@@ -121,13 +120,7 @@ final class BatchSender implements BatchReader.Listener {
   }
 
   BatchReview readBatch(boolean checksRecipients) throws InterruptedException {
-    reader.readParts();
-    Map<Address, Integer> rowCounts = new LinkedHashMap<>();
-    rows.forEach(row -> rowCounts.merge(row.recipient(), 1, Integer::sum));
-    if (completedCount < rows.size()) {
-      reader.readClaims();
-      reader.readSlots(rowCounts);
-    }
+    reader.readPayments();
     BatchHistory history =
         new BatchHistory(batchUuid, plan.listOpenRowIndexes().mapToObj(rows::get));
     if (plan.hasOpenRows()) {
@@ -136,8 +129,6 @@ final class BatchSender implements BatchReader.Listener {
         throw new ReservedIdException(batchUuid, ReservedIdException.OF_RECOVERY_KEY);
       }
       reader.readHistory(history);
-      reader.readSlots(history.listRemovedRecipients(rowCounts.keySet()));
-      reader.resolveUnknownDebits();
     }
     if (plan.hasOpenRows()) {
       refuseReplacedRows();
@@ -146,13 +137,31 @@ final class BatchSender implements BatchReader.Listener {
     return createReview(history, checksRecipients ? checkRecipients() : Map.of());
   }
 
+  /** Returns whether each open row's recipient is open, unless its ledger does not answer. */
   private Map<Address, Boolean> checkRecipients() throws InterruptedException {
-    return new RecipientChecker(client)
-        .checkRecipients(
-            plan.listOpenRowIndexes()
-                .mapToObj(rowIndex -> rows.get(rowIndex).recipient())
-                .distinct()
-                .toList());
+    Map<Address, Boolean> openStates = new HashMap<>();
+    Set<Integer> silentLedgers = new HashSet<>();
+    List<Address> recipients =
+        plan.listOpenRowIndexes()
+            .mapToObj(index -> rows.get(index).recipient())
+            .distinct()
+            .toList();
+    for (List<Address> group :
+        recipients.stream().gather(Gatherers.windowFixed(Limits.MAX_BATCH_CALLS)).toList()) {
+      long deadlineNs =
+          Math.min(client.computeDeadlineNs(), System.nanoTime() + RECIPIENT_TIMEOUT_NS);
+      Map<Address, CompletableFuture<Boolean>> checks = new HashMap<>();
+      group.stream()
+          .filter(recipient -> !silentLedgers.contains(recipient.ledger()))
+          .forEach(recipient -> checks.put(recipient, client.isWalletOpen(recipient, deadlineNs)));
+      for (var check : checks.entrySet()) {
+        Scheduler.awaitResult(Scheduler.mapFailure(check.getValue(), ProblemCode.TIMEOUT))
+            .ifPresentOrElse(
+                isOpen -> openStates.put(check.getKey(), isOpen),
+                () -> silentLedgers.add(check.getKey().ledger()));
+      }
+    }
+    return openStates;
   }
 
   private void refuseReplacedRows() {

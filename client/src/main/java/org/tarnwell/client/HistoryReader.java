@@ -48,6 +48,11 @@ final class HistoryReader {
     return linearizable && after > 0 ? page.thenApply(view -> requireCursor(view, after)) : page;
   }
 
+  /** Reads the wallet linearizably, without entries. */
+  CompletableFuture<WalletView> readState(WalletReader wallet, long deadlineNs) {
+    return readPage(wallet, true, Call.Read.LATEST, 0, deadlineNs);
+  }
+
   /** The cursor of another wallet or network would skip the entries up to it. */
   private static WalletView requireCursor(WalletView view, long after) {
     if (after > view.state().sequence()) {
@@ -79,9 +84,7 @@ final class HistoryReader {
             wallet.address().key(), UUID.randomUUID(), Call.Read.LATEST, LATEST_PAGE_ENTRIES);
     Optional<WalletView> latest =
         readIfAvailable(wallet, read, deadlineNs, answer -> verifyRead(wallet, read, answer));
-    return latest.isPresent()
-        ? latest.get()
-        : Scheduler.awaitResult(readPage(wallet, true, Call.Read.LATEST, 0, deadlineNs));
+    return latest.isPresent() ? latest.get() : Scheduler.awaitResult(readState(wallet, deadlineNs));
   }
 
   /**
@@ -91,21 +94,12 @@ final class HistoryReader {
   private Optional<WalletView> readIfAvailable(
       WalletReader wallet, Call.Read read, long deadlineNs, AnswerHandler<WalletView> handler)
       throws InterruptedException {
-    try {
-      return Optional.of(
-          Scheduler.awaitResult(
-              startRead(
-                  wallet,
-                  read,
-                  deadlineNs,
-                  handler.withDisposition(
-                      AnswerHandler.Disposition.FAIL_IF_CONFIRMED, ProblemCode.UNAVAILABLE))));
-    } catch (ClientException exception) {
-      if (exception.getCode() != ProblemCode.UNAVAILABLE) {
-        throw exception;
-      }
-      return Optional.empty();
-    }
+    AnswerHandler<WalletView> failingHandler =
+        handler.withDisposition(
+            AnswerHandler.Disposition.FAIL_IF_CONFIRMED, ProblemCode.UNAVAILABLE);
+    return Scheduler.awaitResult(
+        Scheduler.mapFailure(
+            startRead(wallet, read, deadlineNs, failingHandler), ProblemCode.UNAVAILABLE));
   }
 
   /**

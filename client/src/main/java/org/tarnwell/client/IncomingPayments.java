@@ -96,7 +96,7 @@ final class IncomingPayments {
   Result.@Nullable Posting findPlainCredit(UUID id, @Nullable Address payer, long deadlineNs)
       throws InterruptedException {
     return Scheduler.awaitResult(
-            RequestTracker.mapNotFound(
+            Scheduler.mapNotFound(
                 fetchCredit(
                     id, payer, deadlineNs, ProblemCode.NOT_FOUND, ProblemCode.UNAUTHORIZED)))
         .map(proof -> (Result.Posting) proof.result())

@@ -45,9 +45,7 @@ record KeyChanger(
       }
       return confirmRecoveryKey(key, laterReader).orElseThrow(() -> exception);
     }
-    return result.status() == Status.COMPLETED || result.status() == Status.UNKNOWN
-        ? result
-        : confirmRecoveryKey(key, laterReader).orElse(result);
+    return result.hasFailed() ? confirmRecoveryKey(key, laterReader).orElse(result) : result;
   }
 
   /** Returns nothing if the recovery key is not key, or laterReader has no access. */

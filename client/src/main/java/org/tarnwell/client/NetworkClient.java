@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -390,8 +391,8 @@ public final class NetworkClient implements AutoCloseable {
     CompletableFuture<PublicKey> signingKey =
         heldKeys.size() == 1 && heldKeys.containsKey(request.getSigner())
             ? CompletableFuture.completedFuture(request.getSigner())
-            : getHistoryReader()
-                .readPage(reader, true, Call.Read.LATEST, 0, deadlineNs)
+            : history
+                .readState(reader, deadlineNs)
                 .thenApply(view -> view.state().getKeys().signingKey());
     return signingKey
         .thenCompose(
@@ -477,7 +478,7 @@ public final class NetworkClient implements AutoCloseable {
   }
 
   CompletableFuture<WalletView> readBalance(WalletReader wallet) {
-    return history.readPage(wallet, true, Call.Read.LATEST, 0, computeDeadlineNs());
+    return history.readState(wallet, computeDeadlineNs());
   }
 
   /**
@@ -611,6 +612,16 @@ public final class NetworkClient implements AutoCloseable {
 
   Scheduler getScheduler() {
     return scheduler;
+  }
+
+  <T> CompletableFuture<T> runBlocking(Callable<T> procedure) {
+    return scheduler.runBlocking(procedure);
+  }
+
+  /** As {@link #runBlocking}, where a timeout gives id the status UNKNOWN. */
+  CompletableFuture<RequestResult> runRequest(UUID id, Callable<RequestResult> procedure) {
+    return runBlocking(procedure)
+        .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 
   ClientOptions getOptions() {

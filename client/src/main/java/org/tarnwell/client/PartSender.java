@@ -118,7 +118,7 @@ final class PartSender {
     } catch (ClientException exception) {
       switch (exception.getCode()) {
         case TOO_LARGE -> maxRowCount = rows.size() / 2;
-        case CONFLICT -> isConflictRefuted = !reader.readClaims() && !reader.readRowIds(rows);
+        case CONFLICT -> isConflictRefuted = !findConflict(rows);
         case DESTINATION_UNAVAILABLE -> {
           if (separatesLedgers) {
             deferredLedgers.add(ledger);
@@ -136,6 +136,12 @@ final class PartSender {
     }
     isConflictRefuted = false;
     addOutcome(outcome);
+  }
+
+  /** Returns whether an id of a part that the leader has refused is used. */
+  private boolean findConflict(List<Action.Row> rows) throws InterruptedException {
+    reader.rereadSlots(rows.stream().map(Action.Row::recipient));
+    return reader.readClaims() || rows.stream().anyMatch(row -> plan.isUsed(row.id()));
   }
 
   /** Returns the outcome of the next part's id, which may be that of any run's request. */
@@ -194,9 +200,7 @@ final class PartSender {
   }
 
   private void closeAsUnknown(IntPredicate isSelected, ClientException cause) {
-    closeRows(
-        isSelected,
-        new RequestResult(batchUuid, Status.UNKNOWN, null, null, "" + cause.getMessage()));
+    closeRows(isSelected, RequestResult.createUnknown(batchUuid, "" + cause.getMessage()));
   }
 
   private void closeRows(IntPredicate isSelected, RequestResult result) {

@@ -1,8 +1,7 @@
 package org.tarnwell.client;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
-import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
 
@@ -67,24 +65,21 @@ final class PaymentWatcher {
   }
 
   private Header readHeader(long deadlineNs) throws InterruptedException {
-    return Scheduler.awaitResult(history.readPage(wallet, true, Call.Read.LATEST, 0, deadlineNs))
-        .header();
+    return Scheduler.awaitResult(history.readState(wallet, deadlineNs)).header();
   }
 
   CompletableFuture<RequestResult> waitForPayment(PaymentRequest request, long deadlineNs) {
-    return client
-        .getScheduler()
-        .runBlocking(
-            () -> {
-              Waiter waiter = new Waiter(computeKey(request.id()), new Semaphore(0));
-              Follower current = addWaiter(waiter);
-              try {
-                return awaitPayment(request, current, waiter, deadlineNs);
-              } finally {
-                removeWaiter(current, waiter);
-              }
-            })
-        .exceptionally(failure -> RequestTracker.createUnknown(request.id(), null, failure));
+    return client.runRequest(
+        request.id(),
+        () -> {
+          Waiter waiter = new Waiter(computeKey(request.id()), new Semaphore(0));
+          Follower current = addWaiter(waiter);
+          try {
+            return awaitPayment(request, current, waiter, deadlineNs);
+          } finally {
+            removeWaiter(current, waiter);
+          }
+        });
   }
 
   private RequestResult awaitPayment(
@@ -150,23 +145,13 @@ final class PaymentWatcher {
       follower = new Follower();
     }
     Follower current = follower;
-    current.waiters.compute(
-        waiter.key,
-        (_, existing) -> {
-          List<Waiter> waiters = existing == null ? new ArrayList<>() : new ArrayList<>(existing);
-          waiters.add(waiter);
-          return waiters;
-        });
+    current.waiters.computeIfAbsent(waiter.key, _ -> ConcurrentHashMap.newKeySet()).add(waiter);
     return current;
   }
 
   private synchronized void removeWaiter(Follower current, Waiter waiter) {
     current.waiters.computeIfPresent(
-        waiter.key,
-        (_, existing) -> {
-          List<Waiter> waiters = existing.stream().filter(other -> !other.equals(waiter)).toList();
-          return waiters.isEmpty() ? null : waiters;
-        });
+        waiter.key, (_, group) -> group.remove(waiter) && group.isEmpty() ? null : group);
     if (current.waiters.isEmpty()) {
       Scheduler.abandonFuture(current.task);
     }
@@ -175,9 +160,9 @@ final class PaymentWatcher {
   private record Waiter(UUID key, Semaphore signal) {}
 
   private final class Follower {
-    final Map<UUID, List<Waiter>> waiters = new ConcurrentHashMap<>();
+    final Map<UUID, Set<Waiter>> waiters = new ConcurrentHashMap<>();
     final CompletableFuture<Long> start = new CompletableFuture<>();
-    final CompletableFuture<?> task = client.getScheduler().runBlocking(this::followEntries);
+    final CompletableFuture<?> task = client.runBlocking(this::followEntries);
 
     Follower() {
       task.whenComplete(
@@ -191,9 +176,7 @@ final class PaymentWatcher {
 
     private Result.WalletEntry followEntries() throws InterruptedException {
       long deadlineNs = Timing.computeEndlessDeadlineNs();
-      long cursor =
-          Scheduler.awaitResult(history.readPage(wallet, true, Call.Read.LATEST, 0, deadlineNs))
-              .cursor();
+      long cursor = Scheduler.awaitResult(history.readState(wallet, deadlineNs)).cursor();
       start.complete(cursor);
       return history.followUntil(
           wallet,
@@ -201,7 +184,7 @@ final class PaymentWatcher {
           deadlineNs,
           entry -> {
             waiters
-                .getOrDefault(computeKey(entry.id()), List.of())
+                .getOrDefault(computeKey(entry.id()), Set.of())
                 .forEach(waiter -> waiter.signal.release());
             return false;
           });

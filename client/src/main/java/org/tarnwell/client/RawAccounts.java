@@ -23,20 +23,18 @@ public final class RawAccounts {
     }
     long deadlineNs = client.computeDeadlineNs();
     ChainClient chain = client.getChain();
-    return client
-        .getScheduler()
-        .runBlocking(
-            () -> {
-              if (chain.retryQuery(() -> chain.getAccount(account), deadlineNs).balance() == 0
-                  && (id == null
-                      || Scheduler.awaitResult(client.findOutcome(wallet.getAddress(), id))
-                          .isEmpty())) {
-                throw new ClientException(
-                    ProblemCode.INVALID_TRANSACTION,
-                    "the raw account key %s has no balance, so it may be mistyped. Repeat the withdrawal%s with the twa1... address that the account's owner gives you"
-                        .formatted(account, id == null ? "" : " under id=" + id));
-              }
-              return account;
-            });
+    return client.runBlocking(
+        () -> {
+          if (chain.retryQuery(() -> chain.getAccount(account), deadlineNs).balance() == 0
+              && (id == null
+                  || Scheduler.awaitResult(client.findOutcome(wallet.getAddress(), id))
+                      .isEmpty())) {
+            throw new ClientException(
+                ProblemCode.INVALID_TRANSACTION,
+                "the raw account key %s has no balance, so it may be mistyped. Repeat the withdrawal%s with the twa1... address that the account's owner gives you"
+                    .formatted(account, id == null ? "" : " under id=" + id));
+          }
+          return account;
+        });
   }
 }

@@ -51,8 +51,16 @@ public record RequestResult(
     this(id, status, outcome, decision, detail, false, false);
   }
 
+  static RequestResult createUnknown(UUID id, String detail) {
+    return new RequestResult(id, Status.UNKNOWN, null, null, detail);
+  }
+
   RequestResult withId(UUID newId) {
     return new RequestResult(newId, status, outcome, decision, detail, incoming, isRepeat);
+  }
+
+  boolean hasFailed() {
+    return status != Status.COMPLETED && status != Status.UNKNOWN;
   }
 
   RequestResult markAsRepeat() {

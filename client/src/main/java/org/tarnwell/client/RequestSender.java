@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
-import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
@@ -73,22 +72,20 @@ final class RequestSender {
    */
   CompletableFuture<RequestResult> sendKeyChange(Action.KeyChange change, long deadlineNs) {
     UUID newId = RequestIds.createId();
-    return client
-        .getScheduler()
-        .runBlocking(
-            () -> {
-              if (publicKey.equals(readKeys(deadlineNs).recoveryKey())) {
-                return sendInFreeSlot(
-                    slot -> RequestIds.deriveRecoveryId(publicKey, slot), change, deadlineNs);
-              }
-              if (change instanceof Action.AddViewKey || change instanceof Action.RemoveViewKey) {
-                return sendInFreeSlot(
-                    slot -> RequestIds.deriveViewKeyId(change.key(), slot), change, deadlineNs);
-              }
-              SignedRequest signed = Scheduler.awaitResult(signNewId(newId, change, deadlineNs));
-              return Scheduler.awaitResult(tracker.sendRequest(wallet, signed, false, deadlineNs));
-            })
-        .exceptionally(failure -> RequestTracker.createUnknown(newId, null, failure));
+    return client.runRequest(
+        newId,
+        () -> {
+          if (publicKey.equals(readKeys(deadlineNs).recoveryKey())) {
+            return sendInFreeSlot(
+                slot -> RequestIds.deriveRecoveryId(publicKey, slot), change, deadlineNs);
+          }
+          if (change instanceof Action.AddViewKey || change instanceof Action.RemoveViewKey) {
+            return sendInFreeSlot(
+                slot -> RequestIds.deriveViewKeyId(change.key(), slot), change, deadlineNs);
+          }
+          SignedRequest signed = Scheduler.awaitResult(signNewId(newId, change, deadlineNs));
+          return Scheduler.awaitResult(tracker.sendRequest(wallet, signed, false, deadlineNs));
+        });
   }
 
   private RequestResult sendInFreeSlot(
@@ -128,8 +125,7 @@ final class RequestSender {
 
   /** Reads the wallet linearizably. */
   WalletView readState(long deadlineNs) throws InterruptedException {
-    return Scheduler.awaitResult(
-        client.getHistoryReader().readPage(wallet, true, Call.Read.LATEST, 0, deadlineNs));
+    return Scheduler.awaitResult(client.getHistoryReader().readState(wallet, deadlineNs));
   }
 
   /** Opens the wallet under a new id, with the work that its ledger demands. */
@@ -144,7 +140,6 @@ final class RequestSender {
             failure ->
                 ClientException.hasCode(failure, ProblemCode.RATIONED)
                     ? client
-                        .getScheduler()
                         .runBlocking(
                             () ->
                                 RequestWork.findId(
@@ -161,14 +156,12 @@ final class RequestSender {
     if (!isPayment(action) || !mayBeReserved(id)) {
       return sendUnreserved(id, action, deadlineNs);
     }
-    return client
-        .getScheduler()
-        .runBlocking(
-            () -> {
-              checkPaymentId(id, deadlineNs);
-              return Scheduler.awaitResult(sendUnreserved(id, action, deadlineNs));
-            })
-        .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
+    return client.runRequest(
+        id,
+        () -> {
+          checkPaymentId(id, deadlineNs);
+          return Scheduler.awaitResult(sendUnreserved(id, action, deadlineNs));
+        });
   }
 
   /** Returns or throws what {@link #sendOnce} would, or nothing if that would send payment. */
@@ -249,17 +242,15 @@ final class RequestSender {
     CompletableFuture<RequestResult> result =
         store == null
             ? sendIfAbsent(id, action, deadlineNs)
-            : client
-                .getScheduler()
-                .runBlocking(
-                    () -> {
-                      try {
-                        return sendStored(
-                            store, storedSendCount.getAndIncrement() == 0, id, action, deadlineNs);
-                      } finally {
-                        storedSendCount.decrementAndGet();
-                      }
-                    });
+            : client.runBlocking(
+                () -> {
+                  try {
+                    return sendStored(
+                        store, storedSendCount.getAndIncrement() == 0, id, action, deadlineNs);
+                  } finally {
+                    storedSendCount.decrementAndGet();
+                  }
+                });
     return result
         .thenCompose(sent -> tracker.confirmTerms(createRequest(id, 0, action), sent, deadlineNs))
         .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
@@ -276,26 +267,24 @@ final class RequestSender {
     if (store == null) {
       return tracker.getStatus(wallet, id, deadlineNs);
     }
-    return client
-        .getScheduler()
-        .runBlocking(
-            () -> {
-              SignedRequest stored = store.findRequest(id);
-              if (stored != null) {
-                Request request = stored.request();
-                try {
-                  return awaitStored(
-                      store,
-                      id,
-                      tracker
-                          .getStatus(wallet, request, deadlineNs)
-                          .thenCompose(result -> cancelIfExpired(request, result, deadlineNs)));
-                } catch (ConflictException _) {
-                  // The id's outcome is that of an earlier request.
-                }
-              }
-              return Scheduler.awaitResult(tracker.getStatus(wallet, id, deadlineNs));
-            });
+    return client.runBlocking(
+        () -> {
+          SignedRequest stored = store.findRequest(id);
+          if (stored != null) {
+            Request request = stored.request();
+            try {
+              return awaitStored(
+                  store,
+                  id,
+                  tracker
+                      .getStatus(wallet, request, deadlineNs)
+                      .thenCompose(result -> cancelIfExpired(request, result, deadlineNs)));
+            } catch (ConflictException _) {
+              // The id's outcome is that of an earlier request.
+            }
+          }
+          return Scheduler.awaitResult(tracker.getStatus(wallet, id, deadlineNs));
+        });
   }
 
   /**
@@ -315,9 +304,7 @@ final class RequestSender {
               action,
               deadlineNs,
               created ->
-                  client
-                      .getScheduler()
-                      .runBlocking(() -> storeAndSend(store, isAlone, created, deadlineNs))));
+                  client.runBlocking(() -> storeAndSend(store, isAlone, created, deadlineNs))));
     }
     Request request = createRequest(id, 0, action);
     if (hasSameContent(request, signed)) {

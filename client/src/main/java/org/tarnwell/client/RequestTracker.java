@@ -204,12 +204,7 @@ final class RequestTracker {
   Optional<Answer.Outcome> findCurrentOutcome(
       WalletReader wallet, UUID id, long minChainHeight, long deadlineNs)
       throws InterruptedException {
-    return findCurrentOutcome(
-        wallet,
-        id,
-        minChainHeight,
-        answer -> caller.verifyOutcome(wallet.address(), id, answer),
-        deadlineNs);
+    return findCurrentOutcome(wallet, id, minChainHeight, createHandler(wallet, id), deadlineNs);
   }
 
   /** Asks the leader first, because the members learn of a commit after its client does. */
@@ -221,7 +216,7 @@ final class RequestTracker {
       long deadlineNs)
       throws InterruptedException {
     Optional<Answer.Outcome> outcome =
-        Scheduler.awaitResult(askLeader(wallet, id, handler, deadlineNs));
+        Scheduler.awaitResult(requestOutcome(wallet, id, handler, Disposition.FAIL, deadlineNs));
     return outcome.isPresent()
         ? outcome
         : Scheduler.awaitResult(
@@ -231,8 +226,7 @@ final class RequestTracker {
   /** Returns the verified outcome, or nothing if none was committed before this call. */
   Optional<Answer.Outcome> findConfirmedOutcome(WalletReader wallet, UUID id, long deadlineNs)
       throws InterruptedException {
-    return findConfirmedOutcome(
-        wallet, id, answer -> caller.verifyOutcome(wallet.address(), id, answer), deadlineNs);
+    return findConfirmedOutcome(wallet, id, createHandler(wallet, id), deadlineNs);
   }
 
   /** A majority's NOT_FOUND includes an honest one, which follows a linearizable read. */
@@ -245,22 +239,18 @@ final class RequestTracker {
 
   /** Returns the verified outcome of an id that is known to have one. */
   CompletableFuture<Answer.Outcome> fetchOutcome(WalletReader wallet, UUID id, long deadlineNs) {
-    AnswerHandler<Answer.Outcome> handler =
-        answer -> caller.verifyOutcome(wallet.address(), id, answer);
-    return requestOutcome(wallet, id, handler, Disposition.RETRY, deadlineNs)
+    return requestOutcome(wallet, id, createHandler(wallet, id), Disposition.RETRY, deadlineNs)
         .thenApply(Optional::orElseThrow);
   }
 
   /** Returns the verified outcome, or nothing on one node's word. */
   CompletableFuture<Optional<Answer.Outcome>> askLeader(
       WalletReader wallet, UUID id, long deadlineNs) {
-    return askLeader(
-        wallet, id, answer -> caller.verifyOutcome(wallet.address(), id, answer), deadlineNs);
+    return requestOutcome(wallet, id, createHandler(wallet, id), Disposition.FAIL, deadlineNs);
   }
 
-  private CompletableFuture<Optional<Answer.Outcome>> askLeader(
-      WalletReader wallet, UUID id, AnswerHandler<Answer.Outcome> handler, long deadlineNs) {
-    return requestOutcome(wallet, id, handler, Disposition.FAIL, deadlineNs);
+  private AnswerHandler<Answer.Outcome> createHandler(WalletReader wallet, UUID id) {
+    return answer -> caller.verifyOutcome(wallet.address(), id, answer);
   }
 
   private CompletableFuture<Optional<Answer.Outcome>> requestOutcome(
@@ -270,7 +260,7 @@ final class RequestTracker {
       Disposition notFoundDisposition,
       long deadlineNs) {
     Address address = wallet.address();
-    return mapNotFound(
+    return Scheduler.mapNotFound(
         caller.startCall(
             address.ledger(),
             new Call.GetOutcome(address.key(), id),
@@ -384,7 +374,7 @@ final class RequestTracker {
           caller.getProofs().verifyResult(recipient.ledger(), proof);
           return attempt.withId(requestId);
         };
-    return mapNotFound(
+    return Scheduler.mapNotFound(
             caller.startCall(
                 recipient.ledger(),
                 new Call.GetOutcome(recipient.key(), RequestTerms.computeLookupId(requestId)),
@@ -417,7 +407,7 @@ final class RequestTracker {
           new Call.GetIncoming(debit.wallet(), debit.id(), EntryType.REFUND, debit.counterparty());
       refund = fetchIncoming(wallet, call, deadlineNs, ProblemCode.UNAUTHORIZED);
     }
-    return mapFailure(refund, ProblemCode.UNAUTHORIZED);
+    return Scheduler.mapFailure(refund, ProblemCode.UNAUTHORIZED);
   }
 
   CompletableFuture<ResultProof> fetchIncoming(
@@ -452,23 +442,8 @@ final class RequestTracker {
     throw new CompletionException(cause);
   }
 
-  static <T> CompletableFuture<Optional<T>> mapNotFound(CompletableFuture<T> future) {
-    return mapFailure(future, ProblemCode.NOT_FOUND);
-  }
-
-  private static <T> CompletableFuture<Optional<T>> mapFailure(
-      CompletableFuture<T> future, ProblemCode code) {
-    return future
-        .thenApply(Optional::of)
-        .exceptionallyCompose(
-            failure ->
-                ClientException.hasCode(failure, code)
-                    ? CompletableFuture.completedFuture(Optional.empty())
-                    : CompletableFuture.failedFuture(failure));
-  }
-
   static RequestResult createAbsent(UUID id) {
-    return new RequestResult(id, Status.UNKNOWN, null, null, "the ledger has no entry for the id");
+    return RequestResult.createUnknown(id, "the ledger has no entry for the id");
   }
 
   private static RequestResult createExpired(Request request) {

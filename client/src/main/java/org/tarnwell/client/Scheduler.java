@@ -2,6 +2,7 @@ package org.tarnwell.client;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
@@ -13,6 +14,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.tarnwell.protocol.api.ProblemCode;
 
 /**
  * A client's timers, and virtual threads for procedures off the payment path. All times are
@@ -117,6 +119,22 @@ final class Scheduler {
             target.completeExceptionally(failure);
           }
         });
+  }
+
+  /** Maps a {@link ClientException} with code to an empty result. */
+  static <T> CompletableFuture<Optional<T>> mapFailure(
+      CompletableFuture<T> future, ProblemCode code) {
+    return future
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure ->
+                ClientException.hasCode(failure, code)
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  static <T> CompletableFuture<Optional<T>> mapNotFound(CompletableFuture<T> future) {
+    return mapFailure(future, ProblemCode.NOT_FOUND);
   }
 
   /** Ends the work behind a future whose result is no longer needed. */

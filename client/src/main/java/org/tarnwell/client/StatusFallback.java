@@ -40,14 +40,12 @@ final class StatusFallback {
   CompletableFuture<RequestResult> addLookup(
       CompletableFuture<RequestResult> status, Callable<RequestResult> lookup) {
     CompletableFuture<Boolean> task =
-        client
-            .getScheduler()
-            .runBlocking(
-                () -> {
-                  Thread.sleep(START_DELAY_MS);
-                  RequestResult result = lookup.call();
-                  return result.status() != RequestResult.Status.UNKNOWN && status.complete(result);
-                });
+        client.runBlocking(
+            () -> {
+              Thread.sleep(START_DELAY_MS);
+              RequestResult result = lookup.call();
+              return result.status() != RequestResult.Status.UNKNOWN && status.complete(result);
+            });
     status.whenComplete((_, _) -> Scheduler.abandonFuture(task));
     return status;
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -159,7 +158,7 @@ public final class Wallet {
    */
   public CompletableFuture<RequestResult> openWallet(PublicKey recoveryKey) {
     Ed25519.requireValidKey(recoveryKey);
-    return client.getScheduler().runBlocking(() -> createKeyChanger().openWallet(recoveryKey));
+    return client.runBlocking(() -> createKeyChanger().openWallet(recoveryKey));
   }
 
   /**
@@ -178,7 +177,7 @@ public final class Wallet {
     long deadlineNs = client.computeDeadlineNs();
     Action.Transfer transfer =
         new Action.Transfer(payment.recipient(), payment.amount(), 0, payment.memo());
-    return client.getScheduler().runBlocking(() -> sender.findRepeat(id, transfer, deadlineNs));
+    return client.runBlocking(() -> sender.findRepeat(id, transfer, deadlineNs));
   }
 
   /** Pays under a new id. */
@@ -273,16 +272,14 @@ public final class Wallet {
       BatchOperation<T> operation) {
     List<Payment> rows = List.copyOf(callerRows);
     UUID uuid = BatchIds.deriveBatchUuid(batchId);
-    return client
-        .getScheduler()
-        .runBlocking(
-            () -> {
-              long fee = Scheduler.awaitResult(getFee());
-              requireValidRows(rows, fee);
-              PartSender.Payer payer = new PartSender.Payer(reader, signer, sender, fee);
-              return operation.runOperation(
-                  new BatchSender(client, payer, uuid, rows, keepsProofs, onResult));
-            });
+    return client.runBlocking(
+        () -> {
+          long fee = Scheduler.awaitResult(getFee());
+          requireValidRows(rows, fee);
+          PartSender.Payer payer = new PartSender.Payer(reader, signer, sender, fee);
+          return operation.runOperation(
+              new BatchSender(client, payer, uuid, rows, keepsProofs, onResult));
+        });
   }
 
   private void requireValidRows(List<Payment> rows, long fee) {
@@ -314,9 +311,7 @@ public final class Wallet {
                   plain.maxFee(),
                   plain.memo(),
                   request.getTerms());
-          return client
-              .getScheduler()
-              .runBlocking(() -> attempts.payRequest(request.id(), transfer, deadlineNs));
+          return client.runBlocking(() -> attempts.payRequest(request.id(), transfer, deadlineNs));
         });
   }
 
@@ -346,24 +341,22 @@ public final class Wallet {
    */
   public CompletableFuture<Result.Posting> findCredit(UUID id, @Nullable Address payer) {
     long deadlineNs = client.computeDeadlineNs();
-    return client
-        .getScheduler()
-        .runBlocking(
-            () -> {
-              Result.Posting credit = incoming.findCredit(id, payer, deadlineNs);
-              if (credit == null) {
-                throw new ClientException(ProblemCode.NOT_FOUND, describeMissingCredit(id, payer));
-              }
-              if (payer != null
-                  && !credit.id().equals(id)
-                  && incoming.findPlainCredit(id, payer, deadlineNs) != null) {
-                throw new ClientException(
-                    ProblemCode.CONFLICT,
-                    "payer=%s has paid the request with id=%s, and made another payment under that id; take the credit from the history"
-                        .formatted(payer, id));
-              }
-              return credit;
-            });
+    return client.runBlocking(
+        () -> {
+          Result.Posting credit = incoming.findCredit(id, payer, deadlineNs);
+          if (credit == null) {
+            throw new ClientException(ProblemCode.NOT_FOUND, describeMissingCredit(id, payer));
+          }
+          if (payer != null
+              && !credit.id().equals(id)
+              && incoming.findPlainCredit(id, payer, deadlineNs) != null) {
+            throw new ClientException(
+                ProblemCode.CONFLICT,
+                "payer=%s has paid the request with id=%s, and made another payment under that id; take the credit from the history"
+                    .formatted(payer, id));
+          }
+          return credit;
+        });
   }
 
   /** Refunds in full the payment of this wallet's payment request with requestId. */
@@ -409,11 +402,8 @@ public final class Wallet {
         AttemptSender.NO_ID,
         refund.createPayment(),
         transfer ->
-            client
-                .getScheduler()
-                .runBlocking(
-                    () ->
-                        attempts.refundCredit(refund, requiresUniqueAmount, transfer, deadlineNs)));
+            client.runBlocking(
+                () -> attempts.refundCredit(refund, requiresUniqueAmount, transfer, deadlineNs)));
   }
 
   /** Lets key read this wallet, until it is revoked or the signing key changes. */
@@ -441,9 +431,7 @@ public final class Wallet {
    */
   public CompletableFuture<RequestResult> setRecoveryKey(PublicKey key) {
     PublicKey validKey = Ed25519.requireValidKey(key);
-    return client
-        .getScheduler()
-        .runBlocking(() -> createKeyChanger().setRecoveryKey(validKey, reader));
+    return client.runBlocking(() -> createKeyChanger().setRecoveryKey(validKey, reader));
   }
 
   /**
@@ -452,12 +440,10 @@ public final class Wallet {
    */
   public CompletableFuture<RequestResult> setRecoveryKey(KeyFile key) {
     KeyChanger changer = createKeyChanger();
-    return client
-        .getScheduler()
-        .runBlocking(
-            () ->
-                changer.setRecoveryKey(
-                    key.getPublicKey(), changer.createReader(key, KeyFile.Role.RECOVERY)));
+    return client.runBlocking(
+        () ->
+            changer.setRecoveryKey(
+                key.getPublicKey(), changer.createReader(key, KeyFile.Role.RECOVERY)));
   }
 
   /** As {@link #rotateKey(KeyFile, PublicKey)}, for the recovery key or a wallet without one. */
@@ -475,9 +461,8 @@ public final class Wallet {
    */
   public CompletableFuture<RequestResult> rotateKey(
       KeyFile newKey, @Nullable PublicKey expectedRecoveryKey) {
-    return client
-        .getScheduler()
-        .runBlocking(() -> createKeyChanger().rotateKey(newKey, false, expectedRecoveryKey));
+    return client.runBlocking(
+        () -> createKeyChanger().rotateKey(newKey, false, expectedRecoveryKey));
   }
 
   /**
@@ -486,9 +471,8 @@ public final class Wallet {
    */
   public CompletableFuture<RequestResult> rotateToNewKey(
       KeyFile newKey, @Nullable PublicKey expectedRecoveryKey) {
-    return client
-        .getScheduler()
-        .runBlocking(() -> createKeyChanger().rotateKey(newKey, true, expectedRecoveryKey));
+    return client.runBlocking(
+        () -> createKeyChanger().rotateKey(newKey, true, expectedRecoveryKey));
   }
 
   private KeyChanger createKeyChanger() {
@@ -508,13 +492,13 @@ public final class Wallet {
 
   private CompletableFuture<RequestResult> getCurrentStatus(UUID id, long deadlineNs) {
     return RequestTerms.isRequestId(id)
-        ? queryStatus(id, () -> attempts.getRequestStatus(id, incoming, deadlineNs))
+        ? client.runRequest(id, () -> attempts.getRequestStatus(id, incoming, deadlineNs))
         : sender
             .getStatus(id, deadlineNs)
             .thenCompose(
                 own ->
                     own.equals(RequestTracker.createAbsent(id))
-                        ? queryStatus(id, () -> getEarlierRequestStatus(id, deadlineNs))
+                        ? client.runRequest(id, () -> getEarlierRequestStatus(id, deadlineNs))
                         : CompletableFuture.completedFuture(own))
             .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
@@ -537,9 +521,9 @@ public final class Wallet {
     UUID id = request.id();
     return request.recipient().equals(getAddress())
         ? fallback.addLookup(
-            queryStatus(id, () -> watcher.getStatus(request, deadlineNs)),
+            client.runRequest(id, () -> watcher.getStatus(request, deadlineNs)),
             () -> fallback.getRecipientStatus(id, deadlineNs))
-        : queryStatus(id, () -> attempts.getPayerStatus(id, deadlineNs));
+        : client.runRequest(id, () -> attempts.getPayerStatus(id, deadlineNs));
   }
 
   /** Returns COMPLETED with the receipt of payer's payment to this wallet with id, or UNKNOWN. */
@@ -552,7 +536,7 @@ public final class Wallet {
 
   private CompletableFuture<RequestResult> getCurrentIncomingStatus(
       UUID id, Address payer, long deadlineNs) {
-    return queryStatus(
+    return client.runRequest(
         id,
         () -> {
           Result.Posting credit = incoming.findCredit(id, payer, deadlineNs);
@@ -567,13 +551,6 @@ public final class Wallet {
                   true,
                   false);
         });
-  }
-
-  private CompletableFuture<RequestResult> queryStatus(UUID id, Callable<RequestResult> query) {
-    return client
-        .getScheduler()
-        .runBlocking(query)
-        .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 
   private String describeMissingCredit(UUID id, @Nullable Address payer) {
@@ -613,7 +590,7 @@ public final class Wallet {
    */
   public CompletableFuture<Long> readHistory(
       @Nullable Instant from, @Nullable Instant to, Consumer<Result.WalletEntry> consumer) {
-    return client.getScheduler().runBlocking(() -> client.readHistory(reader, from, to, consumer));
+    return client.runBlocking(() -> client.readHistory(reader, from, to, consumer));
   }
 
   /** Deposits under a new id, which the message of a TIMEOUT names. */
@@ -639,12 +616,10 @@ public final class Wallet {
   private CompletableFuture<Result.WalletEntry> sendDeposit(
       UUID id, boolean isNewId, Signer account, long amount) {
     long deadlineNs = client.computeDeadlineNs();
-    return client
-        .getScheduler()
-        .runBlocking(
-            () ->
-                new DepositSender(client, reader)
-                    .sendDeposit(id, isNewId, account, amount, deadlineNs));
+    return client.runBlocking(
+        () ->
+            new DepositSender(client, reader)
+                .sendDeposit(id, isNewId, account, amount, deadlineNs));
   }
 
   /**
@@ -674,10 +649,7 @@ public final class Wallet {
         .exceptionallyCompose(
             failure ->
                 Scheduler.unwrapFailure(failure) instanceof ConflictException conflict
-                    ? client
-                        .getScheduler()
-                        .runBlocking(() -> repeatFormerWithdrawal(id, amount, conflict))
-                        .exceptionally(cause -> RequestTracker.createUnknown(id, null, cause))
+                    ? client.runRequest(id, () -> repeatFormerWithdrawal(id, amount, conflict))
                     : CompletableFuture.failedFuture(failure));
   }
 
