@@ -12,7 +12,7 @@
 
 - Before each signature, a run reads the entries since its last read. A debit that is not the batch's own, with the recipient and amount of an unpaid row, stops that recipient's rows.
   All named batches share the start of their ids, so a debit counts as the batch's own if its id is a known slot, or lies within 32 levels on the path of its content.
-- All runs of a wallet also claim [one log](../docs/client.md#claims), and publish 48 bits per row. Claims of different batches conflict only if they share a row, so an interrupted batch stops no unrelated one.
+- All runs of a wallet also claim [one log](../docs/client-formats.md#claims), and publish 48 bits per row. Claims of different batches conflict only if they share a row, so an interrupted batch stops no unrelated one.
   Each record names the first claim in force, so a run does not read those of finished batches.
 
 **What is open.** A single payment that commits between a run's last read and its row. Single payments take no claim, and nothing refuses one just after the row either; only a condition in the signed transfer, a new format, could refuse the row.

@@ -8,7 +8,7 @@
 
 **Cause.** [The check for a lag](bug-nodes-without-chain-refuse-all-payments.md) ran once. If no head rose, the call kept the chain's expiry. The resumed ledger refused that, and could not prove a chosen id's absence for it.
 
-**Fix.** Both SDKs repeat the check before they sign, until the ledger resumes ([the rule](../docs/client.md#a-ledger-that-lags)). No request is signed twice for it, and a chosen id still needs its absence below the final `expiry - 60`.
+**Fix.** Both SDKs repeat the check before they sign, until the ledger resumes ([the rule](../docs/client-calls.md#a-ledger-that-lags)). No request is signed twice for it, and a chosen id still needs its absence below the final `expiry - 60`.
 Its lookup runs during the wait, so a repeat finds its outcome on a stalled ledger.
 
 | option | verdict |

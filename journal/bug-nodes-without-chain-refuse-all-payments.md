@@ -12,7 +12,7 @@ Reads worked, and the overview said `serving`. In the tester's load run, all suc
 The same mistake stopped a Java batch after 15 blocks, whose absences the members could not prove, and every read after 180 to 360 blocks, by its credential's expiry.
 
 **Fix.** Before it signs, each SDK's `LagDetector` looks for a header of the ledger that admits the expiry. If the heads of a majority stay too low while they rise, it uses their chain height plus 60
-([the rule](../docs/client.md#a-ledger-that-lags)). The command line and the web page use the SDKs. No rule of a ledger changes, and a repeated id still needs its absence below `expiry - 60`.
+([the rule](../docs/client-calls.md#a-ledger-that-lags)). The command line and the web page use the SDKs. No rule of a ledger changes, and a repeated id still needs its absence below `expiry - 60`.
 
 | option | verdict |
 | --- | --- |

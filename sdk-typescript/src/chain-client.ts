@@ -55,7 +55,7 @@ function isTransientFailure(error: unknown): boolean {
     : !(error instanceof FormatError || error instanceof VerificationError);
 }
 
-/** Reads and caches facts that the chain signed (docs/client.md, "Chain facts"). */
+/** Reads and caches facts that the chain signed (docs/client-verification.md, "Chain facts"). */
 export class ChainClient {
   readonly pollIntervalMs: number;
   readonly clock: ChainClock;

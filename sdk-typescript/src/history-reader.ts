@@ -1,4 +1,4 @@
-// Reads one wallet's verified entries (docs/client.md, "Wallet page" and "Following a wallet").
+// Reads one wallet's verified entries (docs/client-verification.md, "Wallet page" and "Following a wallet").
 import { parseAddress } from "./address.js";
 import { hasProblemCode, ProblemError, TimeoutError } from "./errors.js";
 import { createReadNonce } from "./ids.js";

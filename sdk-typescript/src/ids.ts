@@ -44,7 +44,7 @@ export function parseId(id: string): string {
   return id.toLowerCase();
 }
 
-/** docs/client.md, "Derived ids". The same parentId and label always give the same id. */
+/** docs/client-formats.md, "Derived ids". The same parentId and label always give the same id. */
 export function deriveId(parentId: string, label: string): string {
   const id = parseId(parentId);
   const digest = sha256(concatBytes(hex.decode(id.replaceAll("-", "")), utf8ToBytes(label)));

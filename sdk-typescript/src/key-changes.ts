@@ -1,4 +1,4 @@
-// docs/client.md, "Other operations", key changes.
+// docs/client-operations.md, key changes.
 import { parseAddress } from "./address.js";
 import { ConflictError } from "./errors.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";

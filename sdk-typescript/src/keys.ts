@@ -1,4 +1,4 @@
-// Keys and their files (docs/client.md, "Files"). No message quotes a file's content.
+// Keys and their files (docs/client-formats.md, "Files"). No message quotes a file's content.
 import { gcm } from "@noble/ciphers/aes.js";
 import { pbkdf2Async } from "@noble/hashes/pbkdf2.js";
 import { sha256 } from "@noble/hashes/sha2.js";

@@ -1,5 +1,5 @@
 // A batch's log of claims, in which a client without parts announces the rows that it may have in
-// flight (docs/client.md, "Claims"). Each part appends a claim atomically, so that the ledger orders
+// flight (docs/client-formats.md, "Claims"). Each part appends a claim atomically, so that the ledger orders
 // parts and those clients' runs.
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";

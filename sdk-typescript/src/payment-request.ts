@@ -1,4 +1,4 @@
-// docs/client.md, "Payment requests".
+// docs/client-operations.md, "Payment requests".
 import encodeQR from "qr";
 import { v4 } from "uuid";
 import { parseAddress } from "./address.js";

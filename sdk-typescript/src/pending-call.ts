@@ -1,4 +1,4 @@
-// Retries, follows the leader and escalates (docs/client.md, "Sending a call").
+// Retries, follows the leader and escalates (docs/client-calls.md).
 import {
   FormatError,
   hasProblemCode,

@@ -1,4 +1,4 @@
-// The refunds of one credit (docs/client.md, "Refunds").
+// The refunds of one credit (docs/client-operations.md, "Refunds").
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { parseAddress } from "./address.js";
 import { escapeText, FormatError, ProblemError } from "./errors.js";

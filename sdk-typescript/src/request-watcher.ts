@@ -1,4 +1,4 @@
-// The recipient's view of its payment requests (docs/client.md, "Payment requests").
+// The recipient's view of its payment requests (docs/client-operations.md, "Payment requests").
 import type { HistoryReader } from "./history-reader.js";
 import type { OutcomeReader } from "./outcome-reader.js";
 import type { PaymentRequest } from "./payment-request.js";

@@ -1,4 +1,4 @@
-// The ids that a caller must not choose for a new payment (docs/client.md, "Derived ids").
+// The ids that a caller must not choose for a new payment (docs/client-formats.md, "Derived ids").
 import { FormatError } from "./errors.js";
 import { hasRecoveryPrefix } from "./ids.js";
 import type { OutcomeReader } from "./outcome-reader.js";

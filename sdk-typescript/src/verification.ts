@@ -1,4 +1,4 @@
-// The rules of docs/client.md, "Verification". Each check throws VerificationError.
+// The rules of docs/client-verification.md. Each check throws VerificationError.
 import { formatAddress, parseAddress } from "./address.js";
 import { ConflictError, requireProof } from "./errors.js";
 import { hashRecord, hashResult, isValidPath, ZERO_HASH } from "./hashing.js";

@@ -1,4 +1,4 @@
-// Payment requests and partial refunds, as in docs/client.md, but by payers that do not cooperate.
+// Payment requests and partial refunds, as in docs/client-operations.md, but by payers that do not cooperate.
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import type { LedgerClient } from "./api/client.js";

@@ -21,7 +21,7 @@ import type {
 
 const LEADER_SILENCE_MS = 600;
 
-/** Routes, retries and escalates calls as docs/client.md prescribes, and records verified reads. */
+/** Routes, retries and escalates calls as docs/client-calls.md prescribes, and records verified reads. */
 export class LedgerClient {
   readonly verifier: ProofVerifier;
   readonly leaders: LeaderTable;

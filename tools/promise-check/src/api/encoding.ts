@@ -177,7 +177,7 @@ export function computeRequestId(transfer: Transfer, version: 8 | 15 = 8): strin
   return formatUuid(bytes.fill(0, 14), version);
 }
 
-/** `deriveId` of docs/client.md, for a `parent` whose version is not 7. */
+/** `deriveId` of docs/client-formats.md, for a `parent` whose version is not 7. */
 export function deriveId(parent: string, label: string): string {
   const parentBytes = Buffer.from(parent.replaceAll("-", ""), "hex");
   const bytes = createHash("sha256").update(parentBytes).update(label).digest();

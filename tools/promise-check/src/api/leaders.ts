@@ -3,7 +3,7 @@ import type { ChainFollower } from "./chain.js";
 
 const PROBE_INTERVAL_MS = 100;
 
-/** Remembers the presumed leader of each ledger, as in docs/client.md. */
+/** Remembers the presumed leader of each ledger, as in docs/client-calls.md. */
 export class LeaderTable {
   private readonly leaders = new Map<number, number>();
   private readonly probes = new Map<number, { node: number; sentMs: number }>();

@@ -1,4 +1,4 @@
-// The verification rules of docs/client.md. Each method throws if its rule is broken.
+// The verification rules of docs/client-verification.md. Each method throws if its rule is broken.
 import assert from "node:assert/strict";
 import type { RunRecord } from "../record.js";
 import { requireValue } from "../support.js";

@@ -17,7 +17,7 @@ import org.tarnwell.protocol.wallet.Request;
 /**
  * Pays payment requests and refunds credits. Each uses a fixed sequence of ids, of which the next
  * is signed only once the earlier ones are final, so that any process can resume it
- * (docs/client.md). Its methods block a virtual thread.
+ * (docs/client-operations.md). Its methods block a virtual thread.
  */
 final class AttemptSender {
   /** The id of a refund that has no slot yet. That of a slot could become another refund's. */

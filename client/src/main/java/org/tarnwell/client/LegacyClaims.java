@@ -19,7 +19,7 @@ import org.tarnwell.protocol.wallet.Address;
 
 /**
  * A batch's log of claims, in which a client without parts announces the rows that it may have in
- * flight (docs/client.md, "Claims"). Each part appends a claim atomically, so that the ledger
+ * flight (docs/client-formats.md, "Claims"). Each part appends a claim atomically, so that the ledger
  * orders parts and those clients' runs.
  */
 final class LegacyClaims {

@@ -20,7 +20,7 @@ import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.RequestTerms;
 
 /**
- * A merchant's request for one payment, which its ledger enforces (docs/client.md).
+ * A merchant's request for one payment, which its ledger enforces (docs/client-operations.md).
  *
  * @param reference the payment's memo
  * @param expiry in whole seconds; compared only with the ledger's time

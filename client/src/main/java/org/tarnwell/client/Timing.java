@@ -2,7 +2,7 @@ package org.tarnwell.client;
 
 import java.time.Duration;
 
-/** The client's intervals, which scale with the block interval. See docs/client.md. */
+/** The client's intervals, which scale with the block interval. See docs/client-calls.md. */
 record Timing(long blockNs) {
   private static final long MILLISECOND_NS = 1_000_000;
 

@@ -80,7 +80,7 @@ class BatchPlanTest {
     signatures.add(new Signature(partCount, plan.planPart(maxRowCount, _ -> true)));
   }
 
-  /** Follows docs/client.md, without the code under test. */
+  /** Follows docs/client-formats.md, without the code under test. */
   private void signSingleRows(List<Payment> rows) {
     Map<Payment, Integer> occurrences = new HashMap<>();
     Set<UUID> matchedIds = new HashSet<>();
