@@ -102,6 +102,7 @@ export interface Call_Read {
 }
 export interface Call_Submit {
   request: SignedRequest;
+  refusesRepeat?: boolean;
 }
 export interface Call_Watch {
   wallet: string;
@@ -198,6 +199,7 @@ export interface HeldUpdate {
   operator: number;
   header?: Header;
   proof?: HeaderProof;
+  head: UpdateId;
   storedHeight: bigint;
 }
 export interface LedgerCall {
@@ -1455,7 +1457,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Call.GetTotals": {"fields":[]},
   "Call.GetUpdates": {"fields":[["fromHeight","from_height","long"]]},
   "Call.Read": {"fields":[["wallet","wallet","public_key"],["nonce","nonce","uuid?"],["after","after","long"],["limit","limit","int"]]},
-  "Call.Submit": {"fields":[["request","request","SignedRequest"]]},
+  "Call.Submit": {"fields":[["request","request","SignedRequest"],["refusesRepeat","refuses_repeat","boolean"]],"plainFieldCount":1,"formats":[1,4]},
   "Call.Watch": {"fields":[["wallet","wallet","public_key"],["after","after","long"]]},
   "CapacityStatus": {"fields":[["chainHeight","chain_height","long"],["policy","policy","CapacityPolicy?"],["operators","operators","CapacityStatus.OperatorUsage[]"],["ledgers","ledgers","CapacityStatus.LedgerDemand[]"]]},
   "CapacityStatus.LedgerDemand": {"fields":[["id","id","int"],["peakLoad","peak_load","Load"],["requiredClass","required_class","int"],["availableClass","available_class","int"],["relocating","relocating","boolean"],["operator","operator","int"],["undersizedParticipants","undersized_participants","int[]"]]},
@@ -1471,7 +1473,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Credential.Payment": {"fields":[["token","token","hash"]]},
   "Credential.Reader": {"fields":[["key","key","public_key"],["node","node","int"],["expiry","expiry","long"],["signature","signature","signature"]]},
   "Health": {"constants":["serving","degraded","stalled"]},
-  "HeldUpdate": {"fields":[["operator","operator","int"],["header","header","Header?"],["proof","proof","HeaderProof?"],["storedHeight","stored_height","long"]]},
+  "HeldUpdate": {"fields":[["operator","operator","int"],["header","header","Header?"],["proof","proof","HeaderProof?"],["head","head","UpdateId"],["storedHeight","stored_height","long"]]},
   "LedgerCall": {"fields":[["ledger","ledger","int"],["escalate","escalate","boolean"],["call","call","Call"],["credential","credential","Credential?"]],"plainFieldCount":3,"formats":[1,1,1,2]},
   "NodeHealth": {"fields":[["operator","operator","int"],["chainHeight","chain_height","long"],["ledgers","ledgers","NodeHealth.LedgerHealth[]"],["problems","problems","string[]"],["witnessWaits","witness_waits","NodeHealth.WitnessWait[]"]],"plainFieldCount":4,"formats":[1,1,1,1,4]},
   "NodeHealth.LedgerHealth": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["health","health","Health"],["leader","leader","int"],["view","view","int"],["votingMemberCount","voting_member_count","int"],["headroom","headroom","long"]]},

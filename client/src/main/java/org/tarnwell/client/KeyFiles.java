@@ -23,7 +23,9 @@ import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.wallet.Address;
 import tools.jackson.core.JacksonException;
 
-/** Reads and writes key files (docs/client-formats.md). No error message quotes a file's content. */
+/**
+ * Reads and writes key files (docs/client-formats.md). No error message quotes a file's content.
+ */
 public final class KeyFiles {
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Pattern ERROR_PATH =

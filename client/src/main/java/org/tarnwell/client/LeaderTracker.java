@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.LedgerRoute.Node;
 
 /**
- * The presumed leader of one ledger (docs/client-calls.md). While that node is silent, one delayed call
- * at a time probes the other participants, so the extra load does not depend on the backlog.
+ * The presumed leader of one ledger (docs/client-calls.md). While that node is silent, one delayed
+ * call at a time probes the other participants, so the extra load does not depend on the backlog.
  * Thread-safe; calls are notified outside the lock.
  */
 final class LeaderTracker {

@@ -19,8 +19,8 @@ import org.tarnwell.protocol.wallet.Address;
 
 /**
  * A batch's log of claims, in which a client without parts announces the rows that it may have in
- * flight (docs/client-formats.md, "Claims"). Each part appends a claim atomically, so that the ledger
- * orders parts and those clients' runs.
+ * flight (docs/client-formats.md, "Claims"). Each part appends a claim atomically, so that the
+ * ledger orders parts and those clients' runs.
  */
 final class LegacyClaims {
   /** Never exists, so a row to it is stored as a rejection, which costs nothing. */
