@@ -61,7 +61,7 @@ So a lower base must not be released alone: it replaces a stall with created mon
 
 The peer's state machine does nothing new. The resumed ledger repeats exactly what others have seen, so both hash chains continue. Lost local payments stay lost, as `--force` says.
 
-1. **Lower base.** `DeclareBase`, under the chain's key, names a certified update that a node holds, and the paid withdrawals above it. It is a separate transaction, because the stall shows only after the report window has closed.
+1. **[Lower base](lower-base.md).** `DeclareBase`, under the chain's key, names a certified update that a node holds, and the paid withdrawals above it. It is a separate transaction, because the stall shows only after the report window has closed.
 2. **Hold.** Any declared base is a vault event, which holds every channel. This is a validity rule, because one message makes the repair impossible. For the same reason the epoch's first update cannot name an earlier block.
 3. **Cursor.** A majority of the peer's members signs its inbound and acknowledged heads. They cannot change after the declaration's block: no void epoch is live, and a held channel proves nothing.
 4. **Messages.** The ledger repeats both directions in the order that their acknowledgements give. A received credit is repeated unless the next sent message refunds it.
@@ -123,6 +123,6 @@ An ordinary payment pays for a few tests of empty maps, and nothing more is stor
 ## What remains
 
 - **A lost local payment has a cost if its payee passed the money on.** The payer has it back, and the payee owes an advance that it may never repay. The liquidity bears that, first that of the base's operator. No rule can do better, because no record names the payer.
-- **Two waits need a person.** A channel stays held while the headroom is short, and after 30 blocks or without the void proof until `approve-repair`. The administrator then trusts the peer's head.
+- **Some waits need a person.** A channel stays held while the headroom is short, while no member of the peer holds the history of its messages, and after 30 blocks or without the void proof until `approve-repair`. The administrator then trusts the peer's head.
 - **Until a peer answers**, its void payments are counted on both ledgers or on neither, and the audit fails.
 - **A channel that diverged before format 4** has reused its sequence numbers, so it stays closed.
