@@ -313,13 +313,31 @@ class ChannelRepairTest extends LostCommitFixture {
   void membersReplaceALeaderThatOmitsTheRepair(Class<?> droppedType) {
     List<DiskImage> images = captureDisks();
     completePayment(0, 4);
-    SimulatedNetwork.MessageFilter cursors = withholdRepair();
+    long peerHeight =
+        scenario.simulation.getInvariants().getDurability().getCommittedHead(4).height();
+    for (int node = 1; node < 8; node++) {
+      forgeMessages(
+          node,
+          (_, message) ->
+              message instanceof PeerMessage.SignedCursor answer && answer.cursor().ledger() == 4
+                  ? null
+                  : message);
+    }
     voidUpdatesAfter(images);
+    scenario.simulation.runBlocks(6);
     int leader = awaitLeader(0);
-    scenario.dropMessages(
-        (_, recipient, message) -> recipient == leader && droppedType.isInstance(message));
-    restoreMessages(cursors);
+    int epoch = scenario.getEpoch().epoch();
+    // The leader may be a member of ledger 4, and must not serve itself.
+    scenario.world.getNode(leader).getDisk().deleteKey(Table.BODY.createKey(4, peerHeight));
+    for (int node = 1; node < 8; node++) {
+      forgeMessages(
+          node,
+          (recipient, message) ->
+              recipient == leader && droppedType.isInstance(message) ? null : message);
+    }
 
-    scenario.simulation.runUntil("the repair", 3, () -> !getState().isChannelHeld(4));
+    scenario.simulation.runUntil("the repair", 4, () -> !getState().isChannelHeld(4));
+    assertThat(scenario.getEpoch().epoch()).isEqualTo(epoch);
+    assertThat(awaitLeader(0)).isNotEqualTo(leader);
   }
 }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,14 +13,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tarnwell.lab.simulator.coalition.Strategy;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
-import org.tarnwell.lab.simulator.runtime.Interceptor;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
-import org.tarnwell.protocol.api.LedgerCall;
-import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.update.ChannelCursor;
@@ -71,36 +67,6 @@ class DishonestRepairTest extends LostCommitFixture {
             0, scenario.world.getChain().getCurrentEpoch(4).epoch(), getState().getHeldAt(4));
   }
 
-  /** Passes what node sends to ledger 0 through forge, which may return null. */
-  private void forgeMessages(int node, UnaryOperator<@Nullable PeerMessage> forge) {
-    scenario
-        .world
-        .getNode(node)
-        .setInterceptor(
-            new Interceptor() {
-              @Override
-              public void sendOutbound(int sender, int recipient, PeerMessage message) {
-                PeerMessage forged = message.ledger() == 0 ? forge.apply(message) : message;
-                if (forged != null) {
-                  scenario.world.getNetwork().sendMessage(sender, recipient, forged);
-                }
-              }
-
-              @Override
-              public PeerMessage filterInbound(int sender, int recipient, PeerMessage message) {
-                return message;
-              }
-
-              @Override
-              public void submitTransaction(int sender, Transaction transaction) {
-                scenario.world.getChain().submitFromNode(sender, transaction);
-              }
-
-              @Override
-              public void onCall(int callee, LedgerCall call) {}
-            });
-  }
-
   private PeerMessage signCursor(int node, ChannelCursor cursor) {
     return new PeerMessage.SignedCursor(
         0, cursor, scenario.world.getNode(node).getSigner().signRecord(cursor));
@@ -110,7 +76,7 @@ class DishonestRepairTest extends LostCommitFixture {
     for (int node : nodes) {
       forgeMessages(
           node,
-          message ->
+          (_, message) ->
               message instanceof PeerMessage.SignedCursor answer && answer.cursor().ledger() == 4
                   ? signCursor(node, cursor)
                   : message);
@@ -154,7 +120,7 @@ class DishonestRepairTest extends LostCommitFixture {
     for (int node : List.of(4, 5, 6)) {
       forgeMessages(
           node,
-          message ->
+          (_, message) ->
               message instanceof PeerMessage.VoidHeadProof answer
                   ? new PeerMessage.VoidHeadProof(0, 4, answer.proof(), List.of(Hash.ZERO))
                   : message);
@@ -173,7 +139,7 @@ class DishonestRepairTest extends LostCommitFixture {
     for (int offset = 0; offset < 2; offset++) {
       forgeMessages(
           members.get((leader + offset) % members.size()),
-          message -> {
+          (_, message) -> {
             if (!(message instanceof PeerMessage.MessagePage page)) {
               return message;
             }
@@ -253,14 +219,14 @@ class DishonestRepairTest extends LostCommitFixture {
     for (int node : listPeerMembers()) {
       forgeMessages(
           node,
-          message ->
+          (_, message) ->
               switch (message) {
                 case PeerMessage.SignedCursor answer when answer.cursor().ledger() == 4 ->
                     signCursor(node, forged);
                 case PeerMessage.MessagePage page ->
                     new PeerMessage.MessagePage(
                         0, 4, page.scan(), page.nextScan(), page.inbound(), List.of(credit));
-                case null, default -> message;
+                default -> message;
               });
     }
     restoreMessages(withheldCursors);

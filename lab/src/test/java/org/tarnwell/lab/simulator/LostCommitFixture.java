@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
+import org.tarnwell.lab.simulator.runtime.Interceptor;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
@@ -16,6 +18,7 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.SignedRequest;
@@ -184,6 +187,42 @@ abstract class LostCommitFixture {
               }
             });
     return details;
+  }
+
+  interface Forgery {
+    /** Returns what to send to recipient in place of message, or null for nothing. */
+    @Nullable PeerMessage forgeMessage(int recipient, PeerMessage message);
+  }
+
+  /** Passes what node sends to ledger 0 through forge. Unlike a drop, it resets no connection. */
+  void forgeMessages(int node, Forgery forge) {
+    scenario
+        .world
+        .getNode(node)
+        .setInterceptor(
+            new Interceptor() {
+              @Override
+              public void sendOutbound(int sender, int recipient, PeerMessage message) {
+                PeerMessage forged =
+                    message.ledger() == 0 ? forge.forgeMessage(recipient, message) : message;
+                if (forged != null) {
+                  scenario.world.getNetwork().sendMessage(sender, recipient, forged);
+                }
+              }
+
+              @Override
+              public PeerMessage filterInbound(int sender, int recipient, PeerMessage message) {
+                return message;
+              }
+
+              @Override
+              public void submitTransaction(int sender, Transaction transaction) {
+                scenario.world.getChain().submitFromNode(sender, transaction);
+              }
+
+              @Override
+              public void onCall(int callee, LedgerCall call) {}
+            });
   }
 
   void restoreMessages(SimulatedNetwork.MessageFilter filter) {
