@@ -120,9 +120,37 @@ An ordinary payment pays for a few tests of empty maps, and nothing more is stor
 | Before | 4.1 to 5.0 µs | 3.0 to 3.6 µs |
 | After | 4.1 to 4.8 µs | 3.0 to 3.3 µs |
 
+## The node
+
+| Problem | Chosen | Rejected |
+| --- | --- | --- |
+| The peer has deleted its acknowledged messages | `ChannelHistory` derives them from stored bodies and results, scanning backwards | A replay needs a snapshot from before the loss. Storing them would add a row to every payment |
+| The peer chooses the number of messages | The requester spools them to its store, and hashes them in slices | In memory, a dishonest peer or a day-old backup exhausts the heap |
+| Pages can be verified only at the end | One server at a time, with a time limit that doubles | Asking all members at once multiplies the spool by 5 |
+| A leader omits the repair | Every replica fetches, and members time an applicable step | Forwarding steps needs another message, and a successor needs the lists anyway |
+| The comparison of heads | It stays | Formats 1 to 3 need it, and without it the peer debits new payments that stay open while a repair waits |
+
+Three first attempts failed in tests:
+
+- Only the peer's current members were asked for the void proof. When both ledgers lost updates, their members were new, and 6 of 8 seeds stopped at a held channel. Former participants now answer from their stores.
+- The derivation took a repair step's whole lists as history. A later cursor can replace the target, so 8 of 60 property seeds derived a wrong message. It now takes only the executed prefix.
+- The test of the members' timer passed without the timer, because each dropped message reset the leader's connections.
+
+In the simulator, `ChannelRepairTest` has the prototype's rows, `DishonestRepairTest` the lies of both ledgers' nodes, and `RandomLossTest` restores all 8 nodes from backups of different ages under random traffic.
+That passed 59 of 60 seeds once, with no approval; in the other, `declare-base` refused the members' differing answers, and the test now repeats the command. All use quorums of 3. The longest repair has 9,216 debits per direction.
+
+The stored proof replaces the stored certificate of each source, so a delivery writes no further row. `4ff6c754` and `5921f83c`, which has other changes too, ran alternately on 16 idle cores with `benchmarks/ramp workloads/efficiency.json 5000:4 15000:10 20000:20`:
+
+| At 20,000/s | Before | After |
+| --- | --- | --- |
+| Server CPU per transfer | 586; 591; 603 µs | 589; 597; 606 µs |
+| p50 | 117; 70; 74 ms | 78; 82; 71 ms |
+| p99 | 287; 151; 147 ms | 179; 172; 141 ms |
+
 ## What remains
 
 - **A lost local payment has a cost if its payee passed the money on.** The payer has it back, and the payee owes an advance that it may never repay. The liquidity bears that, first that of the base's operator. No rule can do better, because no record names the payer.
 - **Some waits need a person.** A channel stays held while the headroom is short, while no member of the peer holds the history of its messages, and after 30 blocks or without the void proof until `approve-repair`. The administrator then trusts the peer's head.
+- **A peer with a dishonest majority can use disk space.** It can state millions of lost credits and serve them. The spool stops at the first level of a filling disk.
 - **Until a peer answers**, its void payments are counted on both ledgers or on neither, and the audit fails.
 - **A channel that diverged before format 4** has reused its sequence numbers, so it stays closed.
