@@ -65,7 +65,7 @@ final class HeldChannel {
   }
 
   boolean hasFetch() {
-    return fetch != null;
+    return fetch != null && !fetch.hasEnded();
   }
 
   private void checkStep() {

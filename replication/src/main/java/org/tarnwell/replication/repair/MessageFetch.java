@@ -143,6 +143,10 @@ final class MessageFetch {
     return plan;
   }
 
+  boolean hasEnded() {
+    return hasEnded;
+  }
+
   boolean isScanning() {
     return isScanning;
   }
