@@ -28,3 +28,9 @@ with a run of the larger.
 A lagging replica that pulled on every gap got the same gap back, since the source had dropped acknowledged messages,
 and the two looped. A gap now causes one pull per tick. The counts above are arithmetic; the options were not
 benchmarked.
+
+## Acknowledging by count
+
+A channel holds 16,384 unacknowledged credits, and a leader added bare acknowledgements once per tick of 1 s. So a channel without return traffic carried at most about 16,000 transfers/s,
+while its sender's thread was mostly idle. The leader now acknowledges in the update that brings the count to 2,048.
+A prototype of this rule alone, on release 0.3.0, raised a one-way ledger from 15,338–17,044/s to 41,538–44,133/s in three alternating runs on 32 cores.

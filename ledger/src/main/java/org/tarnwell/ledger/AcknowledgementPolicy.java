@@ -2,6 +2,7 @@ package org.tarnwell.ledger;
 
 import java.util.Comparator;
 import java.util.List;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.update.Totals;
 
 /**
@@ -15,6 +16,9 @@ final class AcknowledgementPolicy {
   static final int MIN_DELAY_BLOCKS = 6;
   static final int MAX_DELAY_BLOCKS = 12;
   static final int MAX_OWED_MESSAGES = 512;
+
+  /** A source defers its debits at MAX_CHANNEL_BACKLOG, so this many cannot wait for a tick. */
+  static final int URGENT_OWED_MESSAGES = Limits.MAX_CHANNEL_BACKLOG / 8;
 
   /** Headroom is short once receivables exceed this fraction (1/n) of the liquidity. */
   private static final int SHORT_HEADROOM_DIVISOR = 4;
@@ -36,6 +40,15 @@ final class AcknowledgementPolicy {
         .filter(channel -> isDue(state, channel, liquidity, isHeadroomShort))
         .sorted(Comparator.comparingLong(Channel::getOwedValue).reversed())
         .limit(limit)
+        .map(channel -> channel.peer)
+        .toList();
+  }
+
+  static List<Integer> listUrgentPeers(LedgerState state) {
+    return state.channels.getChannels().stream()
+        .filter(
+            channel ->
+                channel.getOwedCount() >= URGENT_OWED_MESSAGES && canAcknowledge(state, channel))
         .map(channel -> channel.peer)
         .toList();
   }

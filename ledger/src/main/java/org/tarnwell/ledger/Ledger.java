@@ -391,6 +391,11 @@ public final class Ledger {
     return AcknowledgementPolicy.listDuePeers(state, limit);
   }
 
+  /** Returns the sources whose debits would soon wait for an {@link Entry.Acknowledge}. */
+  public List<Integer> listUrgentAcknowledgements() {
+    return AcknowledgementPolicy.listUrgentPeers(state);
+  }
+
   /** Returns the ledgers whose channels await a repair, in ascending order. */
   public List<Integer> listHeldPeers() {
     return state.heldChannels.listHolds().stream().map(HeldChannels.Hold::peer).toList();

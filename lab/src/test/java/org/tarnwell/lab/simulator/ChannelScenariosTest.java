@@ -97,6 +97,19 @@ class ChannelScenariosTest {
         });
   }
 
+  @Test
+  void largeDeliveriesAreAcknowledgedWithoutWaitingForATick() {
+    ScriptedLeader leader = createLeader();
+    Address payee = leader.scenario.wallets.getAddress(HONEST_LEDGER, 2);
+    for (int round = 1; round <= 4; round++) {
+      leader.deliverOutbound(leader.commitCredits(payee, Limits.MAX_CHANNEL_BACKLOG / 4, ""));
+      leader.scenario.simulation.runBlocks(0.02);
+      assertThat(leader.simulation.findReplica(HONEST_LEDGER, HONEST_LEDGER).channelBacklog())
+          .as("acknowledgements")
+          .isEqualTo(round);
+    }
+  }
+
   /** 27 blocks are fewer than those after which the ledger acknowledges by itself. */
   @Test
   void unacknowledgedRefundsDoNotBlockPaymentsFromAnHonestLedger() {

@@ -167,7 +167,11 @@ final class ScriptedLeader {
 
   /** Commits transfers to an unopened wallet of destination, and returns the last update. */
   Execution commitRefundableCredits(int destination, int creditCount, String memo) {
-    Address recipient = scenario.wallets.getAddress(destination, UNOPENED_WALLET_INDEX);
+    return commitCredits(
+        scenario.wallets.getAddress(destination, UNOPENED_WALLET_INDEX), creditCount, memo);
+  }
+
+  Execution commitCredits(Address recipient, int creditCount, String memo) {
     Execution execution;
     int remainingCount = creditCount;
     do {

@@ -305,6 +305,11 @@ final class LeaderSession implements Role {
     parts.repairs.addSteps(builder);
     int messageCount = parts.inbound.addDeliveries(builder, chainHeight);
     acknowledgements.forEach(source -> builder.addEntry(new Entry.Acknowledge(source)));
+    if (messageCount > 0) {
+      ledger
+          .listUrgentAcknowledgements()
+          .forEach(source -> builder.addEntry(new Entry.Acknowledge(source)));
+    }
     int requestCount = parts.queue.addOtherRequests(builder, window.getRequestLimit(messageCount));
     boolean hasMemberRead = parts.queue.hasEscalatedNonces();
     Execution execution = builder.finishUpdate(parts.queue.takeNonces(), handoverEpoch);
