@@ -42,7 +42,8 @@ It skips what an earlier declaration listed, because the ledger books that event
 
 An approved payout names no update. Its chain height and time place it, and if both equal the base's, the counter does.
 
-The list is exempt from the size limit of a transaction, and holds at most 8,192 entries. Parts in later blocks would let a wallet spend before its debit, and a crash of the chain could lose them. Beyond that limit the command refuses, and a newer backup is needed.
+The list is exempt from the size limit of a transaction, and holds at most 8,192 entries. Parts after the declaration would let a wallet spend before its debit, and a crash of the chain could lose them.
+So a longer list lowers the base in steps, to the certificates that came with those withdrawals. Nobody holds these bases, so the ledger keeps waiting, and each step is complete by itself.
 
 ## Found on the way
 

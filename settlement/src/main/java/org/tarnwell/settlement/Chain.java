@@ -32,7 +32,11 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.protocol.wallet.Address;
 
 /** The settlement chain's state machine (docs/chain.md). Deterministic, and not thread-safe. */
@@ -306,6 +310,31 @@ public final class Chain {
             state.getHeight());
     return new Transaction.DeclareBase(
         declaration, base.proof(), chainSigner.signRecord(declaration));
+  }
+
+  /**
+   * Returns null if declaration, created from payouts, lists few enough withdrawals. Otherwise
+   * returns a higher base to declare first, which is lost too, so the ledger keeps waiting.
+   */
+  public @Nullable HeldUpdate findIntermediateBase(
+      BaseDeclaration declaration, VoidPayouts payouts) {
+    QuorumProof.Certificate certificate =
+        declaration.withdrawals().size() <= DeclaredBases.MAX_WITHDRAWALS
+            ? null
+            : payouts.findCertificate(
+                declaration.lostBase(),
+                DeclaredBases.MAX_WITHDRAWALS / 2,
+                proof ->
+                    QuorumChecks.listChecks(
+                            proof,
+                            state.requireEpoch(proof.header().ledger(), proof.header().epoch()))
+                        != null);
+    if (certificate == null) {
+      return null;
+    }
+    Header header = certificate.header();
+    return new HeldUpdate(
+        -1, header, new HeaderProof(List.of(), certificate), header.computeId(), 0);
   }
 
   public Transaction.ApproveRepair createRepairApproval(int ledger, VoidHead voidHead) {

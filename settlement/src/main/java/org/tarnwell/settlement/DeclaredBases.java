@@ -86,7 +86,7 @@ final class DeclaredBases {
     if (declaration.withdrawals().size() > MAX_WITHDRAWALS) {
       throw new RefusedException(
           ProblemCode.TOO_LARGE,
-          "withdrawalCount=%d exceeds %d; restore a newer backup"
+          "withdrawalCount=%d exceeds %d"
               .formatted(declaration.withdrawals().size(), MAX_WITHDRAWALS));
     }
     Set<Hash> entryHashes = new HashSet<>();

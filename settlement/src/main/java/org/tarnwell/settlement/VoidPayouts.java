@@ -1,15 +1,19 @@
 package org.tarnwell.settlement;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.UpdateId;
 
 /**
  * Finds the withdrawals after a lower base that the vault has paid. The chain's state holds only
@@ -25,6 +29,9 @@ public final class VoidPayouts {
 
   /** The amounts that earlier declarations list. The ledger books their events again. */
   private final Map<Hash, Long> declaredAmounts = new HashMap<>();
+
+  /** The certificate of each withdrawal in laterEntries that came with one. */
+  private final List<QuorumProof.Certificate> certificates = new ArrayList<>();
 
   private long nextHeight;
 
@@ -47,6 +54,7 @@ public final class VoidPayouts {
           Header header = proof.header().getHeader();
           if (header.ledger() == ledger && (base == null || header.height() > base.height())) {
             laterEntries.add((Result.Posting) proof.result());
+            certificates.add(proof.header().certificate());
           }
         }
         case Transaction.ApprovePayout payout when payout.ledger() == ledger ->
@@ -94,6 +102,19 @@ public final class VoidPayouts {
       }
     }
     return entries;
+  }
+
+  /** Returns the certificate below lostBase above which about entryCount entries lie, if any. */
+  QuorumProof.@Nullable Certificate findCertificate(
+      UpdateId lostBase, int entryCount, Predicate<QuorumProof.Certificate> isValid) {
+    return certificates.stream()
+        .filter(
+            certificate ->
+                certificate.header().height() < lostBase.height() && isValid.test(certificate))
+        .sorted(Comparator.comparingLong(certificate -> -certificate.header().height()))
+        .limit(entryCount)
+        .reduce((_, lower) -> lower)
+        .orElse(null);
   }
 
   private List<Result.Posting> listUndeclared(List<Result.Posting> entries) {

@@ -49,11 +49,17 @@ class DeclaredBaseTest {
         header.height());
   }
 
-  private Transaction.DeclareBase createDeclaration(Header header) {
+  private VoidPayouts readPayouts(Header header) {
     VoidPayouts payouts = new VoidPayouts(0, header);
     network.follower.blocks.stream().skip(payouts.getNextHeight() - 1).forEach(payouts::addBlock);
+    return payouts;
+  }
+
+  private Transaction.DeclareBase createDeclaration(Header header) {
     return network.chain.createBaseDeclaration(
-        requireNonNull(network.getCurrentEpoch(0).start()), createAnswer(1, header), payouts);
+        requireNonNull(network.getCurrentEpoch(0).start()),
+        createAnswer(1, header),
+        readPayouts(header));
   }
 
   private Transaction.DeclareBase replaceWithdrawals(
@@ -179,18 +185,33 @@ class DeclaredBaseTest {
   }
 
   @Test
-  void acceptsAListBeyondTheSizeOfATransaction() {
+  void listsMoreWithdrawalsThanOneDeclarationHoldsInSteps() {
     network.checksReplay = false;
-    for (int height = 11; height <= 410; height++) {
-      network.submitValid(network.createWithdrawal(0, height, 7, 100));
+    int count = DeclaredBases.MAX_WITHDRAWALS + 1;
+    for (int index = 1; index <= count; index++) {
+      network.submitValid(network.createWithdrawal(0, base.height() + index, 7, 1));
+      if (index % 50 == 0 || index == count) {
+        network.createBlock();
+      }
     }
-    network.createBlocks(10);
     network.commitTransactions(network.createRequest(0, 1, EpochRequest.Kind.RENEW));
     network.commitTransactions(
         new Transaction.AddCertificate(
-            network.certifyHeader(network.createHeader(0, 500, base.totals(), Hash.ZERO, 2))));
+            network.certifyHeader(
+                network.createHeader(0, 2L * count, base.totals(), Hash.ZERO, 2))));
+    Transaction.DeclareBase whole = createDeclaration(base);
+    assertThat(network.submitInvalid(whole)).isEqualTo(ProblemCode.TOO_LARGE);
 
-    assertThat(listVoidAmounts(network.commitTransactions(createDeclaration(base)))).hasSize(400);
+    HeldUpdate intermediate =
+        requireNonNull(network.chain.findIntermediateBase(whole.declaration(), readPayouts(base)));
+    Block first =
+        network.commitTransactions(createDeclaration(requireNonNull(intermediate.header())));
+    Transaction.DeclareBase rest = createDeclaration(base);
+    assertThat(network.chain.findIntermediateBase(rest.declaration(), readPayouts(base))).isNull();
+    Block second = network.commitTransactions(rest);
+
+    assertThat(listVoidAmounts(first).size() + listVoidAmounts(second).size()).isEqualTo(count);
+    assertThat(network.getCurrentEpoch(0).start()).isEqualTo(base.computeId());
   }
 
   @Test

@@ -12,6 +12,9 @@ import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
 import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
@@ -158,6 +161,40 @@ class LoweredBaseTest {
       assertThat(Objects.requireNonNull(stored).header().epoch()).isGreaterThan(1);
     }
     assertResumes(scenario);
+  }
+
+  /** The backups predate a handover, whose epoch has since retired. */
+  @Test
+  void ledgerResumesFromBackupsOfARetiredEpoch() {
+    Scenario scenario = Scenario.createWithLostCommits(Topology.createTopology(12, 3), 1, 0, 11);
+    long balance = scenario.getBalance(0);
+    List<DiskImage> images =
+        IntStream.rangeClosed(0, 3).mapToObj(scenario.faults::captureDisk).toList();
+    EpochRequest renewal = new EpochRequest(0, 1, 1, EpochRequest.Kind.RENEW);
+    scenario
+        .world
+        .getChain()
+        .submitTransaction(
+            1,
+            new Transaction.RequestEpoch(
+                renewal, scenario.world.getNode(1).getSigner().signRecord(renewal)));
+    scenario.simulation.runBlocks(Limits.ENDED_EPOCH_BLOCKS + 5);
+
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 6, 5), 10)).isEqualTo(State.COMPLETED);
+    assertThat(scenario.awaitOutcome(scenario.wallets.withdrawFunds(scenario.getWallet(0), 100), 5))
+        .isEqualTo(State.COMPLETED);
+    scenario.simulation.runBlocks(3);
+    restoreDisks(scenario, images);
+    scenario.simulation.runBlocks(4);
+    Runbook.declareRecoveredMembers(scenario);
+    scenario.simulation.runBlocks(12);
+    Runbook.declareBase(scenario, 0);
+    assertThat(getBase(scenario).epoch()).isOne();
+    scenario.simulation.runBlocks(10);
+
+    long fee = scenario.world.getChain().getLedger(0).fee();
+    assertThat(scenario.getBalance(0)).isEqualTo(balance - 105 - fee);
+    assertThat(scenario.world.getChain().getLedger(0).vault().withdrawn()).isEqualTo(100);
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.tarnwell.server.chain;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.HeldUpdate;
@@ -13,6 +14,7 @@ import org.tarnwell.protocol.chain.VoidHead;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.Exchange;
 import org.tarnwell.server.http.HttpClientConnection;
@@ -59,16 +61,21 @@ final class BaseAdministration {
                 200, BaseResult.class, new BaseResult(false, obstacles, 0, 0, 0, 0, 0));
             return;
           }
+          UpdateId lostBase = search.getAwaitedBase();
           HeldUpdate base = Objects.requireNonNull(search.findBase());
-          VoidPayouts payouts = new VoidPayouts(ledger, base.header());
-          readBlocks(
-              payouts,
-              () ->
-                  declareBase(
-                      exchange,
-                      chain.createBaseDeclaration(search.getAwaitedBase(), base, payouts),
-                      base.header(),
-                      isForced));
+          createDeclaration(
+              lostBase,
+              base,
+              (transaction, _) -> {
+                BaseResult result =
+                    createResult(transaction.declaration(), base.header(), isForced);
+                Runnable respond = () -> exchange.sendResponse(200, BaseResult.class, result);
+                if (isForced) {
+                  declareBase(exchange, lostBase, base, respond);
+                } else {
+                  respond.run();
+                }
+              });
         });
   }
 
@@ -113,34 +120,55 @@ final class BaseAdministration {
     done.run();
   }
 
-  private void declareBase(
-      Exchange exchange,
-      Transaction.DeclareBase transaction,
-      @Nullable Header base,
-      boolean isForced) {
-    BaseDeclaration declaration = transaction.declaration();
-    BaseResult result =
-        new BaseResult(
-            isForced,
-            List.of(),
-            declaration.lostBase().height(),
-            declaration.base().height(),
-            base == null ? 0 : base.timeMillis(),
-            declaration.withdrawals().size(),
-            declaration.withdrawals().stream()
-                .mapToLong(entry -> ((Result.Posting) entry).amount())
-                .sum());
-    if (!isForced) {
-      exchange.sendResponse(200, BaseResult.class, result);
-      return;
-    }
-    transactions.submitTransaction(
-        exchange,
-        transaction,
-        () -> {
-          Log.logInfo("base_declared", "ledger=" + declaration.base().ledger() + " " + result);
-          exchange.sendResponse(200, BaseResult.class, result);
+  private void createDeclaration(
+      UpdateId lostBase,
+      HeldUpdate base,
+      BiConsumer<Transaction.DeclareBase, VoidPayouts> consumer) {
+    VoidPayouts payouts = new VoidPayouts(lostBase.ledger(), base.header());
+    readBlocks(
+        payouts,
+        () -> consumer.accept(chain.createBaseDeclaration(lostBase, base, payouts), payouts));
+  }
+
+  /** Takes several blocks if one declaration cannot list all paid withdrawals. */
+  private void declareBase(Exchange exchange, UpdateId lostBase, HeldUpdate base, Runnable done) {
+    createDeclaration(
+        lostBase,
+        base,
+        (transaction, payouts) -> {
+          HeldUpdate intermediate = chain.findIntermediateBase(transaction.declaration(), payouts);
+          if (intermediate != null) {
+            declareBase(
+                exchange,
+                lostBase,
+                intermediate,
+                () -> declareBase(exchange, intermediate.head(), base, done));
+            return;
+          }
+          transactions.submitTransaction(
+              exchange,
+              transaction,
+              () -> {
+                Log.logInfo(
+                    "base_declared",
+                    "lost_base=%s base=%s".formatted(lostBase, transaction.declaration().base()));
+                done.run();
+              });
         });
+  }
+
+  private static BaseResult createResult(
+      BaseDeclaration declaration, @Nullable Header base, boolean isApplied) {
+    return new BaseResult(
+        isApplied,
+        List.of(),
+        declaration.lostBase().height(),
+        declaration.base().height(),
+        base == null ? 0 : base.timeMillis(),
+        declaration.withdrawals().size(),
+        declaration.withdrawals().stream()
+            .mapToLong(entry -> ((Result.Posting) entry).amount())
+            .sum());
   }
 
   /** Answers once a block has applied the approval. */
