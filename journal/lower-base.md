@@ -33,7 +33,7 @@ The second step may also have no operator to name, or one that should keep its l
 `endedAt` stays, or a retired epoch's keys could certify withdrawals again. The last freeze's reports are dropped, because their hashes count from the former start and could convict an honest member.
 An archived epoch is read back into memory and changes there. A direct write would precede its snapshot, and the block's replay after a crash would see its own result.
 
-A client could accept a receipt at exactly the former end of a cached epoch, since that needs no confirmation. No new field tells it of a declaration: an end above a later epoch's start shows it.
+A client could accept an outcome at exactly the former end of a cached epoch, since that needs no confirmation. No new field tells it of a declaration: an end above a later epoch's start shows it.
 
 ## Paid withdrawals
 

@@ -1,6 +1,5 @@
 package org.tarnwell.client;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -9,22 +8,26 @@ import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.update.Receipt;
 import org.tarnwell.protocol.update.UpdateId;
 
 /** A cached epoch whose end a declared base has lowered. */
 class LoweredEpochTest extends NetworkFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void receiptAtTheFormerEndNoLongerVerifies(boolean isNewProcess, @TempDir Path routeDirectory) {
-    ClientOptions options = ClientOptions.DEFAULTS.withRouteDirectory(routeDirectory);
-    Receipt receipt = requireNonNull(wallet.sendPayment(ID, RECIPIENT, 5, "").join().getReceipt());
+  void outcomeAtTheFormerEndIsNoLongerCompleted(
+      boolean isNewProcess, @TempDir Path routeDirectory) {
+    ClientOptions options =
+        ClientOptions.DEFAULTS
+            .withRouteDirectory(routeDirectory)
+            .withTimeout(Duration.ofSeconds(3));
+    wallet.sendPayment(ID, RECIPIENT, 5, "").join();
     source.startEpoch(0, List.of(2, 3, 5));
     openClient(SHORT_BLOCK_MS, options);
     client.prefetchRoutes().join();
-    client.verifyReceipt(receipt).join();
+    assertThat(wallet.getStatus(ID).join().status()).isEqualTo(Status.COMPLETED);
 
     UpdateId base = UpdateId.createOrigin(0);
     source.startEpoch(0, List.of(2, 3, 5));
@@ -34,10 +37,7 @@ class LoweredEpochTest extends NetworkFixture {
     }
     waitUntil(() -> client.getRoute(0).join().ledger().currentEpoch() == 3);
 
-    assertThat(client.verifyReceipt(receipt))
-        .failsWithin(Duration.ofSeconds(20))
-        .withThrowableOfType(Exception.class)
-        .withMessageContaining("outside epoch=1");
+    assertThat(wallet.getStatus(ID).join().status()).isEqualTo(Status.UNKNOWN);
   }
 
   private static EpochRecord lowerEpoch(EpochRecord epoch, UpdateId base) {
