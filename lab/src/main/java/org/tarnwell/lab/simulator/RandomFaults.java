@@ -23,14 +23,16 @@ final class RandomFaults {
   private final SplittableRandom random;
   private final FaultInjector faults;
   private final RandomAttacks attacks;
+  private final RandomDiskFaults diskFaults;
   private int mainLedger;
 
-  RandomFaults(Simulation simulation) {
+  RandomFaults(Simulation simulation, SplittableRandom diskRandom) {
     this.simulation = simulation;
     world = simulation.getWorld();
     random = world.getRandom();
     faults = simulation.getFaults();
     attacks = new RandomAttacks(simulation);
+    diskFaults = new RandomDiskFaults(simulation, diskRandom);
   }
 
   /** Sets the ledger that most faults aim at. */
@@ -58,6 +60,7 @@ final class RandomFaults {
       world.getLoop().scheduleAfterBlocks(random.nextDouble(1, spanBlocks), this::wipeMostDisks);
       return spanBlocks + RECOVERY_BLOCKS;
     }
+    diskFaults.scheduleFaults(mainLedger, spanBlocks);
     if (isFirstRound && random.nextBoolean()) {
       return scheduleCoalition();
     }

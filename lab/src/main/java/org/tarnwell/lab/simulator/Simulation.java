@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import java.io.PrintStream;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +33,9 @@ import org.tarnwell.lab.simulator.traffic.OperatorJoin;
 import org.tarnwell.lab.simulator.traffic.RandomTraffic;
 import org.tarnwell.lab.simulator.traffic.SimulatedAccounts;
 import org.tarnwell.lab.simulator.traffic.SimulatedWallets;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
@@ -63,6 +67,9 @@ public final class Simulation {
   private final CoverageRecorder coverage;
   private @Nullable OperatorJoin join;
 
+  /** Disk faults have their own generator, so that a seed without them keeps its other faults. */
+  private long diskFaultSeed;
+
   public Simulation(Topology topology, SplittableRandom random) {
     this(topology, random, false);
   }
@@ -85,7 +92,9 @@ public final class Simulation {
   /** Returns a simulation whose topology is drawn from seed. */
   public static Simulation createSimulation(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    return new Simulation(Topology.drawTopology(random), random);
+    Simulation simulation = new Simulation(Topology.drawTopology(random), random);
+    simulation.diskFaultSeed = ~seed;
+    return simulation;
   }
 
   public World getWorld() {
@@ -166,7 +175,7 @@ public final class Simulation {
     }
     world.getObservers().add(new SimulatedAdministrator(world, model, faults::isNetworkHealthy));
     startSimulation();
-    RandomFaults randomFaults = new RandomFaults(this);
+    RandomFaults randomFaults = new RandomFaults(this, new SplittableRandom(diskFaultSeed));
     boolean hasSpareNode = world.getNodes().size() > world.getLedgerCount();
     if (hasSpareNode) {
       startJoin();
@@ -262,9 +271,32 @@ public final class Simulation {
         if (model.mustProgress(ledger)
             && !model.isByzantine(node)
             && world.getNode(node).isRunning()) {
+          repairOldestEntry(node, wallets.getAddress(ledger, 0));
           wallets.checkOldestEntry(node, wallets.getAddress(ledger, 0));
         }
       }
+    }
+  }
+
+  /** The first read of a damaged row is refused, and must lead to the row's repair. */
+  private void repairOldestEntry(int node, Address wallet) {
+    SimulatedNode reader = world.getNode(node);
+    LedgerCall call =
+        new LedgerCall(wallet.ledger(), true, new Call.Read(wallet.key(), null, 0, 1));
+    while (!reader.getDisk().getDamagedKeys().isEmpty()) {
+      long damageCount = reader.getDisk().getDamageCount(wallet.ledger());
+      int keyCount = reader.getDisk().getDamagedKeys().size();
+      List<Answer> answers = new ArrayList<>();
+      reader.receiveCall(call, answers::add);
+      runUntil("an answer of node=" + node, Progress.RECOVERY_BLOCKS, () -> !answers.isEmpty());
+      if (reader.getDisk().getDamageCount(wallet.ledger()) == damageCount
+          || answers.getFirst() instanceof Answer.WalletPage) {
+        return;
+      }
+      runUntil(
+          "a repair on node=" + node,
+          Progress.RECOVERY_BLOCKS,
+          () -> reader.getDisk().getDamagedKeys().size() < keyCount);
     }
   }
 
