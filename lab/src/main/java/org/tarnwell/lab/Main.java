@@ -2,6 +2,7 @@ package org.tarnwell.lab;
 
 import org.tarnwell.cli.common.Errors;
 import org.tarnwell.lab.command.AgeCommand;
+import org.tarnwell.lab.command.BackfillCommand;
 import org.tarnwell.lab.command.HostCommand;
 import org.tarnwell.lab.command.LoadCommand;
 import org.tarnwell.lab.command.MergeCommand;
@@ -29,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       LoadCommand.class,
       MergeCommand.class,
       AgeCommand.class,
+      BackfillCommand.class,
       SimulateCommand.class,
       OfflineCommand.class,
       ScaleCommand.class

@@ -11,33 +11,19 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.tarnwell.cli.cluster.ClusterBuilder;
-import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.FileTrees;
 import org.tarnwell.cli.cluster.LocalCluster;
 import org.tarnwell.cli.cluster.ManagedProcess;
-import org.tarnwell.client.ClientOptions;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.WalletView;
-import org.tarnwell.lab.network.Seeds;
-import org.tarnwell.lab.network.WalletDirectory;
-import org.tarnwell.lab.network.WalletLayout;
-import org.tarnwell.lab.transport.NettyTransport;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.update.Entry;
 
 /** Measures whether a ledger's costs grow with its history, on real processes. */
 public final class AgeBenchmark {
   private static final int OPERATOR_COUNT = 6;
-  private static final int QUORUM_SIZE = 3;
-
-  /** Short blocks let the 63-block replay window pass within the run. */
-  private static final int BLOCK_INTERVAL_MS = 3000;
-
-  private static final Duration REPLAY_WINDOW = Duration.ofMillis(64L * BLOCK_INTERVAL_MS);
-
-  private static final long OPENING_BALANCE = 1_000_000_000;
+  private static final Duration REPLAY_WINDOW =
+      Duration.ofMillis(64L * FilledNetwork.BLOCK_INTERVAL_MS);
   private static final int RESTART_COUNT = 3;
 
   /** Separates the restarts, so that they find the newest snapshot at different distances. */
@@ -45,51 +31,37 @@ public final class AgeBenchmark {
 
   private static final int READ_COUNT = 300;
   private static final int PAGE_ENTRIES = 20;
-  private static final Duration TIMEOUT = Duration.ofMinutes(5);
-  private static final Seeds SEEDS = new Seeds(1);
+  private static final int PAYMENTS_PER_SECOND = 500;
+  private static final Duration WARM_UP = Duration.ofSeconds(20);
+  private static final Duration LATENCY_WINDOW = Duration.ofSeconds(10);
+  private static final int LATENCY_WINDOW_COUNT = 3;
 
+  private final FilledNetwork network;
   private final LocalCluster cluster;
   private final NetworkClient client;
-
   private final TransferFiller filler;
 
-  private AgeBenchmark(LocalCluster cluster, NetworkClient client, WalletDirectory wallets) {
-    this.cluster = cluster;
-    this.client = client;
-
-    this.filler = new TransferFiller(client, SEEDS, wallets);
+  private AgeBenchmark(FilledNetwork network) {
+    this.network = network;
+    cluster = network.cluster;
+    client = network.client;
+    filler = network.filler;
   }
 
   /** Builds a network in a temporary directory, and deletes it. transferCounts must ascend. */
   public static AgeReport runBenchmark(int walletCount, List<Integer> transferCounts)
       throws IOException, InterruptedException {
-    WalletDirectory wallets =
-        WalletDirectory.deriveKeys(SEEDS, new WalletLayout(1, walletCount, 0));
-    ClusterSpec spec =
-        ClusterSpec.createSpec(OPERATOR_COUNT, QUORUM_SIZE).withBlockIntervalMs(BLOCK_INTERVAL_MS);
-    List<Entry.OpeningBalance> balances =
-        IntStream.range(0, walletCount)
-            .mapToObj(index -> new Entry.OpeningBalance(wallets.getKey(index), OPENING_BALANCE))
-            .toList();
-    LocalCluster cluster =
-        new ClusterBuilder(spec.withLedger(0, spec.ledgers().getFirst().withWallets(balances)))
-            .buildCluster(Files.createTempDirectory("tarnwell-age-"));
-    // Servers in this process's session end with it on an interrupt from the terminal.
-    cluster.listProcesses().forEach(ManagedProcess::shareSession);
-    try (NetworkClient client =
-        new NetworkClient(
-            cluster.getNetwork(),
-            ClientOptions.DEFAULTS.withTimeout(TIMEOUT).withTransport(new NettyTransport(4)))) {
-      cluster.startAll(TIMEOUT);
-      AgeBenchmark benchmark = new AgeBenchmark(cluster, client, wallets);
+    Path directory = Files.createTempDirectory("tarnwell-age-");
+    try (FilledNetwork network = new FilledNetwork(directory, OPERATOR_COUNT, walletCount)) {
+      AgeBenchmark benchmark = new AgeBenchmark(network);
       List<AgeReport.Stage> stages = new ArrayList<>();
       for (int transferCount : transferCounts) {
         stages.add(benchmark.measureStage(transferCount));
         System.err.println(stages.getLast());
       }
-      return new AgeReport(AgeReport.VERSION, walletCount, stages);
+      return new AgeReport(AgeReport.VERSION, walletCount, stages, benchmark.measureReturn());
     } finally {
-      cluster.destroyCluster();
+      FileTrees.deleteTree(directory);
     }
   }
 
@@ -100,7 +72,8 @@ public final class AgeBenchmark {
     // The unexpired ids are part of the state. Their number follows the rate, not the history.
     Thread.sleep(REPLAY_WINDOW);
     List<Double> restartS = measureRestarts(transferCount, stepCount);
-    SplittableRandom random = SEEDS.createRandom("reads", transferCount);
+    List<Double> p99Ms = measureP99Ms();
+    SplittableRandom random = FilledNetwork.SEEDS.createRandom("reads", transferCount);
     double balanceMs =
         measureReadMs(() -> filler.getWallet(filler.drawWallet(random)).getBalance());
     double newestPageMs =
@@ -112,6 +85,7 @@ public final class AgeBenchmark {
     double oldestPageMs =
         measureReadMs(
             () -> filler.getWallet(filler.drawWallet(random)).getHistory(0, PAGE_ENTRIES));
+    double memoryMib = measureMemoryMib();
     long byteCount = 0;
     for (Path file :
         FileTrees.listTree(
@@ -123,11 +97,50 @@ public final class AgeBenchmark {
         transferCount,
         restartS,
         burstRestartS,
+        p99Ms,
+        memoryMib,
         measureFirstVote(),
         balanceMs,
         newestPageMs,
         oldestPageMs,
         (double) byteCount / transferCount);
+  }
+
+  private List<Double> measureP99Ms() throws InterruptedException {
+    LatencyProbe probe = new LatencyProbe(filler, PAYMENTS_PER_SECOND);
+    long startNs = System.nanoTime() + WARM_UP.toNanos();
+    Thread.sleep(WARM_UP.plus(LATENCY_WINDOW.multipliedBy(LATENCY_WINDOW_COUNT)));
+    probe.stopProbe();
+    long windowNs = LATENCY_WINDOW.toNanos();
+    return IntStream.range(0, LATENCY_WINDOW_COUNT)
+        .mapToObj(index -> startNs + index * windowNs)
+        .map(fromNs -> probe.computeQuantiles(fromNs, fromNs + windowNs).p99Ms())
+        .toList();
+  }
+
+  /** Returns the mean resident memory of the ledger's participants. */
+  private double measureMemoryMib() throws IOException {
+    List<Integer> participants = queryEpoch().listParticipants();
+    long totalKib = 0;
+    for (int node : participants) {
+      Path status = Path.of("/proc/" + cluster.getNode(node).findPid().orElseThrow() + "/status");
+      for (String line : Files.readAllLines(status)) {
+        totalKib += line.startsWith("VmRSS:") ? Long.parseLong(line.replaceAll("[^0-9]", "")) : 0;
+      }
+    }
+    return totalKib / 1024.0 / participants.size();
+  }
+
+  /** Kills the operator for good, and lets the offline wallet return after the takeover. */
+  private AgeReport.OfflineReturn measureReturn() throws IOException, InterruptedException {
+    int operator = queryEpoch().operator();
+    cluster.getNode(operator).killProcess();
+    FilledNetwork.waitUntil(
+        "a successor of operator=" + operator, () -> queryEpoch().operator() != operator);
+    filler.fillTo(filler.getTransferCount() + TRANSFERS_BETWEEN_RESTARTS / 10);
+    long startNs = System.nanoTime();
+    int creditCount = filler.verifyOfflineWallet();
+    return new AgeReport.OfflineReturn(creditCount, (System.nanoTime() - startNs) / 1e9);
   }
 
   /** Restarts after every stepCount transfers, the last time at transferCount. */
@@ -147,7 +160,7 @@ public final class AgeBenchmark {
       node.killProcess();
     }
     long startNs = System.nanoTime();
-    cluster.startAll(TIMEOUT);
+    cluster.startAll(FilledNetwork.TIMEOUT);
     filler.getWallet(0).getBalance().join();
     return (System.nanoTime() - startNs) / 1e9;
   }
@@ -157,17 +170,18 @@ public final class AgeBenchmark {
     EpochRecord previous = queryEpoch();
     int member = previous.members().getFirst().operator();
     cluster.getNode(member).killProcess();
-    long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
+    FilledNetwork.waitUntil(
+        "a successor of member=" + member, () -> queryEpoch().findSeat(member) == null);
     EpochRecord epoch = queryEpoch();
-    for (; epoch.findSeat(member) != null; epoch = queryEpoch()) {
-      sleepBefore(deadlineNs, "a successor of member=" + member);
-    }
     long startNs = System.nanoTime();
-    while (client.getHead(0).join().header().epoch() < epoch.epoch()) {
-      sleepBefore(deadlineNs, "a certificate of epoch=" + epoch.epoch());
-    }
+    FilledNetwork.waitUntil(
+        "a certificate of epoch=" + epoch.epoch(),
+        () -> client.getHead(0).join().header().epoch() >= epoch.epoch());
     double elapsedS = (System.nanoTime() - startNs) / 1e9;
-    cluster.startAll(TIMEOUT);
+    cluster.startAll(FilledNetwork.TIMEOUT);
+    for (int node : epoch.listMembers()) {
+      FilledNetwork.waitUntil("the history of member=" + node, () -> network.hasHistory(node));
+    }
     boolean isFormerMember =
         epoch.listMembers().stream()
             .anyMatch(
@@ -181,16 +195,8 @@ public final class AgeBenchmark {
         .anyMatch(epoch -> epoch.findSeat(node) != null);
   }
 
-  private static void sleepBefore(long deadlineNs, String awaited)
-      throws IOException, InterruptedException {
-    if (System.nanoTime() - deadlineNs > 0) {
-      throw new IOException("timed out waiting for " + awaited);
-    }
-    Thread.sleep(20);
-  }
-
   private EpochRecord queryEpoch() {
-    return client.getChain().getRoute(0).join().epochs().getFirst();
+    return network.queryEpoch();
   }
 
   private static double measureReadMs(Supplier<CompletableFuture<WalletView>> read) {

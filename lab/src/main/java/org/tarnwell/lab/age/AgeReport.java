@@ -4,8 +4,12 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** The costs of one ledger at several lengths of its history. */
-public record AgeReport(int version, int walletCount, List<Stage> stages) {
-  static final int VERSION = 2;
+public record AgeReport(
+    int version, int walletCount, List<Stage> stages, OfflineReturn offlineReturn) {
+  static final int VERSION = 3;
+
+  /** The read of a wallet's whole history, after a takeover, by a client that saw none of it. */
+  public record OfflineReturn(int creditCount, double elapsedS) {}
 
   /**
    * The time from the block that seats a newcomer to the first update that it has signed.
@@ -19,6 +23,8 @@ public record AgeReport(int version, int walletCount, List<Stage> stages) {
    *
    * @param restartS from starting the killed replicas to a linearizable read, for each restart
    * @param burstRestartS the same before the ids of the preceding transfers have expired
+   * @param p99Ms of the payments in each of several consecutive periods
+   * @param memoryMib the mean resident memory of the participants after those payments
    * @param oldestPageMs the median time to read and verify a wallet's first 20 entries
    * @param bytesPerTransfer the operator's data directory, divided by transferCount
    */
@@ -26,6 +32,8 @@ public record AgeReport(int version, int walletCount, List<Stage> stages) {
       int transferCount,
       List<Double> restartS,
       List<Double> burstRestartS,
+      List<Double> p99Ms,
+      double memoryMib,
       FirstVote firstVote,
       double balanceMs,
       double newestPageMs,
@@ -35,10 +43,10 @@ public record AgeReport(int version, int walletCount, List<Stage> stages) {
   public String formatText() {
     StringBuilder text =
         new StringBuilder(
-            " transfers  first vote s  newcomer  balance ms  newest page ms  oldest page ms  bytes/transfer  restarts s (after a burst)\n");
+            " transfers  first vote s  newcomer  balance ms  newest page ms  oldest page ms  bytes/transfer  memory MiB  restarts s (after a burst); p99 ms\n");
     for (Stage stage : stages) {
       text.append(
-          "%10d  %12.2f  %8s  %10.2f  %14.2f  %14.2f  %14.0f  %s (%s)%n"
+          "%10d  %12.2f  %8s  %10.2f  %14.2f  %14.2f  %14.0f  %10.0f  %s (%s); %s%n"
               .formatted(
                   stage.transferCount,
                   stage.firstVote.elapsedS,
@@ -47,13 +55,17 @@ public record AgeReport(int version, int walletCount, List<Stage> stages) {
                   stage.newestPageMs,
                   stage.oldestPageMs,
                   stage.bytesPerTransfer,
-                  formatSeconds(stage.restartS),
-                  formatSeconds(stage.burstRestartS)));
+                  stage.memoryMib,
+                  formatValues(stage.restartS),
+                  formatValues(stage.burstRestartS),
+                  formatValues(stage.p99Ms)));
     }
-    return text.toString();
+    return text
+        + "After a takeover, an offline wallet verified its %d credits in %.1f s.%n"
+            .formatted(offlineReturn.creditCount, offlineReturn.elapsedS);
   }
 
-  private static String formatSeconds(List<Double> seconds) {
-    return seconds.stream().map("%.1f"::formatted).collect(Collectors.joining(" "));
+  private static String formatValues(List<Double> values) {
+    return values.stream().map("%.1f"::formatted).collect(Collectors.joining(" "));
   }
 }

@@ -25,7 +25,7 @@ public final class AgeCommand implements Callable<Integer> {
       split = ",",
       defaultValue = "500000,5000000",
       description =
-          "The history lengths, each at least twice the one before (default: ${DEFAULT-VALUE}). A million take about 3 GB.")
+          "The history lengths, each at least twice the one before (default: ${DEFAULT-VALUE}). A million take about 2 GB.")
   private List<Integer> transferCounts = new ArrayList<>();
 
   @Mixin private OutputOptions output;
