@@ -1,6 +1,6 @@
 # An update that books over about 170,000 deposits cannot be backfilled
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it shows
 
@@ -15,15 +15,13 @@ At 50 deposits per block of 10 s, the ledger must be stalled for 9.5 hours.
 `UpdateContext.advanceChainHeight` books every vault event between two chain heights, and no limit counts their results, of about 197 bytes each.
 `Archive` sends an update with its results as one message, and `PeerTransport` drops a frame above 32 MiB.
 
-## Why it stays open
+## Fix
 
-No fix was built. A limit in the state machine would change the replay of old updates, and members of 0.3.0 would compute other hashes. A complete fix has two parts, and there was no time to test either:
+A [page of history](backfill.md) can now end after any block of 32 results, and the next request names the following block. Each block proves itself against the header, so the recipient
+stores it at once, and no peer can make it collect an unbounded update in memory. Repairs use the same pages.
 
-1. The leader advances the chain height in steps. Its updates then carry an old chain height for a while, which the expiry of requests, the deliveries and the detection of a lagging leader all read.
-2. A holder sends a stored update's results in parts. That needs a new peer message, which nodes of 0.3.0 cannot decode.
+A limit in the state machine would have changed the replay of old updates. A larger frame limit would only have moved the threshold, and worsened [the pauses that large frames cause](bug-j40-large-peer-frame.md).
 
-A larger frame limit would only move the threshold, and would worsen [the pauses that large frames cause](bug-j40-large-peer-frame.md).
+## Tests
 
-## Test
-
-`ArchiveTest.historyOfAnUpdateWithManyDepositsFitsPeerFrames` is marked as expected to fail. It stores an update with 190,000 deposit results, and compares its history page with the frame limit.
+`ArchiveTest.historyOfAnUpdateWithManyDepositsFitsPeerFrames` copies an update with 190,000 deposit results. `partIsCompleteOnlyWithTheLastBlockAndValidOnlyInOrder` splits updates of 0 to 165 results at every block.

@@ -16,9 +16,12 @@ import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.Statement;
 import org.tarnwell.protocol.chain.Transaction;
-import org.tarnwell.protocol.update.ExecutedUpdate;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.message.StoredUpdate;
+import org.tarnwell.replication.storage.ResultStore;
 
 /**
  * After a whole redraw, the operator and one member answer FetchHistory with redacted entries,
@@ -102,16 +105,29 @@ class RedactedBackfillTest implements Interceptor {
       sent =
           new PeerMessage.History(
               0,
+              history.throughHeight(),
+              history.firstBlock(),
               history.updates().stream()
                   .map(
-                      executed ->
-                          new ExecutedUpdate(
-                              executed.update(),
-                              executed.results().stream().map(Result::redact).toList()))
+                      stored ->
+                          new StoredUpdate(
+                              stored.header(),
+                              stored.body(),
+                              stored.blocks().stream()
+                                  .map(RedactedBackfillTest::redactBlock)
+                                  .toList()))
                   .toList(),
               history.certificates());
     }
     world.getNetwork().sendMessage(sender, recipient, sent);
+  }
+
+  private static Bytes redactBlock(Bytes encoded) {
+    ResultStore.Block block = Encoding.decodeValue(ResultStore.Block.class, encoded.getArray());
+    List<Result> redacted = block.results().stream().map(Result::redact).toList();
+    return Bytes.wrapArray(
+        Encoding.encodeValue(
+            ResultStore.Block.class, new ResultStore.Block(block.upperSiblings(), redacted)));
   }
 
   @Override

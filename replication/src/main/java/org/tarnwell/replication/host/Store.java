@@ -58,6 +58,11 @@ public interface Store {
     return false;
   }
 
+  /** Returns whether so many writes are unprocessed that more would delay the next syncs. */
+  default boolean isBacklogged() {
+    return false;
+  }
+
   default DiskLevel getDiskLevel() {
     return DiskLevel.NORMAL;
   }

@@ -1,11 +1,8 @@
 package org.tarnwell.replication.log;
 
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +12,6 @@ import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
@@ -27,7 +23,6 @@ import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.LedgerLog;
-import org.tarnwell.replication.storage.ResultStore;
 import org.tarnwell.replication.storage.SnapshotStore;
 
 /**
@@ -37,7 +32,7 @@ import org.tarnwell.replication.storage.SnapshotStore;
  */
 public final class Archive {
   private static final int MAX_BATCH_BYTES = 2 << 20;
-  public static final int MAX_HISTORY_UPDATES = 64;
+  private static final int MAX_AUDIT_UPDATES = 64;
 
   private final NodeContext context;
 
@@ -99,62 +94,6 @@ public final class Archive {
     return log.listUpdates(from, Math.min(through, from + maxCount - 1), MAX_BATCH_BYTES);
   }
 
-  public List<PeerMessage.History> listHistoryPages(PeerMessage.FetchHistory fetch) {
-    return listHistoryPages(context.store(), fetch);
-  }
-
-  /**
-   * A store that was moved aside for damage may hold the last intact copy of an update. Such stores
-   * may hold different forks, and only the requester knows the committed hash, so each fork gives a
-   * page.
-   */
-  public static List<PeerMessage.History> listHistoryPages(
-      Store store, PeerMessage.FetchHistory fetch) {
-    PeerMessage.History history = readHistory(store.getTolerantView(), fetch);
-    Set<Header> headers = new HashSet<>();
-    return history != null
-        ? List.of(history)
-        : store.listQuarantinedStores().stream()
-            .map(quarantined -> readHistory(quarantined, fetch))
-            .filter(Objects::nonNull)
-            .filter(page -> headers.add(page.updates().getFirst().update().header()))
-            .toList();
-  }
-
-  /** Returns null unless store holds the update at fetch.throughHeight with all its results. */
-  private static PeerMessage.@Nullable History readHistory(
-      Store store, PeerMessage.FetchHistory fetch) {
-    LedgerLog log = new LedgerLog(store, fetch.ledger());
-    long through = fetch.throughHeight();
-    if (through < 1 || through > log.getState().headHeight()) {
-      return null;
-    }
-    List<ExecutedUpdate> updates = new ArrayList<>();
-    long byteCount = 0;
-    for (Update update :
-        log.listUpdates(through, Math.max(1, through - MAX_HISTORY_UPDATES + 1), MAX_BATCH_BYTES)) {
-      // Results can be many times larger than the entries that caused them.
-      ExecutedUpdate executed = log.loadResults(update);
-      byteCount += Encoding.encodeValue(ExecutedUpdate.class, executed).length;
-      if (byteCount > MAX_BATCH_BYTES && !updates.isEmpty()) {
-        break;
-      }
-      updates.add(executed);
-    }
-    if (updates.isEmpty() || !hasAllResults(updates.getFirst())) {
-      return null;
-    }
-    long from = updates.getLast().update().header().height();
-    return new PeerMessage.History(
-        fetch.ledger(), updates, log.listCertificates(from, through, MAX_HISTORY_UPDATES));
-  }
-
-  private static boolean hasAllResults(ExecutedUpdate executed) {
-    return ResultStore.createTree(executed.results())
-        .getRoot()
-        .equals(executed.update().header().resultsRoot());
-  }
-
   public @Nullable PeerMessage findSnapshotChunk(PeerMessage.FetchSnapshot fetch) {
     SnapshotStore snapshots = new SnapshotStore(context.store(), fetch.ledger());
     SnapshotManifest manifest = snapshots.findManifest();
@@ -182,7 +121,7 @@ public final class Archive {
   public Answer getUpdates(int ledger, long fromHeight) {
     LedgerLog log = new LedgerLog(context.store().getTolerantView(), ledger);
     long finalHeight = Math.max(log.getState().certifiedHeight(), getStoredBaseHeight(log, ledger));
-    List<Update> updates = listUpdates(log, fromHeight, finalHeight, MAX_HISTORY_UPDATES);
+    List<Update> updates = listUpdates(log, fromHeight, finalHeight, MAX_AUDIT_UPDATES);
     if (finalHeight == 0 || (updates.isEmpty() && fromHeight <= finalHeight)) {
       return Answer.Problem.createProblem(
           ProblemCode.UNAVAILABLE, "this node lacks ledger=" + ledger + " at height=" + fromHeight);

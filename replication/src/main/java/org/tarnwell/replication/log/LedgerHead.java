@@ -39,15 +39,13 @@ public final class LedgerHead implements LogView {
   /** How far the head may pass the highest proof, and the most updates in one response. */
   public static final int WINDOW = 2 * Limits.MAX_UNCERTIFIED_UPDATES;
 
-  /** Index maintenance then takes about a fifth of the thread, unless it falls behind. */
-  private static final long MAINTENANCE_PAUSE_MICROS = 4000;
-
   private final NodeContext context;
   private final int ledgerId;
   private final LedgerEpochs epochs;
   private final UncheckedSignatures unchecked;
   private final CertificatesAhead certificatesAhead = new CertificatesAhead(this::recordCommit);
   private final LedgerLog log;
+  private final IndexMaintenance maintenance;
   private final DamagedUpdates damagedUpdates;
   private final SnapshotStore snapshots;
   private final DroppedUpdates droppedUpdates;
@@ -57,7 +55,6 @@ public final class LedgerHead implements LogView {
 
   private @Nullable Ledger ledger;
   private @Nullable Certificate certificate;
-  private boolean isMaintenanceScheduled;
   private boolean isClosed;
 
   /** The epoch of the last new certificate, or 0 if none has arrived since the log was opened. */
@@ -72,6 +69,7 @@ public final class LedgerHead implements LogView {
     this.unchecked = new UncheckedSignatures(context.host());
     this.epochs = new LedgerEpochs(context, ledgerId);
     this.log = new LedgerLog(context.store(), ledgerId, createIndexSeed(context));
+    this.maintenance = new IndexMaintenance(context.host(), this);
     this.damagedUpdates = log.getDamagedUpdates();
     this.snapshots = new SnapshotStore(context.store(), ledgerId);
     this.droppedUpdates = new DroppedUpdates(context.store(), ledgerId);
@@ -138,22 +136,11 @@ public final class LedgerHead implements LogView {
         execution.resultsTree(),
         execution.encodedBody());
     cacheExecution(execution);
-    scheduleMaintenance();
+    maintenance.scheduleWork();
   }
 
-  private void scheduleMaintenance() {
-    if (!isMaintenanceScheduled && log.needsMaintenance()) {
-      isMaintenanceScheduled = true;
-      context.host().scheduleTask(MAINTENANCE_PAUSE_MICROS, this::runMaintenance);
-    }
-  }
-
-  private void runMaintenance() {
-    isMaintenanceScheduled = false;
-    if (!isClosed) {
-      log.runMaintenance();
-      scheduleMaintenance();
-    }
+  public IndexMaintenance getIndexMaintenance() {
+    return maintenance;
   }
 
   private void cacheExecution(Execution execution) {

@@ -15,7 +15,6 @@ import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.update.ChannelCursor;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
-import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof;
@@ -174,12 +173,25 @@ public sealed interface PeerMessage {
 
   /** Asks for {@link History}. */
   @Tag(9)
-  record FetchHistory(int ledger, long throughHeight) implements PeerMessage {}
+  record FetchHistory(int ledger, long throughHeight, int firstBlock, int maxUpdates)
+      implements PeerMessage {
+    public FetchHistory(int ledger, long throughHeight) {
+      this(ledger, throughHeight, 0, 64);
+    }
+  }
 
-  /** Saved updates in descending order of height, and the stored certificates among them. */
+  /**
+   * Saved updates in descending order of height, and the stored certificates among them. The first
+   * starts at the result block firstBlock, and the last may lack its last blocks. Without updates,
+   * the sender lacks that row.
+   */
   @Tag(10)
   record History(
-      int ledger, List<ExecutedUpdate> updates, List<QuorumProof.Certificate> certificates)
+      int ledger,
+      long throughHeight,
+      int firstBlock,
+      List<StoredUpdate> updates,
+      List<QuorumProof.Certificate> certificates)
       implements PeerMessage {}
 
   /**

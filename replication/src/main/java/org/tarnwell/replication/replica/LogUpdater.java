@@ -153,6 +153,7 @@ final class LogUpdater implements LogWriter {
   @Override
   public void onSnapshotInstalled(int peer, SnapshotManifest manifest) {
     parts.pendingCalls.failAll("the node replaced its state by a snapshot");
+    parts.backfill.onSnapshotInstalled();
     parts.timers.silence.resetTimer();
     parts.snapshotter.resetSnapshot();
     parts.outbound.resetChannels();

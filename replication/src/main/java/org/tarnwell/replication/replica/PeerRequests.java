@@ -12,6 +12,7 @@ import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.Archive;
 import org.tarnwell.replication.log.BranchReader;
+import org.tarnwell.replication.log.HistoryPages;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.repair.SourceProofs;
@@ -36,12 +37,14 @@ public final class PeerRequests {
 
   private final NodeContext context;
   private final Archive archive;
+  private final HistoryServer historyServer;
   private final Witness witness;
   private final Map<Integer, Long> spentBytes = new HashMap<>();
 
   public PeerRequests(NodeContext context) {
     this.context = context;
     this.archive = new Archive(context);
+    this.historyServer = new HistoryServer(context);
     this.witness = new Witness(context);
   }
 
@@ -62,7 +65,8 @@ public final class PeerRequests {
           respondAfterSync(peer, () -> archive.findUpdates(fetch));
       case PeerMessage.FetchStatus _ ->
           respondAfterSync(peer, () -> replica == null ? null : replica.createHeartbeat(peer));
-      case PeerMessage.FetchHistory fetch -> sendHistory(peer, fetch, replica);
+      case PeerMessage.FetchHistory fetch ->
+          historyServer.onRequest(peer, fetch, page -> sendHistory(peer, fetch, page, replica));
       case PeerMessage.FetchBranch fetch ->
           respondAfterSync(
               peer, () -> new BranchReader(context.store(), fetch.ledger()).readBranch(fetch));
@@ -156,22 +160,39 @@ public final class PeerRequests {
         });
   }
 
-  private void sendHistory(int peer, PeerMessage.FetchHistory fetch, @Nullable Replica replica) {
-    if (admitRequest(peer)) {
-      List<PeerMessage.History> pages = archive.listHistoryPages(fetch);
-      if (replica != null) {
-        replica
-            .parts
-            .log
-            .getDamagedUpdates()
-            .recordFetch(
-                fetch.throughHeight(),
-                pages.stream().map(page -> page.updates().getFirst().update().header()).toList());
-      }
+  /** Only the reads on the core thread count towards the budget. */
+  private void sendHistory(
+      int peer,
+      PeerMessage.FetchHistory fetch,
+      PeerMessage.@Nullable History backgroundPage,
+      @Nullable Replica replica) {
+    List<PeerMessage.History> pages;
+    if (backgroundPage != null) {
+      pages = List.of(backgroundPage);
+      context.sendMessage(peer, backgroundPage);
+    } else if (admitRequest(peer)) {
+      pages = HistoryPages.listPages(context.store(), fetch);
       for (PeerMessage page : pages) {
         chargeResponse(peer, page);
         context.sendAfterSync(peer, page);
       }
+    } else {
+      return;
+    }
+    if (pages.isEmpty()) {
+      context.sendMessage(
+          peer,
+          new PeerMessage.History(
+              fetch.ledger(), fetch.throughHeight(), fetch.firstBlock(), List.of(), List.of()));
+    }
+    // A peer can name a block that no update has.
+    if (replica != null && !replica.parts.log.isClosed() && fetch.firstBlock() == 0) {
+      replica
+          .parts
+          .log
+          .getDamagedUpdates()
+          .recordFetch(
+              fetch.throughHeight(), pages.stream().map(HistoryPages::getFirstHeader).toList());
     }
   }
 

@@ -85,7 +85,7 @@ final class ReplicaParts {
     download =
         new SnapshotDownload(
             context, log, writer, meter::getMinNanosPerResult, this::getUnservedHeight);
-    backfill = new Backfill(context, log, writer);
+    backfill = new Backfill(context, log, writer, this::isHistoryAwaited);
     synchronizer =
         new Synchronizer(context, log, writer, download, inboundTags, new AppendPolicy(this));
     branchFetcher = synchronizer.getBranchFetcher();
@@ -102,5 +102,11 @@ final class ReplicaParts {
 
   private long getUnservedHeight(int peer) {
     return synchronizer.getUnservedHeight(peer);
+  }
+
+  /** Requests with an undated id wait while no majority of the members holds the history. */
+  private boolean isHistoryAwaited() {
+    EpochSession live = sessions.findLiveSession();
+    return live != null && !live.peers.hasMajorityWithHistory(false);
   }
 }

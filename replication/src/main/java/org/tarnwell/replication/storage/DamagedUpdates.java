@@ -9,8 +9,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
-import org.tarnwell.protocol.crypto.MerkleTree;
-import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.replication.host.Store;
 
@@ -129,9 +127,12 @@ public final class DamagedUpdates {
    * Stores a verified copy of a damaged update, whose index entries stay valid. A damaged
    * certificate is deleted if a later one proves the update.
    */
-  public void replaceUpdate(ExecutedUpdate executed, MerkleTree resultsTree) {
-    long height = executed.update().header().height();
-    log.putUpdate(executed, resultsTree, null);
+  public void replacePart(UpdatePart part) {
+    long height = part.getHeader().height();
+    part.storeRows(store);
+    if (part.getNextBlock() > 0) {
+      return;
+    }
     if (height == unservedHeight) {
       unservedHeight = 0;
     }

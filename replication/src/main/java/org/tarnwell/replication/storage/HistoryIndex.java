@@ -100,7 +100,7 @@ public final class HistoryIndex {
     seed = runs.getSeed();
   }
 
-  LocationIndex getLocations() {
+  public LocationIndex getLocations() {
     return locations;
   }
 
@@ -111,25 +111,29 @@ public final class HistoryIndex {
 
   /** Indexes an update in memory: see {@link LocationIndex#getMinUnstoredHeight}. */
   void addResults(long height, List<Result> results) {
-    locations.finishUpdate(height, createEntries(height, results, locations::addEntry));
+    locations.finishUpdate(height, createEntries(height, 0, results, locations::addEntry));
+    for (int index = 0; index < results.size(); index++) {
+      if (results.get(index) instanceof Result.WalletEntry entry) {
+        cache.addEntry(new Location(height, index), entry);
+      }
+    }
   }
 
-  /** Indexes an update in a run of its own. */
-  void storeResults(long height, List<Result> results) {
-    IndexEntries entries = new IndexEntries(2 * results.size());
+  /** Adds to entries those of an update's results from firstIndex on. Thread-safe. */
+  void collectEntries(long height, int firstIndex, List<Result> results, IndexEntries entries) {
     createEntries(
         height,
+        firstIndex,
         results,
         (key, qualifier, location) -> entries.addEntry(key, qualifier, location.packBits()));
-    locations.storeEntries(entries);
   }
 
-  /** Also updates the cache. Returns the number of entries that it passed to sink. */
-  private int createEntries(long height, List<Result> results, EntrySink sink) {
+  /** Returns the number of entries that it passed to sink. */
+  private int createEntries(long height, int firstIndex, List<Result> results, EntrySink sink) {
     int entryCount = 0;
     for (int index = 0; index < results.size(); index++) {
       Result result = results.get(index);
-      Location location = new Location(height, index);
+      Location location = new Location(height, firstIndex + index);
       RequestKey request = RequestKey.findForResult(result);
       if (request != null) {
         sink.addEntry(createIdKey(request.id(), request.wallet(), Role.REQUEST), 0, location);
@@ -142,7 +146,6 @@ public final class HistoryIndex {
       }
       if (result instanceof Result.WalletEntry entry) {
         sink.addEntry(createHistoryKey(entry.wallet(), entry.sequence()), 0, location);
-        cache.addEntry(location, entry);
         entryCount++;
         Address counterparty = entry.counterparty();
         if ((entry.type() == EntryType.CREDIT || entry.type() == EntryType.REFUND)

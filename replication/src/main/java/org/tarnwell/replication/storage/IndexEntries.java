@@ -47,6 +47,12 @@ final class IndexEntries {
     System.arraycopy(source.words, WORD_COUNT * index, words, offset, WORD_COUNT);
   }
 
+  void copyEntries(IndexEntries source) {
+    for (int index = 0; index < source.count; index++) {
+      copyEntry(source, index);
+    }
+  }
+
   private int reserveEntry() {
     int offset = WORD_COUNT * count++;
     if (offset == words.length) {

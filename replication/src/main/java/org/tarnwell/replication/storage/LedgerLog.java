@@ -69,6 +69,7 @@ public final class LedgerLog {
   private long replayHeight;
 
   private State state;
+  private long gapVersion;
   private long workSinceArchivedCertificate = CERTIFICATE_INTERVAL_WORK;
 
   /** Opens a log for a caller that appends no results. */
@@ -245,6 +246,7 @@ public final class LedgerLog {
   public void truncateLog(long height) {
     if (height < state.backfillHeight()) {
       // Nothing above the gap remains to check a backfill against, so the log ends at its floor.
+      gapVersion++;
       long floor = Math.min(height, state.backfillFloor());
       setState(
           new State(
@@ -273,8 +275,9 @@ public final class LedgerLog {
     setHeights(Math.min(height, state.headHeight()), certifiedHeight);
   }
 
-  /** Moves the head forward to a snapshot's header, leaving a gap for {@link #backfillUpdate}. */
+  /** Moves the head forward to a snapshot's header, leaving a gap for a {@link GapWriter}. */
   public void skipTo(Header header) {
+    gapVersion++;
     long floor = state.backfillHeight() > 0 ? state.backfillFloor() : state.certifiedHeight();
     // Nothing is stored in an earlier gap, which may span millions of heights.
     truncateLog(Math.max(state.certifiedHeight(), state.backfillHeight()));
@@ -301,18 +304,18 @@ public final class LedgerLog {
             header.height()));
   }
 
-  /** Stores the verified update at backfillHeight. */
-  public void backfillUpdate(ExecutedUpdate executed, MerkleTree resultsTree) {
-    putUpdate(executed, resultsTree, null);
-    Header header = executed.update().header();
-    getIndex().storeResults(header.height(), executed.results());
-    long next = header.height() - 1 > state.backfillFloor() ? header.height() - 1 : 0;
+  /** Changes whenever anything but a {@link GapWriter} changes the gap. */
+  long getGapVersion() {
+    return gapVersion;
+  }
+
+  void setBackfillHeight(long height, Hash hash) {
     setState(
         new State(
             state.headHeight(),
             state.certifiedHeight(),
-            next,
-            header.parent(),
+            height,
+            hash,
             state.backfillFloor(),
             state.indexedHeight()));
   }

@@ -3,14 +3,17 @@ package org.tarnwell.replication.storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A log-structured multimap from keys to locations (journal/history-index.md). Adding an entry
  * touches only memory. {@link #runMaintenance} later moves the oldest memtables into a sorted run,
- * and merges runs of similar size. No entry is ever removed, so the caller checks each location.
+ * and merges runs of similar size, unless {@link #takeMerge} moves that to another thread. No entry
+ * is ever removed, so the caller checks each location.
  */
-final class LocationIndex {
+public final class LocationIndex {
   /** Sorting a full memtable takes a few milliseconds at most. */
   private static final int MAX_MEMTABLE_CAPACITY = 8192;
 
@@ -26,7 +29,8 @@ final class LocationIndex {
   private static final int FANOUT = 4;
 
   private static final int MAX_MERGED_RUNS = 16;
-  private static final int FLUSH_CLASS = -1;
+  private static final int FLUSH_CLASS = -2;
+  private static final int BACKFILL_CLASS = -1;
 
   /** In entries. A slice takes under a millisecond, unless it sorts a memtable. */
   private static final int SLICE_WORK = 2048;
@@ -46,6 +50,8 @@ final class LocationIndex {
 
   private int flushedMemtableCount;
   private boolean isBehind;
+  private int maxSimilarRunCount;
+  private Runnable backfillListener = () -> {};
 
   LocationIndex(RunStore runs) {
     this.runs = runs;
@@ -62,11 +68,15 @@ final class LocationIndex {
     catchUp(entryCount);
   }
 
-  /** Stores entries at once, because no restart would replay them. */
-  void storeEntries(IndexEntries entries) {
-    new RunMerge(runs, List.of(), List.of(entries)).finishMerge();
-    planMerges();
-    catchUp(entries.getCount());
+  /** Returns false while merges are so far behind that another run would slow the live updates. */
+  boolean canStoreEntries() {
+    return !merges.containsKey(BACKFILL_CLASS) && maxSimilarRunCount < 2 * FANOUT - 2;
+  }
+
+  /** Makes a run of entries that no restart would replay, and calls listener in the same event. */
+  void storeEntries(IndexEntries entries, Runnable listener) {
+    merges.put(BACKFILL_CLASS, new RunMerge(runs, List.of(), List.of(entries)));
+    backfillListener = listener;
   }
 
   void storeMemtables() {
@@ -99,37 +109,82 @@ final class LocationIndex {
   }
 
   boolean needsMaintenance() {
-    return !merges.isEmpty() || runs.hasObsoleteRuns();
+    return needsSlice() || findIdleMerge() != null;
   }
 
+  /** Does a part of any maintenance on this thread. */
   void runMaintenance() {
     for (int work = 0; work < SLICE_WORK && needsMaintenance(); ) {
       work += runStep();
     }
   }
 
+  /** Returns whether maintenance is due that {@link #takeMerge} does not cover. */
+  public boolean needsSlice() {
+    return merges.containsKey(FLUSH_CLASS) || runs.hasObsoleteRuns();
+  }
+
+  public void runSlice() {
+    for (int work = 0; work < SLICE_WORK && needsSlice(); ) {
+      work += runStep();
+    }
+  }
+
+  /** Returns a merge for one {@link RunMerge#computeRows} and {@link #returnMerge}, or null. */
+  public @Nullable RunMerge takeMerge() {
+    RunMerge merge = findIdleMerge();
+    if (merge != null) {
+      merge.isInBackground = true;
+    }
+    return merge;
+  }
+
+  public void returnMerge(RunMerge merge) {
+    merge.isInBackground = false;
+    merge.storeRows();
+    removeIfFinished(merge);
+  }
+
+  private @Nullable RunMerge findIdleMerge() {
+    for (RunMerge merge : merges.tailMap(FLUSH_CLASS, false).values()) {
+      if (!merge.isInBackground) {
+        return merge;
+      }
+    }
+    return null;
+  }
+
   private void catchUp(int entryCount) {
     long maxWork = (long) CATCH_UP_WORK_PER_ENTRY * (entryCount + UPDATE_WORK);
-    for (long work = 0; work < maxWork && isBehind; ) {
+    for (long work = 0; work < maxWork && isBehind && needsMaintenance(); ) {
       work += runStep();
     }
   }
 
   private int runStep() {
-    Map.Entry<Integer, RunMerge> smallest = merges.firstEntry();
-    if (runs.hasObsoleteRuns() && !merges.containsKey(FLUSH_CLASS)) {
+    RunMerge flush = merges.get(FLUSH_CLASS);
+    if (flush == null && runs.hasObsoleteRuns()) {
       runs.deleteObsoletePages();
       return 4 * STEP_WORK;
     }
-    int entryCount = smallest.getValue().runStep();
-    if (smallest.getValue().isFinished()) {
-      merges.remove(smallest.getKey());
-      if (smallest.getKey() == FLUSH_CLASS) {
-        memtables.subList(0, flushedMemtableCount).clear();
-      }
-      planMerges();
-    }
+    RunMerge merge = flush == null ? Objects.requireNonNull(findIdleMerge()) : flush;
+    int entryCount = merge.runStep();
+    removeIfFinished(merge);
     return STEP_WORK + entryCount;
+  }
+
+  private void removeIfFinished(RunMerge merge) {
+    if (!merge.isFinished()) {
+      return;
+    }
+    if (merges.remove(FLUSH_CLASS, merge)) {
+      memtables.subList(0, flushedMemtableCount).clear();
+    } else if (merges.remove(BACKFILL_CLASS, merge)) {
+      backfillListener.run();
+    } else {
+      merges.values().remove(merge);
+    }
+    planMerges();
   }
 
   private Memtable getOpenMemtable() {
@@ -165,6 +220,7 @@ final class LocationIndex {
       int sizeClass = (Long.SIZE - 1 - Long.numberOfLeadingZeros(run.descriptor.entryCount())) / 2;
       runsByClass.computeIfAbsent(sizeClass, _ -> new ArrayList<>()).add(run);
     }
+    maxSimilarRunCount = runsByClass.values().stream().mapToInt(List::size).max().orElse(0);
     runsByClass.forEach(
         (sizeClass, similar) -> {
           isBehind |= similar.size() >= 2 * FANOUT;

@@ -19,7 +19,7 @@ import org.tarnwell.protocol.update.ResultProof;
  */
 public final class ResultStore {
   private static final int BLOCK_LEVELS = 5;
-  private static final int BLOCK_RESULTS = 1 << BLOCK_LEVELS;
+  static final int BLOCK_RESULTS = 1 << BLOCK_LEVELS;
   private static final int CACHED_BLOCKS = 16;
   private static final int MAX_COMMITTED_UPDATES = 256;
 
@@ -34,7 +34,40 @@ public final class ResultStore {
    *
    * @param upperSiblings the path from the root of the block's subtree to the results root
    */
-  public record Block(List<Hash> upperSiblings, List<Result> results) {}
+  public record Block(List<Hash> upperSiblings, List<Result> results) {
+    /** Returns whether the path has no right sibling. It holds only for a block of the tree. */
+    public boolean isLast(int blockIndex) {
+      for (int level = 0; level < upperSiblings.size(); level++) {
+        if ((blockIndex >>> level & 1) == 0 && !upperSiblings.get(level).equals(Hash.ZERO)) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    /** Returns whether this is the block at blockIndex of the tree with resultsRoot. */
+    boolean isInTree(Hash resultsRoot, int blockIndex) {
+      if (results.isEmpty()
+          || results.size() > BLOCK_RESULTS
+          || upperSiblings.size() > MerklePath.MAX_SIBLINGS - BLOCK_LEVELS
+          || blockIndex >>> upperSiblings.size() != 0) {
+        return false;
+      }
+      MerklePath path = createPath(createTree(results), blockIndex << BLOCK_LEVELS);
+      return path.computeRoot(results.getFirst().computeHash()).equals(resultsRoot);
+    }
+
+    /** Returns the path of the update's result at index, given the tree of this block. */
+    private MerklePath createPath(MerkleTree tree, int index) {
+      List<Hash> siblings = new ArrayList<>(tree.getPath(index % BLOCK_RESULTS).siblings());
+      // The last block of a larger tree may be too short to reach the block's level by itself.
+      while (!upperSiblings.isEmpty() && siblings.size() < BLOCK_LEVELS) {
+        siblings.add(Hash.ZERO);
+      }
+      siblings.addAll(upperSiblings);
+      return new MerklePath(index, siblings);
+    }
+  }
 
   private record CommittedResults(List<Result> results, MerkleTree tree, HeaderProof header) {}
 
@@ -145,14 +178,7 @@ public final class ResultStore {
     MerkleTree tree =
         Objects.requireNonNull(
             trees.loadValue(getBlockStart(location), () -> createTree(block.results())));
-    List<Hash> siblings =
-        new ArrayList<>(tree.getPath(location.index() % BLOCK_RESULTS).siblings());
-    // The last block of a larger tree may be too short to reach the block's level by itself.
-    while (!block.upperSiblings().isEmpty() && siblings.size() < BLOCK_LEVELS) {
-      siblings.add(Hash.ZERO);
-    }
-    siblings.addAll(block.upperSiblings());
-    return new ResultProof(result, new MerklePath(location.index(), siblings), header);
+    return new ResultProof(result, block.createPath(tree, location.index()), header);
   }
 
   private @Nullable Block findBlock(Location location) {
@@ -166,10 +192,14 @@ public final class ResultStore {
   }
 
   private byte[] createKey(long height, int index) {
+    return createBlockKey(ledger, height, index >>> BLOCK_LEVELS);
+  }
+
+  public static byte[] createBlockKey(int ledger, long height, int blockIndex) {
     return Table.RESULT_BLOCK
         .beginKey(ledger, Long.BYTES + Integer.BYTES)
         .putLong(height)
-        .putInt(index >>> BLOCK_LEVELS)
+        .putInt(blockIndex)
         .array();
   }
 }

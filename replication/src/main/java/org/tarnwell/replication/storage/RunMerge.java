@@ -4,33 +4,37 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.function.BiFunction;
+import org.tarnwell.replication.host.Store;
 
 /** Merges runs or unsorted entries into a new run, in steps that each take a bounded time. */
-final class RunMerge {
+public final class RunMerge {
+  /** In entries. About 10 ms of work, which yields 500 KB of rows. */
+  private static final int BACKGROUND_STEP_WORK = 32_768;
+
   /** A position in a sorted input. */
   private static final class Cursor {
-    final IntFunction<IndexEntries> pageReader;
+    final BiFunction<Store, Integer, IndexEntries> pageReader;
     final int pageCount;
     IndexEntries page;
     int pageIndex;
     int index;
 
-    Cursor(int pageCount, IntFunction<IndexEntries> pageReader) {
+    Cursor(Store source, int pageCount, BiFunction<Store, Integer, IndexEntries> pageReader) {
       this.pageReader = pageReader;
       this.pageCount = pageCount;
-      page = pageReader.apply(0);
+      page = pageReader.apply(source, 0);
     }
 
     /** Returns false at the end of the input. */
-    boolean advanceEntry() {
+    boolean advanceEntry(Store source) {
       if (++index < page.getCount()) {
         return true;
       }
       if (++pageIndex == pageCount) {
         return false;
       }
-      page = pageReader.apply(pageIndex);
+      page = pageReader.apply(source, pageIndex);
       index = 0;
       return true;
     }
@@ -49,7 +53,12 @@ final class RunMerge {
   /** In descending order of their current keys. */
   private final List<Cursor> cursors = new ArrayList<>();
 
+  private boolean hasReadView;
+  private boolean isMerged;
   private boolean isFinished;
+
+  /** Whether a background thread owns the other fields. */
+  boolean isInBackground;
 
   RunMerge(RunStore store, List<RunStore.Run> inputRuns, List<IndexEntries> inputEntries) {
     this.store = store;
@@ -63,16 +72,47 @@ final class RunMerge {
     return isFinished;
   }
 
-  /** Sorts or opens one input, or writes one page. Returns the number of entries it processed. */
+  /** Returns whether a view for {@link #computeRows} may lack the inputs until the next sync. */
+  public boolean needsSync() {
+    return !hasReadView && !inputRuns.isEmpty();
+  }
+
+  /** Returns the number of entries it processed. */
   int runStep() {
+    int entryCount = computeStep(store.getStore());
+    storeRows();
+    return entryCount;
+  }
+
+  /** Runs on any thread, between {@link LocationIndex#takeMerge} and its returnMerge. */
+  public RunMerge computeRows(Store view) {
+    hasReadView = true;
+    for (int work = 0; work < BACKGROUND_STEP_WORK && !isMerged; ) {
+      work += computeStep(view);
+    }
+    return this;
+  }
+
+  void storeRows() {
+    if (isMerged) {
+      writer.finishRun(inputRuns);
+      isFinished = true;
+    } else {
+      writer.storeRows();
+    }
+  }
+
+  /** Sorts or opens one input, or encodes one page. */
+  private int computeStep(Store source) {
     if (!unsorted.isEmpty()) {
       IndexEntries sorted = unsorted.removeFirst().createSorted();
-      addCursor(new Cursor(1, _ -> sorted));
+      addCursor(new Cursor(source, 1, (_, _) -> sorted));
       return sorted.getCount();
     }
     if (unopenedRuns.hasNext()) {
       RunStore.Run run = unopenedRuns.next();
-      Cursor cursor = new Cursor(run.getPageCount(), index -> store.readPage(run, index));
+      Cursor cursor =
+          new Cursor(source, run.getPageCount(), (view, index) -> store.readPage(view, run, index));
       addCursor(cursor);
       return cursor.page.getCount();
     }
@@ -80,14 +120,11 @@ final class RunMerge {
     for (; entryCount < RunStore.PAGE_ENTRIES && !cursors.isEmpty(); entryCount++) {
       Cursor first = cursors.removeLast();
       writer.copyEntry(first.page, first.index);
-      if (first.advanceEntry()) {
+      if (first.advanceEntry(source)) {
         addCursor(first);
       }
     }
-    if (cursors.isEmpty()) {
-      writer.finishRun(inputRuns);
-      isFinished = true;
-    }
+    isMerged = cursors.isEmpty();
     return entryCount;
   }
 

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.replication.host.Store;
 
 /**
@@ -65,11 +66,15 @@ final class RunStore {
     }
   }
 
-  /** Writes a run. A restart before {@link #finishRun} deletes it. */
+  /**
+   * Writes a run. A restart before {@link #finishRun} deletes it. Only that method and {@link
+   * #storeRows} touch the store, so another thread may call the others.
+   */
   final class Writer {
     private final long id = nextId++;
     private final IndexEntries page = new IndexEntries(PAGE_ENTRIES);
     private final IndexEntries lastKeys = new IndexEntries(1);
+    private final List<Store.Row> unstoredRows = new ArrayList<>();
     private @Nullable IndexKey previousKey;
     private long entryCount;
     private int pageIndex;
@@ -85,7 +90,9 @@ final class RunStore {
 
     private void storePage() {
       if (pageIndex == 0) {
-        putDescriptor(new Descriptor(id, seed, 0, null));
+        addRow(
+            Table.INDEX_RUN.createKey(ledger, id),
+            Encoding.encodeValue(Descriptor.class, new Descriptor(id, seed, 0, null)));
       }
       long[] words = new long[Math.ceilDiv(page.getCount(), ENTRIES_PER_FILTER_WORD)];
       for (int index = 0; index < page.getCount(); index++) {
@@ -94,8 +101,8 @@ final class RunStore {
       }
       ByteBuffer bytes = ByteBuffer.allocate(words.length * Long.BYTES);
       bytes.asLongBuffer().put(words);
-      store.putValue(createFilterKey(id, pageIndex), bytes.array());
-      store.putValue(createPageKey(id, pageIndex++), page.encodeEntries());
+      addRow(createFilterKey(id, pageIndex), bytes.array());
+      addRow(createPageKey(id, pageIndex++), page.encodeEntries());
       entryCount += page.getCount();
       lastKey = page.getKey(page.getCount() - 1);
       lastKeys.addEntry(lastKey, 0, 0);
@@ -107,12 +114,22 @@ final class RunStore {
 
     private void storeDirectory() {
       int firstPageIndex = pageIndex - lastKeys.getCount();
-      rows.putRow(
-          DirectoryRow.class,
+      DirectoryRow row =
+          new DirectoryRow(firstPageIndex, previousKey, Bytes.wrapArray(lastKeys.encodeEntries()));
+      addRow(
           createDirectoryKey(id, Objects.requireNonNull(lastKey), firstPageIndex),
-          new DirectoryRow(firstPageIndex, previousKey, Bytes.wrapArray(lastKeys.encodeEntries())));
+          Encoding.encodeValue(DirectoryRow.class, row));
       previousKey = lastKey;
       lastKeys.clearEntries();
+    }
+
+    private void addRow(byte[] key, byte[] value) {
+      unstoredRows.add(new Store.Row(Bytes.wrapArray(key), Bytes.wrapArray(value)));
+    }
+
+    void storeRows() {
+      unstoredRows.forEach(row -> store.putValue(row.key().getArray(), row.value().getArray()));
+      unstoredRows.clear();
     }
 
     /** Makes the run visible in place of replaced. */
@@ -123,6 +140,7 @@ final class RunStore {
       if (lastKeys.getCount() > 0) {
         storeDirectory();
       }
+      storeRows();
       if (entryCount > 0) {
         Descriptor descriptor = new Descriptor(id, seed, entryCount, lastKey);
         putDescriptor(descriptor);
@@ -205,7 +223,7 @@ final class RunStore {
     for (int pageIndex = firstPageIndex; pageIndex < run.getPageCount(); pageIndex++) {
       PageId id = new PageId(run.descriptor.id(), pageIndex);
       IndexEntries page =
-          Objects.requireNonNull(pages.loadValue(id, () -> readPage(run, id.pageIndex())));
+          Objects.requireNonNull(pages.loadValue(id, () -> readPage(store, run, id.pageIndex())));
       for (int index = page.findLowerBound(key); index < page.getCount(); index++) {
         if (page.compareKey(key, index) != 0) {
           return;
@@ -242,7 +260,8 @@ final class RunStore {
   private ByteBuffer loadFilter(Run run, int pageIndex) {
     ByteBuffer filter = run.filters.get(pageIndex);
     if (filter == null) {
-      filter = ByteBuffer.wrap(getValue(run, createFilterKey(run.descriptor.id(), pageIndex)));
+      filter =
+          ByteBuffer.wrap(getValue(store, run, createFilterKey(run.descriptor.id(), pageIndex)));
       evictEntry(other -> other.filters, CACHED_FILTERS);
       run.filters.put(pageIndex, filter);
     }
@@ -263,12 +282,18 @@ final class RunStore {
     }
   }
 
-  IndexEntries readPage(Run run, int pageIndex) {
-    return IndexEntries.decodeEntries(getValue(run, createPageKey(run.descriptor.id(), pageIndex)));
+  Store getStore() {
+    return store;
   }
 
-  private byte[] getValue(Run run, byte[] key) {
-    byte[] value = store.getValue(key);
+  /** Thread-safe if source is. */
+  IndexEntries readPage(Store source, Run run, int pageIndex) {
+    return IndexEntries.decodeEntries(
+        getValue(source, run, createPageKey(run.descriptor.id(), pageIndex)));
+  }
+
+  private byte[] getValue(Store source, Run run, byte[] key) {
+    byte[] value = source.getValue(key);
     if (value == null) {
       throw new IllegalStateException(
           "ledger=%d lacks key=%s of index run=%s"

@@ -3,17 +3,13 @@ package org.tarnwell.replication.sync;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.crypto.MerkleTree;
-import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.replication.context.NodeContext;
-import org.tarnwell.replication.log.Archive;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.DamagedUpdates;
-import org.tarnwell.replication.storage.ResultStore;
+import org.tarnwell.replication.storage.UpdatePart;
 
 /**
  * Replaces the damaged updates that calls have met by peers' copies. The damage may cover headers,
@@ -23,20 +19,25 @@ final class UpdateRepair {
   /** A repair ends after this many requests to each holder without progress. A call restarts it. */
   private static final int MAX_ROUNDS = 2;
 
+  private static final int MAX_SKIPPED_UPDATES = 64;
+
   private final NodeContext context;
   private final LedgerHead log;
   private final DamagedUpdates damaged;
   private final FetchPacer pacer;
+  private final PageVerifier verifier;
 
   /** The height that a call has met, or 0 while no repair runs. */
   private long targetHeight;
 
   private long nextHeight;
+  private int nextBlock;
   private int epoch;
   private int peer = -1;
   private int failedAttemptCount;
 
-  UpdateRepair(NodeContext context, LedgerHead log) {
+  UpdateRepair(NodeContext context, LedgerHead log, PageVerifier verifier) {
+    this.verifier = verifier;
     this.context = context;
     this.log = log;
     damaged = log.getDamagedUpdates();
@@ -53,8 +54,8 @@ final class UpdateRepair {
       return;
     }
     // No peer needs to hold the updates that are intact here.
-    long minHeight = Math.max(targetHeight, nextHeight - Archive.MAX_HISTORY_UPDATES);
-    while (nextHeight > minHeight && !damaged.isDamaged(nextHeight)) {
+    long minHeight = Math.max(targetHeight, nextHeight - MAX_SKIPPED_UPDATES);
+    while (nextBlock == 0 && nextHeight > minHeight && !damaged.isDamaged(nextHeight)) {
       nextHeight--;
     }
     peer = holders.get((holders.indexOf(peer) + 1) % holders.size());
@@ -63,7 +64,10 @@ final class UpdateRepair {
     }
     pacer.recordRequest(peer, nextHeight);
     failedAttemptCount++;
-    context.sendMessage(peer, new PeerMessage.FetchHistory(log.getLedgerId(), nextHeight));
+    context.sendMessage(
+        peer,
+        new PeerMessage.FetchHistory(
+            log.getLedgerId(), nextHeight, nextBlock, MAX_SKIPPED_UPDATES));
   }
 
   private boolean startRepair() {
@@ -76,6 +80,7 @@ final class UpdateRepair {
       Header anchor = damaged.findHeader(nextHeight);
       if (anchor != null && (nextHeight == log.getHeight() || !damaged.isDamaged(nextHeight))) {
         targetHeight = height;
+        nextBlock = 0;
         epoch = anchor.epoch();
         failedAttemptCount = 0;
         return true;
@@ -87,31 +92,35 @@ final class UpdateRepair {
   }
 
   void onHistory(int sender, PeerMessage.History history) {
-    if (!history.updates().isEmpty()) {
-      pacer.recordPage(sender, history.updates().getFirst().update().header().height());
+    pacer.recordPage(sender, history.throughHeight());
+    if (targetHeight > 0 && history.throughHeight() == nextHeight) {
+      verifier.verifyPage(sender, history, 1, this::storePage);
     }
+  }
+
+  private void storePage(PageVerifier.Page page) {
     if (targetHeight == 0) {
       return;
     }
     Set<Header> replaced = new HashSet<>();
-    for (ExecutedUpdate executed : history.updates()) {
+    for (UpdatePart part : page.parts()) {
       // The log may have been truncated since the request, so the hash is read again.
-      Hash hash = damaged.findHash(nextHeight);
-      MerkleTree tree = ResultStore.createTree(executed.results());
-      if (hash == null || !Backfill.isExpected(context, executed, tree, hash)) {
+      if (!part.getHash().equals(damaged.findHash(nextHeight))
+          || part.getFirstBlock() != nextBlock) {
         break;
       }
-      if (damaged.isDamaged(nextHeight)) {
-        damaged.replaceUpdate(executed, tree);
-        replaced.add(executed.update().header());
+      boolean isDamaged = nextBlock > 0 || damaged.isDamaged(nextHeight);
+      if (isDamaged) {
+        damaged.replacePart(part);
+        replaced.add(part.getHeader());
       }
-      nextHeight--;
+      nextBlock = isDamaged ? part.getNextBlock() : 0;
+      nextHeight -= nextBlock == 0 ? 1 : 0;
       failedAttemptCount = 0;
     }
-    for (Certificate certificate : history.certificates()) {
+    for (Certificate certificate : page.certificates()) {
       if (certificate.header().height() <= log.getCertifiedHeight()
-          && replaced.remove(certificate.header())
-          && context.verifyProof(certificate)) {
+          && replaced.contains(certificate.header())) {
         log.getStorage().addCertificate(certificate);
       }
     }

@@ -1,7 +1,6 @@
 package org.tarnwell.replication.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -9,10 +8,10 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.ledger.GenesisUpdates;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.ExecutedUpdate;
@@ -25,10 +24,13 @@ import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.replication.chain.ChainFixture;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.message.StoredUpdate;
+import org.tarnwell.replication.storage.HistoryIndex;
 import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.MemoryStore;
 import org.tarnwell.replication.storage.ResultStore;
 import org.tarnwell.replication.storage.Table;
+import org.tarnwell.replication.storage.UpdatePart;
 
 class ArchiveTest {
   private static final PeerMessage.FetchHistory FETCH = new PeerMessage.FetchHistory(0, 1);
@@ -90,11 +92,21 @@ class ArchiveTest {
 
   private static void appendUpdate(LedgerLog log, long height, List<Result> results) {
     MerkleTree tree = ResultStore.createTree(results);
+    Update genesis = createGenesis(1).getFirst();
     Totals totals = new Totals(0, 0, 0, 0, 0, 0, 0);
     Header header =
         new Header(
-            0, 1, height, Hash.ZERO, 0, Hash.ZERO, tree.getRoot(), Hash.ZERO, Hash.ZERO, totals, 0);
-    Update genesis = createGenesis(1).getFirst();
+            0,
+            1,
+            height,
+            Hash.ZERO,
+            0,
+            genesis.header().bodyHash(),
+            tree.getRoot(),
+            Hash.ZERO,
+            Hash.ZERO,
+            totals,
+            0);
     log.appendUpdate(
         new ExecutedUpdate(new Update(header, genesis.signature(), genesis.body()), results), tree);
   }
@@ -108,7 +120,7 @@ class ArchiveTest {
     appendUpdate(log, 2, 32_000);
 
     PeerMessage.History page =
-        Archive.listHistoryPages(store, new PeerMessage.FetchHistory(0, 2)).getFirst();
+        HistoryPages.listPages(store, new PeerMessage.FetchHistory(0, 2)).getFirst();
     assertThat(page.updates().size()).isEqualTo(1);
   }
 
@@ -141,15 +153,56 @@ class ArchiveTest {
                         new UUID(2, sequence)))
             .toList());
 
-    int maxPageBytes =
-        Archive.listHistoryPages(store, FETCH).stream()
-            .mapToInt(page -> Encoding.encodeValue(PeerMessage.class, page).length)
-            .max()
-            .orElseThrow();
+    HistoryIndex index = new LedgerLog(new MemoryStore(), 0).getIndex();
+    int blockCount = 0;
+    UpdatePart part;
+    do {
+      PeerMessage.History page =
+          HistoryPages.listPages(store, new PeerMessage.FetchHistory(0, 1, blockCount, 1))
+              .getFirst();
+      assertThat(Encoding.encodeValue(PeerMessage.class, page))
+          .hasSizeLessThan(2 * HistoryPages.MAX_PAGE_BYTES);
+      part = UpdatePart.verifyPart(page.updates().getFirst(), blockCount, index, _ -> true);
+      assertThat(part).isNotNull();
+      blockCount += page.updates().getFirst().blocks().size();
+    } while (part.getNextBlock() > 0);
 
-    expectFailure(
-        "oversized-update-blocks-backfill",
-        () -> assertThat(maxPageBytes).isLessThanOrEqualTo(Limits.MAX_PEER_FRAME_BYTES));
+    assertThat(blockCount).isEqualTo(Math.ceilDiv(190_000, 32));
+  }
+
+  @Test
+  void partIsCompleteOnlyWithTheLastBlockAndValidOnlyInOrder() {
+    Store store = new MemoryStore();
+    LedgerLog log = new LedgerLog(store, 0);
+    for (int resultCount = 0; resultCount <= 165; resultCount++) {
+      appendUpdate(log, resultCount + 1, resultCount);
+      StoredUpdate whole =
+          HistoryPages.listPages(store, new PeerMessage.FetchHistory(0, resultCount + 1, 0, 1))
+              .getFirst()
+              .updates()
+              .getFirst();
+      int blockCount = Math.ceilDiv(resultCount, 32);
+      assertThat(verifyBlocks(log, whole, 0, whole.blocks()).getNextBlock()).isZero();
+      for (int split = 1; split < blockCount; split++) {
+        List<Bytes> rest = whole.blocks().subList(split, blockCount);
+        assertThat(verifyBlocks(log, whole, 0, whole.blocks().subList(0, split)).getNextBlock())
+            .isEqualTo(split);
+        assertThat(verifyBlocks(log, whole, split, rest).getNextBlock()).isZero();
+        assertThat(verifyBlocks(log, whole, split - 1, rest)).isNull();
+        assertThat(verifyBlocks(log, whole, split + 8, rest)).isNull();
+        assertThat(verifyBlocks(log, whole, split, List.of())).isNull();
+      }
+      assertThat(verifyBlocks(log, whole, 0, List.of(Bytes.EMPTY))).isNull();
+    }
+  }
+
+  private static UpdatePart verifyBlocks(
+      LedgerLog log, StoredUpdate whole, int firstBlock, List<Bytes> blocks) {
+    return UpdatePart.verifyPart(
+        new StoredUpdate(whole.header(), whole.body(), blocks),
+        firstBlock,
+        log.getIndex(),
+        _ -> true);
   }
 
   /** The import has no secret index seed, and a stored run would fix the seed for ever. */
@@ -170,9 +223,9 @@ class ArchiveTest {
     appendUpdate(new LedgerLog(forked, 0), 1, 2);
     Store store = new ReplacementStore(new MemoryStore(), List.of(forked, committed, committed));
 
-    assertThat(Archive.listHistoryPages(store, FETCH))
-        .extracting(page -> page.updates().getFirst().results().size())
-        .containsExactly(2, 40);
+    assertThat(HistoryPages.listPages(store, FETCH))
+        .extracting(page -> page.updates().getFirst().blocks().size())
+        .containsExactly(1, 2);
   }
 
   @Test
@@ -183,12 +236,12 @@ class ArchiveTest {
         damaged.scanRange(Table.RESULT_BLOCK.createKey(0), Table.RESULT_BLOCK.createKey(1), 2);
     damaged.deleteKey(blocks.getLast().key().getArray());
 
-    assertThat(Archive.listHistoryPages(damaged, FETCH)).isEmpty();
+    assertThat(HistoryPages.listPages(damaged, FETCH)).isEmpty();
     for (Store live : List.of(new MemoryStore(), damaged)) {
       assertThat(
-              Archive.listHistoryPages(new ReplacementStore(live, List.of(damaged, intact)), FETCH))
+              HistoryPages.listPages(new ReplacementStore(live, List.of(damaged, intact)), FETCH))
           .hasSize(1)
-          .isEqualTo(Archive.listHistoryPages(intact, FETCH));
+          .isEqualTo(HistoryPages.listPages(intact, FETCH));
     }
   }
 }

@@ -182,7 +182,7 @@ final class LedgerLogTest {
     ExecutedUpdate first = createUpdate(32);
     log.skipTo(first.update().header());
     appendUpdate(repeatIds(first));
-    log.backfillUpdate(first, ResultStore.createTree(first.results()));
+    backfillUpdate(first);
     checkIdsResolveTo(first);
   }
 
@@ -242,7 +242,7 @@ final class LedgerLogTest {
     assertThat(log.getIndex().listHistory(busiest, 0, histories.get(busiest).size())).isEmpty();
     while (log.getState().backfillHeight() > 0) {
       ExecutedUpdate update = updates.get((int) log.getState().backfillHeight() - 1);
-      log.backfillUpdate(update, ResultStore.createTree(update.results()));
+      backfillUpdate(update);
     }
     log = new LedgerLog(store, 0);
     checkEverything();
@@ -258,6 +258,20 @@ final class LedgerLogTest {
 
   private void appendUpdate(ExecutedUpdate update) {
     log.appendUpdate(update, ResultStore.createTree(update.results()));
+  }
+
+  private void backfillUpdate(ExecutedUpdate executed) {
+    Header header = executed.update().header();
+    log.putUpdate(executed, ResultStore.createTree(executed.results()), null);
+    IndexEntries entries = new IndexEntries(1);
+    log.getIndex().collectEntries(header.height(), 0, executed.results(), entries);
+    GapWriter writer = new GapWriter(store, log);
+    writer.storePart(new UpdatePart(header, 0, 0, List.of(), entries));
+    writer.startRun(() -> {});
+    assertThat(log.getState().backfillHeight()).isEqualTo(header.height());
+    while (log.needsMaintenance()) {
+      log.runMaintenance();
+    }
   }
 
   private void rollBack(int height) {

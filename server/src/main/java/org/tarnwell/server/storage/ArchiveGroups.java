@@ -22,7 +22,13 @@ final class ArchiveGroups {
   private static final int CONTENT_CHECKSUM_OFFSET = 16;
   private static final int HEADER_BYTES = 20;
   private static final int LZ4_HEADER_BYTES = 8;
-  private static final int COMPRESSION_LEVEL = 3;
+
+  /**
+   * Level 3 saves under 1% of a group, but 30% of a body with a dictionary (journal/backfill.md).
+   */
+  private static final int GROUP_LEVEL = 1;
+
+  private static final int DICTIONARY_LEVEL = 3;
 
   private ArchiveGroups() {}
 
@@ -31,7 +37,9 @@ final class ArchiveGroups {
       byte[] content, int contentChecksum, byte[] dictionary, int storedDictionaryBytes) {
     byte[] frame;
     try (ZstdCompressCtx context = new ZstdCompressCtx()) {
-      context.setLevel(COMPRESSION_LEVEL).setContentSize(false);
+      context
+          .setLevel(dictionary.length > 0 ? DICTIONARY_LEVEL : GROUP_LEVEL)
+          .setContentSize(false);
       if (dictionary.length > 0) {
         context.loadDict(dictionary);
       }

@@ -274,6 +274,11 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
+  public boolean isBacklogged() {
+    return bufferedBytes >= WRITE_THRESHOLD_BYTES || engine.isFlushBehind();
+  }
+
+  @Override
   public DiskLevel getDiskLevel() {
     return diskMonitor.getLevel();
   }

@@ -97,6 +97,10 @@ final class StorageEngine implements AutoCloseable {
     return database;
   }
 
+  boolean isFlushBehind() {
+    return segments.size() > MAX_SEALED_SEGMENTS / 4;
+  }
+
   boolean isEmpty() {
     return segments.isEmpty() && database.isEmpty();
   }
