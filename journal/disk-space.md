@@ -28,6 +28,12 @@ Two further rules follow from how the chain treats members:
 - A node answers every removal with a proof of presence, which would keep it the seat that it cannot serve. It sends none while its seats are paused.
 - A report also counts as presence. So a paused member reports only in a freeze that has waited 5 blocks, well before its silence would cost a stake.
 
+## The archive on another volume
+
+A store is moved aside, restored and opened by tools that have no configuration. A path in the configuration alone would have parted each such store from its archive files.
+So `archive_directory` holds one directory per store, and the store has a symbolic link to it. A link whose target is missing refuses the start, because an unmounted volume is no damage.
+The node never deletes a directory there that no link names: its store may have been moved to another disk.
+
 ## Costs
 
 - Nodes with equal disks reach the reserve together, and their ledgers then stall with about 5% of the space unused.
@@ -36,4 +42,4 @@ Two further rules follow from how the chain treats members:
 
 ## Tests
 
-`FullDiskIT` runs a node on a tmpfs through every level, and is skipped where `unshare -Urm` is not allowed. `DiskLevelTest` runs the levels in the simulator.
+`FullDiskIT` runs a node on a tmpfs through every level, and is skipped only where neither `unshare -Urm` nor `unshare -m` is allowed. `DiskLevelTest` runs the levels in the simulator.

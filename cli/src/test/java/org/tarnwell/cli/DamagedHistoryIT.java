@@ -1,7 +1,6 @@
 package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.io.File;
 import java.io.IOException;
@@ -73,7 +72,10 @@ class DamagedHistoryIT {
     }
   }
 
-  /** The archives' sizes stand in for a disk quota, which a test cannot set without privileges. */
+  /**
+   * The archives' sizes stand in for a disk quota, which a test cannot set without privileges.
+   * Sparse files use up the free space until the old archives are gone.
+   */
   @Test
   void recoveryFitsADiskThatWasThreeQuartersFull() throws Exception {
     try (TestCluster cluster =
@@ -92,13 +94,20 @@ class DamagedHistoryIT {
       assertThat(capacityBytes).isPositive();
       node.stopProcess();
       Files.delete(data.resolve("store/CURRENT"));
-      node.startProcess();
+      addSparseFiles(data.resolve("store"));
+      try {
+        node.startProcess();
+        TestCluster.waitUntil(
+            () -> cluster.runCluster("status"),
+            _ -> hasLoggedDamage(node) && listFiles(data, "store-corrupt-", ".archive").isEmpty());
+      } finally {
+        listFiles(data, "store", ".sparse").forEach(File::delete);
+      }
       TestCluster.waitUntil(() -> cluster.runCluster("status"), _ -> hasWholeHistory(node));
       assertThat(hasLoggedDamage(node)).isTrue();
 
-      long usedBytes = measureArchiveBytes(data);
-      expectFailure(
-          "recovery-fills-disk", () -> assertThat(usedBytes).isLessThanOrEqualTo(capacityBytes));
+      assertThat(measureArchiveBytes(data)).isLessThanOrEqualTo(capacityBytes);
+      cluster.requireCleanAudit();
     }
   }
 
@@ -115,13 +124,7 @@ class DamagedHistoryIT {
       Path data = node.getFiles().getDataDirectory();
       node.stopProcess();
       Path damaged = Files.move(data.resolve("store"), data.resolve("store-corrupt-1"));
-      long fileBytes = 1L << 40;
-      for (int index = 0; index * fileBytes < 10 * data.toFile().getTotalSpace(); index++) {
-        try (RandomAccessFile file =
-            new RandomAccessFile(damaged.resolve(index + ".sparse").toFile(), "rw")) {
-          file.setLength(fileBytes);
-        }
-      }
+      addSparseFiles(damaged);
       Supplier<CommandRun> status =
           () -> CommandRun.runMain("operator", "status", "--dir", node.getFiles().directory());
       try {
@@ -145,13 +148,23 @@ class DamagedHistoryIT {
   private static long measureArchiveBytes(Path dataDirectory) throws Exception {
     // A checkpoint moves the updates from the log to the archive.
     AdminClient.findClient(dataDirectory).createCheckpoint(dataDirectory);
-    long byteCount = 0;
-    for (File store : dataDirectory.toFile().listFiles((_, name) -> name.startsWith("store"))) {
-      for (File archive : store.listFiles((_, name) -> name.endsWith(".archive"))) {
-        byteCount += archive.length();
+    return listFiles(dataDirectory, "store", ".archive").stream().mapToLong(File::length).sum();
+  }
+
+  private static List<File> listFiles(Path dataDirectory, String storePrefix, String suffix) {
+    return Stream.of(dataDirectory.toFile().listFiles((_, name) -> name.startsWith(storePrefix)))
+        .flatMap(store -> Stream.of(store.listFiles((_, name) -> name.endsWith(suffix))))
+        .toList();
+  }
+
+  private static void addSparseFiles(Path store) throws IOException {
+    long fileBytes = 1L << 40;
+    for (int index = 0; index * fileBytes < 10 * store.toFile().getTotalSpace(); index++) {
+      try (RandomAccessFile file =
+          new RandomAccessFile(store.resolve(index + ".sparse").toFile(), "rw")) {
+        file.setLength(fileBytes);
       }
     }
-    return byteCount;
   }
 
   enum Query {

@@ -2,13 +2,19 @@ package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.cluster.LocalCluster;
 import org.tarnwell.cli.cluster.ManagedProcess;
 import org.tarnwell.cli.common.AdminClient;
 import org.tarnwell.client.NetworkClient;
@@ -16,6 +22,7 @@ import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.server.admin.AdminStatus;
+import org.tarnwell.server.storage.ArchiveLink;
 import org.tarnwell.server.storage.DiskUsage;
 
 /** A node on a file system that another program fills. */
@@ -72,6 +79,78 @@ class FullDiskIT {
           .contains("disk_full")
           .doesNotContain("process_halted", "store_corrupt");
       cluster.requireCleanAudit();
+    }
+  }
+
+  @Test
+  void archiveOnAnotherVolumeIsMonitoredBackedUpAndNeverTakenForLost() throws Exception {
+    try (SmallDisk disk = new SmallDisk(directory.resolve("disk"), 160 << 20);
+        TestCluster cluster =
+            TestCluster.startCluster(
+                directory, ClusterSpec.createSpec(4, 3).withBlockIntervalMs(1000));
+        NetworkClient client = cluster.openClient()) {
+      ManagedProcess node = cluster.processes.getNode(0);
+      Path operator = node.getFiles().directory();
+      Path data = node.getFiles().getDataDirectory();
+      Path config = node.getFiles().getConfigFile();
+      Wallet payer = cluster.openWallet(client, 0, 10_000);
+      Wallet payee = cluster.openWallet(client, 0, 0);
+      // A checkpoint moves the updates from the log to the archive.
+      AdminClient.findClient(data).createCheckpoint(data);
+      node.stopProcess();
+      Files.writeString(
+          config,
+          Files.readString(config)
+              .replaceFirst("\\{", "{\"archive_directory\": \"" + disk.getRoot() + "\","));
+      node.startProcess();
+      LocalCluster.waitUntilReady(List.of(node), TestCluster.TIMEOUT);
+      requirePayment(payer, payee);
+      Path backup = directory.resolve("running.zip");
+      CommandRun.runMain("operator", "backup", "--dir", operator, "--output", backup)
+          .requireSuccess();
+      List<Path> linkedFiles = ArchiveLink.listLinkedFiles(data.resolve("store"));
+      assertThat(linkedFiles).isNotEmpty().allMatch(file -> file.startsWith(disk.getRoot()));
+      assertThat(listArchiveEntries(backup)).hasSizeGreaterThan(linkedFiles.size());
+
+      Callable<CommandRun> status =
+          () -> CommandRun.runMain("operator", "status", "--dir", operator);
+      disk.fillUntil(1 << 20);
+      TestCluster.waitUntil(status, run -> run.errors().contains("is full"));
+      assertThat(getStatus(node).disk().freeBytes()).isLessThanOrEqualTo(1 << 20);
+      disk.deleteFiller();
+      node.stopProcess();
+      Path stoppedBackup = directory.resolve("stopped.zip");
+      CommandRun.runMain("operator", "backup", "--dir", operator, "--output", stoppedBackup)
+          .requireSuccess();
+      assertThat(listArchiveEntries(stoppedBackup)).containsAll(listArchiveEntries(backup));
+
+      Path linked = ArchiveLink.findTarget(data.resolve("store"));
+      Path hidden = Files.move(linked, linked.resolveSibling("unmounted"));
+      node.startProcess();
+      TestCluster.waitUntil(status, _ -> readLog(node).contains("mount its volume"));
+      node.killProcess();
+      Files.move(hidden, linked);
+      CommandRun.runMain("operator", "restore", "--discard", "--dir", operator, stoppedBackup)
+          .requireSuccess();
+      node.startProcess();
+      LocalCluster.waitUntilReady(List.of(node), TestCluster.TIMEOUT);
+      requirePayment(payer, payee);
+      assertThat(readLog(node)).doesNotContain("store_corrupt");
+      cluster.requireCleanAudit();
+    }
+  }
+
+  private static List<String> listArchiveEntries(Path backup) throws IOException {
+    try (ZipFile zip = new ZipFile(backup.toFile())) {
+      return zip.stream().map(ZipEntry::getName).filter(name -> name.endsWith(".archive")).toList();
+    }
+  }
+
+  private static String readLog(ManagedProcess node) {
+    try {
+      return Files.readString(node.getFiles().getLogFile());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 

@@ -10,26 +10,41 @@ import java.nio.file.StandardOpenOption;
 import java.util.stream.Stream;
 import org.tarnwell.cli.cluster.FileTrees;
 
-/** A tmpfs in the mount namespace of a child process, which needs no privileges. */
+/** A tmpfs in the mount namespace of a child process. */
 final class SmallDisk implements AutoCloseable {
   private final Process holder;
   private final Path root;
 
-  /** Skips the test if the kernel allows no user namespace. */
+  /**
+   * Skips the test if this user may create no mount namespace, with or without a user namespace.
+   */
   SmallDisk(Path mountPoint, long sizeBytes) throws IOException {
     Files.createDirectories(mountPoint);
-    holder =
+    Process unprivileged = mountTmpfs("-Urm", mountPoint, sizeBytes);
+    Process mounted = unprivileged == null ? mountTmpfs("-m", mountPoint, sizeBytes) : unprivileged;
+    assumeTrue(mounted != null, "unshare -Urm or unshare -m can mount a tmpfs");
+    holder = mounted;
+    root = Path.of("/proc/" + holder.pid() + "/root" + mountPoint.toAbsolutePath());
+  }
+
+  /** Returns the process that holds the mount, or null if the kernel refuses it. */
+  private static Process mountTmpfs(String unshareOptions, Path mountPoint, long sizeBytes)
+      throws IOException {
+    Process process =
         new ProcessBuilder(
                 "unshare",
-                "-Urm",
+                unshareOptions,
                 "sh",
                 "-c",
                 "mount -t tmpfs -o size=$0 tmpfs \"$1\" && echo mounted && exec cat",
                 Long.toString(sizeBytes),
                 mountPoint.toString())
             .start();
-    assumeTrue("mounted".equals(holder.inputReader().readLine()), "unshare -Urm can mount a tmpfs");
-    root = Path.of("/proc/" + holder.pid() + "/root" + mountPoint.toAbsolutePath());
+    return "mounted".equals(process.inputReader().readLine()) ? process : null;
+  }
+
+  Path getRoot() {
+    return root;
   }
 
   /** Moves directory to this disk, and leaves a symbolic link. */

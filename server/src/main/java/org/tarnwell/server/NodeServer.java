@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -13,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
@@ -36,6 +38,7 @@ import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.JvmWarmUp;
 import org.tarnwell.server.runtime.Log;
 import org.tarnwell.server.runtime.ProcessLifecycle;
+import org.tarnwell.server.storage.ArchiveLink;
 import org.tarnwell.server.storage.CorruptStoreException;
 import org.tarnwell.server.storage.DirectoryLock;
 import org.tarnwell.server.storage.DiskBudget;
@@ -138,15 +141,16 @@ public final class NodeServer {
       Function<CoreLoop, @Nullable Throwable> runLoop, boolean hasRunOutOfSpace)
       throws IOException {
     long startBytes = DiskBudget.getStartBytes(getLimits());
-    long freeBytes = DiskBudget.measureFreeBytes(dataDirectory);
+    Path fullest = findFullestDirectory();
+    long freeBytes = DiskBudget.measureFreeBytes(fullest);
     if (!hasRunOutOfSpace && freeBytes >= startBytes) {
       return true;
     }
     Files.deleteIfExists(dataDirectory.resolve(DirectoryLock.ENDPOINT_FILE));
     Log.logWarning(
         "disk_full",
-        "data_directory=%s has free_bytes=%d; the node starts once it has %d"
-            .formatted(dataDirectory, freeBytes, startBytes));
+        "directory=%s has free_bytes=%d; the node starts once it has %d"
+            .formatted(fullest, freeBytes, startBytes));
     AtomicBoolean hasSpace = new AtomicBoolean();
     try (StartupRedeemer _ = new StartupRedeemer(network, signer);
         CoreLoop loop = new CoreLoop()) {
@@ -163,13 +167,21 @@ public final class NodeServer {
         SPACE_CHECK_INTERVAL_S,
         TimeUnit.SECONDS,
         () -> {
-          if (DiskBudget.measureFreeBytes(dataDirectory) >= startBytes) {
+          if (DiskBudget.measureFreeBytes(findFullestDirectory()) >= startBytes) {
             hasSpace.set(true);
             loop.stopLoop();
           } else {
             scheduleSpaceCheck(loop, startBytes, hasSpace);
           }
         });
+  }
+
+  private Path findFullestDirectory() {
+    return Stream.of(config.dataDirectory(), config.archiveDirectory())
+        .filter(Objects::nonNull)
+        .map(configFile::resolveSibling)
+        .min(Comparator.comparingLong(DiskBudget::measureFreeBytes))
+        .orElseThrow();
   }
 
   private ResourceLimits getLimits() {
@@ -179,6 +191,11 @@ public final class NodeServer {
   private void serveStore(
       Function<CoreLoop, @Nullable Throwable> runLoop, Consumer<Throwable> onFailure)
       throws IOException {
+    if (config.archiveDirectory() != null) {
+      ArchiveLink.createLink(
+          dataDirectory.resolve(STORE_DIRECTORY),
+          configFile.resolveSibling(config.archiveDirectory()));
+    }
     Path restoredFile = dataDirectory.resolve(RESTORED_FILE);
     boolean restored = Files.exists(restoredFile);
     int periodMs = Objects.requireNonNullElse(config.updatePeriodMs(), 0);

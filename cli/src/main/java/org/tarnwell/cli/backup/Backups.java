@@ -19,6 +19,7 @@ import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.encoding.JsonNumber;
 import org.tarnwell.server.GenesisFiles;
 import org.tarnwell.server.chain.ChainRuntime;
+import org.tarnwell.server.storage.ArchiveLink;
 import org.tarnwell.server.storage.CorruptStoreException;
 import org.tarnwell.server.storage.DirectoryLock;
 import org.tarnwell.server.storage.StoreFiles;
@@ -148,6 +149,9 @@ public final class Backups {
       if (!Files.isDirectory(file) && !file.endsWith(TemporaryFiles.CHECKPOINT_LOCK_FILE)) {
         files.put(DirectoryLock.STORE_DIRECTORY + "/" + root.relativize(file), file);
       }
+    }
+    for (Path file : ArchiveLink.listLinkedFiles(root)) {
+      files.putIfAbsent(DirectoryLock.STORE_DIRECTORY + "/" + file.getFileName(), file);
     }
     return files;
   }

@@ -1,10 +1,12 @@
 package org.tarnwell.replication.host;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.Header;
 
 /**
  * A node's ordered key-value storage. Reads see all earlier writes. A write is durable once a later
@@ -73,6 +75,22 @@ public interface Store {
    */
   default void purgeLedger(int ledger) {
     throw new UnsupportedOperationException("this store cannot purge ledger=" + ledger);
+  }
+
+  /**
+   * Returns, for a quarantined store, the ledgers whose updates {@link #purgeLedger} can delete
+   * from it. Its other rows stay.
+   */
+  default Set<Integer> listDisposableLedgers() {
+    return Set.of();
+  }
+
+  /**
+   * Returns the newest header among those updates of ledger, found without the log's state. Returns
+   * null until they are all read, or if damage may hide it.
+   */
+  default @Nullable Header findNewestDisposableHeader(int ledger) {
+    return null;
   }
 
   /** One key and its value. */

@@ -91,7 +91,7 @@ public final class HistoryPages {
       return null;
     }
     List<Bytes> blocks = new ArrayList<>();
-    long byteCount = header.length + body.length;
+    long byteCount = (long) header.length + body.length;
     boolean hasResults = !decodeHeader(header).resultsRoot().equals(Hash.ZERO);
     while (hasResults && (blocks.isEmpty() || byteCount < maxBytes)) {
       int blockIndex = firstBlock + blocks.size();

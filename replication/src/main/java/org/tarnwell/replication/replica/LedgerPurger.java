@@ -1,6 +1,8 @@
 package org.tarnwell.replication.replica;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,9 +13,12 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.host.DiskLevel;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.message.HistoryStatement;
@@ -24,7 +29,8 @@ import org.tarnwell.replication.storage.Table;
 /**
  * Deletes the ledgers that this node has left, once a vote threshold of the current members has
  * signed a {@link HistoryStatement} (journal/former-participants.md). A statement counts only for
- * the poll that it answers, which lasts one block interval.
+ * the poll that it answers, which lasts one block interval. A node that lacks space likewise
+ * deletes the updates in its damaged stores.
  */
 public final class LedgerPurger {
   /**
@@ -32,12 +38,15 @@ public final class LedgerPurger {
    *
    * @param update this node's newest certified update
    * @param minHeight above this node's head, so that the members' copies cover all of this one
+   * @param isQuarantined whether the copy is in a damaged store. The operator's statement then
+   *     counts too, because this node may be a member
    */
   private record Poll(
       int epoch,
       long nonce,
       UpdateId update,
       long minHeight,
+      boolean isQuarantined,
       long deadlineMicros,
       Set<Integer> signers) {}
 
@@ -81,9 +90,31 @@ public final class LedgerPurger {
     for (int ledger : listLedgers(Table.LOG_STATE)) {
       EpochRecord epoch = findConfirmingEpoch(ledger);
       if (epoch != null) {
-        startPoll(ledger, epoch);
+        startPoll(store.getTolerantView(), ledger, epoch, false);
       }
     }
+    if (store.getDiskLevel() != DiskLevel.NORMAL) {
+      startQuarantinePolls();
+    }
+  }
+
+  /** The stores take turns, because one may hold a fork that no member confirms. */
+  private void startQuarantinePolls() {
+    List<Store> stores = new ArrayList<>(store.listQuarantinedStores());
+    Collections.rotate(stores, tickCount / NodeContext.TICKS_PER_BLOCK);
+    for (Store quarantined : stores) {
+      for (int ledger : quarantined.listDisposableLedgers()) {
+        EpochRecord epoch = findActiveEpoch(ledger);
+        if (epoch != null && !polls.containsKey(ledger)) {
+          startPoll(quarantined, ledger, epoch, true);
+        }
+      }
+    }
+  }
+
+  private @Nullable EpochRecord findActiveEpoch(int ledger) {
+    EpochRecord current = context.chain().findCurrentEpoch(ledger);
+    return current != null && current.state() == EpochRecord.State.ACTIVE ? current : null;
   }
 
   /**
@@ -92,8 +123,8 @@ public final class LedgerPurger {
    */
   private @Nullable EpochRecord findConfirmingEpoch(int ledger) {
     LedgerRecord record = context.chain().findLedger(ledger);
-    EpochRecord current = context.chain().findCurrentEpoch(ledger);
-    if (record == null || current == null || current.state() != EpochRecord.State.ACTIVE) {
+    EpochRecord current = findActiveEpoch(ledger);
+    if (record == null || current == null) {
       return null;
     }
     long minOpenHeight = context.chain().getHeight() - Limits.ENDED_EPOCH_BLOCKS;
@@ -115,39 +146,73 @@ public final class LedgerPurger {
     return current;
   }
 
-  private void startPoll(int ledger, EpochRecord epoch) {
-    LedgerLog log = new LedgerLog(store.getTolerantView(), ledger);
-    LedgerLog.State state = log.getState();
-    Certificate certificate = log.findCertificate(state.certifiedHeight());
-    // Without the certificate, the members cannot show that no declaration voided these updates.
-    if (certificate == null && state.certifiedHeight() > 0) {
+  /**
+   * Returns the newest certified update in source, or null if damage may hide it. The members then
+   * cannot show that no declaration has voided the updates of this copy.
+   */
+  private static @Nullable UpdateId findCertifiedUpdate(Store source, int ledger) {
+    byte[] stateKey = Table.LOG_STATE.createKey(ledger);
+    if (source.getValue(stateKey) == null || source.mayHaveLostWrite(stateKey)) {
+      return null;
+    }
+    try {
+      LedgerLog log = new LedgerLog(source, ledger);
+      long height = log.getState().certifiedHeight();
+      Certificate certificate = log.findCertificate(height);
+      if (certificate != null) {
+        return certificate.header().computeId();
+      }
+      return height == 0 ? UpdateId.createOrigin(ledger) : null;
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+
+  private static @Nullable UpdateId findNewestUpdate(Store source, int ledger) {
+    UpdateId certified = findCertifiedUpdate(source, ledger);
+    Header archived = certified == null ? source.findNewestDisposableHeader(ledger) : null;
+    return archived == null ? certified : archived.computeId();
+  }
+
+  private void startPoll(Store source, int ledger, EpochRecord epoch, boolean isQuarantined) {
+    UpdateId update = findNewestUpdate(source, ledger);
+    if (update == null) {
       return;
     }
-    UpdateId update =
-        certificate == null ? UpdateId.createOrigin(ledger) : certificate.header().computeId();
     Poll poll =
         new Poll(
             epoch.epoch(),
             nextNonce++,
             update,
-            state.headHeight() + 1,
+            (isQuarantined
+                    ? update.height()
+                    : new LedgerLog(source, ledger).getState().headHeight())
+                + 1,
+            isQuarantined,
             context.getTimeMicros() + context.getBlockMicros(),
             new HashSet<>());
     polls.put(ledger, poll);
     context.broadcastMessage(
-        epoch.listMembers(),
+        listSigners(poll, epoch),
         new PeerMessage.ConfirmHistory(ledger, poll.nonce(), update, poll.minHeight()));
+  }
+
+  private static List<Integer> listSigners(Poll poll, EpochRecord epoch) {
+    return poll.isQuarantined() ? epoch.listParticipants() : epoch.listMembers();
   }
 
   public void onStatement(int peer, PeerMessage.HistoryHeld answer) {
     int ledger = answer.ledger();
     Poll poll = polls.get(ledger);
-    EpochRecord epoch = poll == null ? null : findConfirmingEpoch(ledger);
+    if (poll == null) {
+      return;
+    }
+    EpochRecord epoch =
+        poll.isQuarantined() ? findActiveEpoch(ledger) : findConfirmingEpoch(ledger);
     HistoryStatement statement = answer.statement();
-    if (poll == null
-        || epoch == null
+    if (epoch == null
         || epoch.epoch() != poll.epoch()
-        || epoch.findSeat(peer) == null
+        || !listSigners(poll, epoch).contains(peer)
         || context.getTimeMicros() > poll.deadlineMicros()
         || statement.recipient() != context.self()
         || statement.nonce() != poll.nonce()
@@ -158,11 +223,24 @@ public final class LedgerPurger {
       return;
     }
     poll.signers().add(peer);
-    if (poll.signers().size() >= epoch.getThresholds().voteThreshold()) {
-      polls.remove(ledger);
-      purgeLedger(ledger);
-      context.host().logEvent("ledger_deleted", ledger, "holders=" + new TreeSet<>(poll.signers()));
+    if (poll.signers().size() < epoch.getThresholds().voteThreshold()) {
+      return;
     }
+    polls.remove(ledger);
+    if (poll.isQuarantined()) {
+      store.listQuarantinedStores().stream()
+          .filter(source -> source.listDisposableLedgers().contains(ledger))
+          .filter(source -> poll.update().equals(findNewestUpdate(source, ledger)))
+          .forEach(source -> source.purgeLedger(ledger));
+    } else {
+      purgeLedger(ledger);
+    }
+    context
+        .host()
+        .logEvent(
+            poll.isQuarantined() ? "damaged_copy_deleted" : "ledger_deleted",
+            ledger,
+            "holders=" + new TreeSet<>(poll.signers()));
   }
 
   /** Without its first two rows, the ledger is empty for every reader. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param updatePeriodMs for a machine with far more nodes than cores (docs/configuration.md)
  * @param failoverTimeoutMs how long a leader may be silent before this node suspects it
  * @param lostOperators a setting of release 0.3, which is refused with its replacement
+ * @param archiveDirectory takes the store's new archive files, as on a cheaper volume
  */
 public record NodeConfig(
     int version,
@@ -25,7 +26,8 @@ public record NodeConfig(
     @Nullable ResourceLimits limits,
     @Nullable Integer updatePeriodMs,
     @Nullable Integer failoverTimeoutMs,
-    @Nullable List<Integer> lostOperators) {
+    @Nullable List<Integer> lostOperators,
+    @Nullable String archiveDirectory) {
   public static final int VERSION = 1;
   public static final int MAX_UPDATE_PERIOD_MS = 250;
   private static final int MIN_FAILOVER_TIMEOUT_MS = 50;
@@ -38,6 +40,9 @@ public record NodeConfig(
     }
     if (dataDirectory.isBlank()) {
       throw new IllegalArgumentException("data_directory must not be empty");
+    }
+    if (archiveDirectory != null && archiveDirectory.isBlank()) {
+      throw new IllegalArgumentException("archive_directory must not be empty");
     }
     if (updatePeriodMs != null && (updatePeriodMs < 1 || updatePeriodMs > MAX_UPDATE_PERIOD_MS)) {
       throw new IllegalArgumentException(
@@ -80,6 +85,7 @@ public record NodeConfig(
         apiTls,
         limits,
         updatePeriodMs,
+        null,
         null,
         null);
   }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -77,6 +78,12 @@ final class ArchiveFiles implements AutoCloseable {
 
   private final Path directory;
 
+  /** The target of the store's {@link ArchiveLink}, or else directory. It takes the new files. */
+  private final Path newFileDirectory;
+
+  /** The files in directory at the start, which stay there. */
+  private final Set<Path> localFiles;
+
   /** By file number, least recently used first. A channel is absent while a thread reads it. */
   private final LinkedHashMap<Integer, FileChannel> idleReaders = new LinkedHashMap<>();
 
@@ -103,7 +110,12 @@ final class ArchiveFiles implements AutoCloseable {
   /** Writes go to new files, because a checkpoint may share the existing ones. */
   ArchiveFiles(Path directory, Map<Integer, FileRow> storedFiles) throws IOException {
     this.directory = directory;
+    newFileDirectory = Objects.requireNonNullElse(ArchiveLink.findTarget(directory), directory);
+    localFiles = Set.copyOf(ArchiveLink.listFiles(directory));
     files.putAll(storedFiles);
+    if (!files.isEmpty()) {
+      ArchiveLink.requireMounted(newFileDirectory);
+    }
     for (Map.Entry<Integer, FileRow> file : files.entrySet()) {
       Path path = getPath(file.getKey());
       int size = file.getValue().size();
@@ -120,6 +132,28 @@ final class ArchiveFiles implements AutoCloseable {
         .filter(file -> file.getValue().size() > 0)
         .map(file -> getPath(file.getKey()))
         .toList();
+  }
+
+  /** Returns the size of the files that are outside the store's directory. */
+  long getLinkedBytes() {
+    return newFileDirectory.equals(directory)
+        ? 0
+        : files.entrySet().stream()
+            .filter(file -> !localFiles.contains(getPath(file.getKey())))
+            .mapToLong(file -> file.getValue().size())
+            .sum();
+  }
+
+  /** Adds the files to the checkpoint in target. A hard link cannot cross volumes. */
+  void linkFiles(Path target) throws IOException {
+    for (Path file : listFiles()) {
+      Path link = target.resolve(file.getFileName());
+      if (directory.equals(file.getParent())) {
+        Files.createLink(link, file);
+      } else {
+        Files.createSymbolicLink(link, file.toAbsolutePath());
+      }
+    }
   }
 
   Map<Integer, Long> getBytesByLedger() {
@@ -159,7 +193,9 @@ final class ArchiveFiles implements AutoCloseable {
   }
 
   Path getPath(int number) {
-    return directory.resolve("%06d%s".formatted(number, FILE_SUFFIX));
+    String name = "%06d%s".formatted(number, FILE_SUFFIX);
+    Path local = directory.resolve(name);
+    return localFiles.contains(local) ? local : newFileDirectory.resolve(name);
   }
 
   /**
@@ -253,7 +289,7 @@ final class ArchiveFiles implements AutoCloseable {
       // A crash may have left one to which nothing points.
       Files.deleteIfExists(getPath(number));
       Files.createFile(getPath(number));
-      DurableFiles.syncPath(directory);
+      DurableFiles.syncParent(getPath(number));
       files.put(number, new FileRow(groupLedger, 0));
       currentNumbers.put(groupLedger, number);
     }
@@ -267,6 +303,7 @@ final class ArchiveFiles implements AutoCloseable {
     try {
       return FileChannel.open(getPath(number), WRITE);
     } catch (NoSuchFileException exception) {
+      ArchiveLink.requireMounted(newFileDirectory);
       throw new CorruptStoreException(getPath(number), "the file is missing", exception);
     }
   }
@@ -384,15 +421,19 @@ final class ArchiveFiles implements AutoCloseable {
     currentNumbers.clear();
   }
 
-  @Override
-  public void close() throws IOException {
-    for (FileChannel writer : writers.values()) {
-      writer.close();
-    }
+  void closeIdleReaders() throws IOException {
     synchronized (idleReaders) {
       for (FileChannel reader : idleReaders.values()) {
         reader.close();
       }
     }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (FileChannel writer : writers.values()) {
+      writer.close();
+    }
+    closeIdleReaders();
   }
 }

@@ -2,9 +2,13 @@ package org.tarnwell.server.storage;
 
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Factory;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
 
 /**
  * The stored form of a group of archived rows (journal/stored-records.md). It starts with the
@@ -68,6 +72,21 @@ final class ArchiveGroups {
     ByteBuffer group = groups.slice(offset, Math.clamp(length, HEADER_BYTES, groups.remaining()));
     groups.position(offset + group.limit());
     return group;
+  }
+
+  /** Returns the next group of format 4, which may be damaged. Returns null at the end. */
+  static @Nullable ByteBuffer readGroup(InputStream input) throws IOException {
+    byte[] header = input.readNBytes(HEADER_BYTES);
+    if (header.length < HEADER_BYTES) {
+      return null;
+    }
+    int length =
+        Math.clamp(
+            ByteBuffer.wrap(header).getInt(STORED_LENGTH_OFFSET),
+            HEADER_BYTES,
+            2 * Limits.MAX_PEER_FRAME_BYTES);
+    byte[] frame = input.readNBytes(length - HEADER_BYTES);
+    return ByteBuffer.allocate(HEADER_BYTES + frame.length).put(header).put(frame).flip();
   }
 
   static boolean isFormatFour(ByteBuffer stored) {

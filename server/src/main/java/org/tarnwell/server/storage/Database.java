@@ -490,6 +490,15 @@ final class Database implements AutoCloseable {
     return archive.getBytesByLedger();
   }
 
+  long getLinkedArchiveBytes() {
+    return archive.getLinkedBytes();
+  }
+
+  /** An open descriptor would keep the blocks of a deleted archive file allocated. */
+  void closeIdleReaders() throws IOException {
+    archive.closeIdleReaders();
+  }
+
   /** Estimates the size of ledger's rows in the table files and the write buffers. */
   long estimateRowBytes(int ledger) {
     long byteCount = 0;
@@ -517,9 +526,7 @@ final class Database implements AutoCloseable {
       throw new IOException(exception.getMessage(), exception);
     }
     archive.endFiles();
-    for (Path file : archive.listFiles()) {
-      Files.createLink(target.resolve(file.getFileName()), file);
-    }
+    archive.linkFiles(target);
     SyncMarker.createFile(target.resolve(SyncMarker.FILE_NAME), readAppliedSequence());
   }
 

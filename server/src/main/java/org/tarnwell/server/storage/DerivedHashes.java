@@ -3,6 +3,7 @@ package org.tarnwell.server.storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -38,6 +39,17 @@ final class DerivedHashes {
 
   static void restoreHashes(byte[] content) {
     toggleHashes(content, true);
+  }
+
+  /** Restores the hashes of content, and returns its headers. */
+  static List<Header> listHeaders(byte[] content) {
+    restoreHashes(content);
+    return listRows(content).stream()
+        .filter(row -> row.table() == Table.HEADER.ordinal())
+        .map(row -> decodeRow(SignedHeader.class, content, row))
+        .filter(Objects::nonNull)
+        .map(SignedHeader::header)
+        .toList();
   }
 
   private static void toggleHashes(byte[] content, boolean isRestoring) {

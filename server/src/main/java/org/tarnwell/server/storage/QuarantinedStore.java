@@ -11,9 +11,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.runtime.Log;
 
@@ -29,6 +31,7 @@ final class QuarantinedStore implements ReadOnlyStore, AutoCloseable {
   /** Newest first. */
   private final List<LogSegment> segments = new ArrayList<>();
 
+  private final DisposableArchive archive;
   private @Nullable Database database;
 
   /** The last record that the database holds. */
@@ -38,6 +41,11 @@ final class QuarantinedStore implements ReadOnlyStore, AutoCloseable {
   private long syncedSequence = UNKNOWN_SEQUENCE;
 
   QuarantinedStore(Path directory) {
+    this(directory, new DisposableArchive(List::of));
+  }
+
+  QuarantinedStore(Path directory, DisposableArchive archive) {
+    this.archive = archive;
     try {
       try (SyncMarker marker = new SyncMarker(directory)) {
         syncedSequence = marker.getSequence();
@@ -111,6 +119,21 @@ final class QuarantinedStore implements ReadOnlyStore, AutoCloseable {
       }
     }
     return database == null ? null : database.readValue(key);
+  }
+
+  @Override
+  public Set<Integer> listDisposableLedgers() {
+    return archive.listLedgers();
+  }
+
+  @Override
+  public @Nullable Header findNewestDisposableHeader(int ledger) {
+    return archive.findNewestHeader(ledger);
+  }
+
+  @Override
+  public void purgeLedger(int ledger) {
+    archive.deleteFiles(ledger, database == null ? () -> {} : database::closeIdleReaders);
   }
 
   @Override

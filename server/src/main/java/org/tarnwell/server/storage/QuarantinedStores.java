@@ -8,8 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.server.runtime.CoreLoop;
 
@@ -30,6 +34,7 @@ public final class QuarantinedStores implements AutoCloseable {
   private final Path liveDirectory;
   private final CoreLoop loop;
   private final List<QuarantinedStore> stores = new ArrayList<>();
+  private final Map<Path, DisposableArchive> archives = new HashMap<>();
   private boolean isOpen;
 
   QuarantinedStores(Path liveDirectory, CoreLoop loop) {
@@ -42,9 +47,25 @@ public final class QuarantinedStores implements AutoCloseable {
     if (!isOpen) {
       isOpen = true;
       loop.runAfter(OPEN_SECONDS, TimeUnit.SECONDS, this::close);
-      listDirectories().forEach(directory -> stores.add(new QuarantinedStore(directory)));
+      listDirectories()
+          .forEach(directory -> stores.add(new QuarantinedStore(directory, getArchive(directory))));
     }
     return List.copyOf(stores);
+  }
+
+  /** A restore is the administrator's act, so the store that it has replaced stays whole. */
+  private DisposableArchive getArchive(Path directory) {
+    boolean isDamaged = String.valueOf(directory.getFileName()).contains(NAME_INFIX);
+    return archives.computeIfAbsent(
+        directory,
+        _ ->
+            new DisposableArchive(
+                () ->
+                    listFiles(directory).stream()
+                        .filter(
+                            file -> isDamaged && file.getName().endsWith(ArchiveFiles.FILE_SUFFIX))
+                        .map(File::toPath)
+                        .toList()));
   }
 
   long measureBytes() {
@@ -108,10 +129,19 @@ public final class QuarantinedStores implements AutoCloseable {
             && isAbsentOrEmpty(directory.resolve(names[0])));
   }
 
-  /** Never throws, because an operator may delete directory at any time. */
   private static long measureBytes(Path directory) {
-    File[] files = directory.toFile().listFiles();
-    return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
+    return listFiles(directory).stream().mapToLong(File::length).sum();
+  }
+
+  /**
+   * Includes the linked ones. Never throws, because an operator may delete directory at any time.
+   */
+  private static List<File> listFiles(Path directory) {
+    return Stream.of(directory, directory.resolve(ArchiveLink.NAME))
+        .map(parent -> parent.toFile().listFiles())
+        .filter(Objects::nonNull)
+        .flatMap(Arrays::stream)
+        .toList();
   }
 
   @Override

@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.replication.host.DiskLevel;
@@ -99,6 +101,28 @@ public final class SimulatedDisk implements Store {
     @Override
     public void deleteKey(byte[] key) {
       throw new UnsupportedOperationException("the view is read-only");
+    }
+
+    @Override
+    public Set<Integer> listDisposableLedgers() {
+      return listRows(Table.LOG_STATE.createKey(0), Table.LOG_STATE.createKey(Integer.MAX_VALUE))
+          .stream()
+          .map(row -> ByteBuffer.wrap(row.key().getArray()).getInt(1))
+          .filter(
+              ledger ->
+                  !rows.listRows(Table.BODY.createKey(ledger), Table.BODY.createKey(ledger + 1), 1)
+                      .isEmpty())
+          .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    @Override
+    public void purgeLedger(int ledger) {
+      for (Table table : Table.LEDGER_TABLES) {
+        if (Table.isArchiveKey(table.createKey(ledger))) {
+          listRows(table.createKey(ledger), table.createKey(ledger + 1))
+              .forEach(row -> rows.replaceValue(row.key().getArray(), null));
+        }
+      }
     }
 
     @Override

@@ -1,0 +1,77 @@
+package org.tarnwell.server.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The symbolic link from a store to its own directory on another volume, which takes its new {@link
+ * ArchiveFiles}. The link moves with the store, so no reader needs the configuration.
+ */
+public final class ArchiveLink {
+  static final String NAME = "archive";
+
+  private ArchiveLink() {}
+
+  /** Links store to a directory in archiveDirectory, which must exist. */
+  public static void createLink(Path store, Path archiveDirectory) throws IOException {
+    if (!Files.isDirectory(archiveDirectory)) {
+      throw new StoreRefusedException(
+          "archive_directory=" + archiveDirectory + " does not exist; mount or create it");
+    }
+    Path previous = findTarget(store);
+    Path parent = archiveDirectory.toAbsolutePath();
+    Path target =
+        previous == null
+            ? Files.createDirectory(parent.resolve("store-" + UUID.randomUUID()))
+            : parent.resolve(previous.getFileName());
+    if (target.equals(previous)) {
+      return;
+    }
+    if (!Files.isDirectory(target)) {
+      throw new StoreRefusedException(
+          "archive_directory=%s lacks this store's files; move %s there"
+              .formatted(archiveDirectory, previous));
+    }
+    DurableFiles.syncParent(target);
+    Path temporary = Files.createDirectories(store).resolve(NAME + ".new");
+    Files.deleteIfExists(temporary);
+    Files.move(
+        Files.createSymbolicLink(temporary, target),
+        store.resolve(NAME),
+        StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.syncPath(store);
+  }
+
+  /** Returns the linked directory, which may not exist, or null if store has no link. */
+  public static @Nullable Path findTarget(Path store) throws IOException {
+    Path link = store.resolve(NAME);
+    return Files.isSymbolicLink(link) ? store.resolve(Files.readSymbolicLink(link)) : null;
+  }
+
+  /** A volume that is not mounted is no damage, for which the node would give up its store. */
+  static void requireMounted(Path target) throws StoreRefusedException {
+    if (!Files.isDirectory(target)) {
+      throw new StoreRefusedException(
+          "the archive files' directory=%s does not exist; mount its volume, or create it empty if they are lost"
+              .formatted(target));
+    }
+  }
+
+  /** Returns the archive files in the linked directory of store, if it has one. */
+  public static List<Path> listLinkedFiles(Path store) throws IOException {
+    Path target = findTarget(store);
+    return target == null ? List.of() : listFiles(target);
+  }
+
+  static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.filter(file -> file.toString().endsWith(ArchiveFiles.FILE_SUFFIX)).toList();
+    }
+  }
+}
