@@ -3,11 +3,16 @@ package org.tarnwell.lab.simulator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.protocol.api.HeldUpdate;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.replication.chain.ChainView;
+import org.tarnwell.replication.chain.ExtractLoader;
+import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.log.LedgerSalvage;
 import org.tarnwell.settlement.BaseSearch;
@@ -43,9 +48,18 @@ final class Runbook {
   }
 
   private static void salvageInto(Scenario scenario, SimulatedNode node, SimulatedNode source) {
+    Verifier verifier = scenario.world.getVerifier();
+    NodeSettings settings =
+        new NodeSettings(
+            scenario.world.getGenesis().network(), node.getSigner(), verifier, 0, false);
+    ExtractLoader chain =
+        new ExtractLoader(
+            new ChainView(node.getDisk(), settings),
+            (ledger, height) ->
+                Objects.requireNonNull(
+                    scenario.world.getChain().getCheckpoints().findExtracts(ledger, height)));
     LedgerSalvage.Target target =
-        new LedgerSalvage.Target(
-            node.getDisk(), () -> {}, scenario.world.getChain(), scenario.world.getVerifier(), 1);
+        new LedgerSalvage.Target(node.getDisk(), () -> {}, chain, verifier, 1);
     for (Store store : source.getDisk().listQuarantinedStores()) {
       for (int ledger = 0; ledger < scenario.world.getChainLedgerCount(); ledger++) {
         if (node == source
