@@ -12,6 +12,8 @@ const MIN_IDS_PER_CALL = 16;
 export interface AbsenceQuery {
   id: string;
   minChainHeight: bigint;
+  /** Matches the ledgers whose channels must not await a repair, which could add a result. */
+  isCounterparty?: (ledger: number) => boolean;
   /** A majority of the members has signed that the id has no result through minChainHeight. */
   onAbsent(): void;
   /** A member has left the id out, so it has a result unless that member lies. May be repeated. */
@@ -94,6 +96,7 @@ export class AbsenceProver {
               if (!absentIds.has(query.id)) query.onOmitted();
               else if (
                 statement.chainHeight >= query.minChainHeight &&
+                !statement.heldLedgers?.some((peer) => query.isCounterparty?.(peer)) &&
                 members.addMember(member, epoch)
               )
                 query.onAbsent();

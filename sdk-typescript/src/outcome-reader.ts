@@ -1,5 +1,5 @@
 // Finds saved outcomes, and follows each to its final status (docs/client.md, "Paying").
-import { AbsenceProver } from "./absence-prover.js";
+import { AbsenceProver, type AbsenceQuery } from "./absence-prover.js";
 import { formatAddress, parseAddress } from "./address.js";
 import { createPaymentCredential } from "./credentials.js";
 import { ConflictError, hasProblemCode, ProblemError, requireProof } from "./errors.js";
@@ -53,8 +53,13 @@ export type RequestResult = {
  * The chain height through which a majority must state an id's absence. With "current", a node must
  * also answer not_found, which follows a linearizable read. The members' statements may be of any age.
  * With "confirmed", a majority must answer not_found. Use it to report an absence as definite.
+ * With isCounterparty, no channel with a matching ledger may await a repair. Use it to prove an expiry.
  */
-export type AbsenceBound = bigint | "current" | "confirmed";
+export type AbsenceBound =
+  | bigint
+  | "current"
+  | "confirmed"
+  | Required<Pick<AbsenceQuery, "minChainHeight" | "isCounterparty">>;
 
 function isDirectlyBefore(first: ResultProof, second: ResultProof): boolean {
   return (
@@ -188,9 +193,10 @@ export class OutcomeReader {
             .then(resolve, reject);
         };
         addAbortCallback(signal, () => reject(signal.reason));
-        const minChainHeight = bound === "current" ? 0n : bound;
+        const coverage =
+          typeof bound === "object" ? bound : { minChainHeight: bound === "current" ? 0n : bound };
         this.#absenceProver.startQuery(
-          { id, minChainHeight, onAbsent, onOmitted: requestOutcome, onError: reject },
+          { id, ...coverage, onAbsent, onOmitted: requestOutcome, onError: reject },
           signal,
         );
         if (awaitsDenial) requestOutcome();

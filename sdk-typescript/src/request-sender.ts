@@ -24,6 +24,11 @@ export const MAX_EXPIRY_BLOCKS = 60n;
 /** After a longer silence the ledger may be frozen, and then answers only a lookup. */
 const MAX_COMMIT_AGE_MS = 500;
 
+function listRecipients(action: Action): string[] {
+  if (action.kind === "multi_transfer") return action.rows.map((row) => row.recipient);
+  return action.kind === "transfer" ? [action.recipient] : [];
+}
+
 export interface Submission {
   id: string;
   action: Action;
@@ -233,8 +238,10 @@ export class RequestSender {
   ): Promise<Answer_Outcome | undefined> {
     const { id, expiry, action } = signed.request;
     const { chain, dispatcher, lagDetector } = this.client;
+    const isCounterparty = (ledger: number) =>
+      listRecipients(action).some((recipient) => parseAddress(recipient).ledger === ledger);
     const waitForExpiry = (signal: AbortSignal) =>
-      this.outcomes.findOutcome(id, expiry + 1n, signal);
+      this.outcomes.findOutcome(id, { minChainHeight: expiry + 1n, isCounterparty }, signal);
     await dispatcher.waitForRoute(this.#ledger, parent);
     if (lagDetector.getLedgerHeight(this.#ledger) > expiry) return waitForExpiry(parent);
     const call = { kind: "submit" as const, request: signed, refusesRepeat: detector && true };

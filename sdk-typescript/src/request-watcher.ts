@@ -84,8 +84,10 @@ export class RequestWatcher {
   /** A member whose header has a higher chain height has committed the update at `position`. */
   async #findOutcomeThrough(request: PaymentRequest, position: Position, signal: AbortSignal) {
     const minChainHeight = position.chainHeight + 1n;
-    const payment = await this.outcomes.findRequestPayment(request.id, minChainHeight, signal);
-    return payment ?? (hasExpired(request, position) ? "expired" : undefined);
+    const isExpired = hasExpired(request, position);
+    const bound = { minChainHeight, isCounterparty: () => isExpired };
+    const payment = await this.outcomes.findRequestPayment(request.id, bound, signal);
+    return payment ?? (isExpired ? "expired" : undefined);
   }
 
   #startStream(): Stream {

@@ -253,6 +253,7 @@ export interface Statement_Absence {
   wallet: string;
   chainHeight: bigint;
   ids: string[];
+  heldLedgers?: number[];
 }
 export interface Statement_Commit {
   update: UpdateId;
@@ -1483,7 +1484,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "ReadGrant": {"domain":120,"fields":[["ledger","ledger","int"],["node","node","int"],["expiry","expiry","long"]]},
   "SignedFact": {"fields":[["fact","fact","ChainFact"],["signature","signature","signature"]]},
   "Statement": {"variants":[[1,"absence","Statement.Absence"],[2,"commit","Statement.Commit"]]},
-  "Statement.Absence": {"domain":63,"fields":[["wallet","wallet","Address"],["chainHeight","chain_height","long"],["ids","ids","uuid[]"]]},
+  "Statement.Absence": {"domain":63,"fields":[["wallet","wallet","Address"],["chainHeight","chain_height","long"],["ids","ids","uuid[]"],["heldLedgers","held_ledgers","int[]"]],"plainFieldCount":3,"formats":[1,1,1,4]},
   "Statement.Commit": {"domain":64,"fields":[["update","update","UpdateId"]]},
   "AccountOrder": {"domain":17,"fields":[["account","account","public_key"],["nonce","nonce","long"],["instruction","instruction","AccountOrder.Instruction"]]},
   "AccountOrder.AddLiquidity": {"fields":[["ledger","ledger","int"],["amount","amount","long"]]},

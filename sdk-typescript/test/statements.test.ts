@@ -199,6 +199,31 @@ test("an id is signed only after a majority states its absence at a recent chain
   }
 });
 
+test("an expired request is cancelled only if its recipient's channel awaits no repair", async () => {
+  const key = createKey(ledger);
+  const [wallet, to] = [getKeyAddress(key), getKeyAddress(createKey(ledger + 1))];
+  const signer = new Wallet(createClient(() => currentRoute).client, key);
+  const signed = await signer.preparePayment({ to, amount: 1n });
+  const isCancelledWith = async (heldLedgers: number[], timeoutMs: number) => {
+    const controller = new AbortController();
+    const chainHeight = signed.request.expiry + 1n;
+    const { client } = createClient(
+      () => ({ ...currentRoute, chainHeight }) as ChainFact,
+      (_, call) => {
+        if (call.kind === "get_absence")
+          return { kind: "absence", wallet, chainHeight, ids: call.ids, heldLedgers };
+        if (call.kind === "submit" && call.request.request.action.kind === "cancel")
+          controller.abort();
+        return "not_found";
+      },
+    );
+    await new Wallet(client, key).sendRequest(signed, { timeoutMs, signal: controller.signal });
+    return controller.signal.aborted;
+  };
+  assert.equal(await isCancelledWith([ledger + 2], 60_000), true);
+  assert.equal(await isCancelledWith([ledger + 1], 1000), false);
+});
+
 test("the epoch that a handover closed is still known after the chain has stopped", async () => {
   const end = { ledger, epoch, height, hash: hashRecord("Header", certificate.header) };
   const closedEpoch = { ...signingEpoch, state: "ended" as const, end };

@@ -8,6 +8,7 @@ import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.verification.AbsenceBound;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
@@ -66,7 +67,8 @@ final class AttemptSender {
   RequestResult getRequestStatus(UUID requestId, IncomingPayments incoming, long deadlineNs)
       throws InterruptedException {
     Optional<Answer.Outcome> own = tracker.findCurrentOutcome(wallet, requestId, deadlineNs);
-    Result.Posting credit = incoming.findRequestCredit(requestId, 0, deadlineNs);
+    Result.Posting credit =
+        incoming.findRequestCredit(requestId, AbsenceBound.createBelow(0), deadlineNs);
     if (own.isPresent()) {
       UUID attemptId = RequestIds.deriveAttemptId(requestId, 0);
       UUID markerId = DerivedIds.deriveMarkerId(requestId);

@@ -14,6 +14,7 @@ import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.verification.AbsenceBound;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.verification.VerificationException;
 import org.tarnwell.protocol.wallet.Address;
@@ -103,14 +104,14 @@ final class IncomingPayments {
         .orElse(null);
   }
 
-  /** Returns the CREDIT that paid requestId, or null if no update below minChainHeight has it. */
-  Result.@Nullable Posting findRequestCredit(UUID requestId, long minChainHeight, long deadlineNs)
+  /** Returns the CREDIT that paid requestId, or null on an absence that covers bound. */
+  Result.@Nullable Posting findRequestCredit(UUID requestId, AbsenceBound bound, long deadlineNs)
       throws InterruptedException {
     Optional<Answer.Outcome> outcome =
         tracker.findCurrentOutcome(
             wallet,
             RequestTerms.computeLookupId(requestId),
-            minChainHeight,
+            bound,
             createPaymentHandler(requestId),
             deadlineNs);
     return fetchRequestCredit(requestId, outcome, deadlineNs);
@@ -122,7 +123,10 @@ final class IncomingPayments {
     UUID id = RequestTerms.computeLookupId(requestId);
     Optional<Answer.Outcome> outcome =
         Scheduler.awaitResult(
-            wallet.outcomes().findOutcome(id, 0, createPaymentHandler(requestId), deadlineNs));
+            wallet
+                .outcomes()
+                .findOutcome(
+                    id, AbsenceBound.createBelow(0), createPaymentHandler(requestId), deadlineNs));
     return fetchRequestCredit(requestId, outcome, deadlineNs);
   }
 

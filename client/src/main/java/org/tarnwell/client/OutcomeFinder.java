@@ -16,6 +16,7 @@ import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.api.Statement;
+import org.tarnwell.protocol.verification.AbsenceBound;
 import org.tarnwell.protocol.verification.StatementTally;
 import org.tarnwell.protocol.wallet.Address;
 
@@ -44,7 +45,7 @@ final class OutcomeFinder {
 
   private record Query(
       UUID id,
-      long minChainHeight,
+      AbsenceBound bound,
       AnswerHandler<Answer.Outcome> handler,
       long deadlineNs,
       CompletableFuture<Optional<Answer.Outcome>> result,
@@ -69,13 +70,18 @@ final class OutcomeFinder {
   /** Returns the saved outcome, or nothing if no update below minChainHeight has one. */
   CompletableFuture<Optional<Answer.Outcome>> findOutcome(
       UUID id, long minChainHeight, long deadlineNs) {
-    return findOutcome(
-        id, minChainHeight, answer -> caller.verifyOutcome(wallet, id, answer), deadlineNs);
+    return findOutcome(id, AbsenceBound.createBelow(minChainHeight), deadlineNs);
   }
 
-  /** As {@link #findOutcome(UUID, long, long)}, for a result that handler verifies. */
+  /** Returns the saved outcome, or nothing on a majority's absence that covers bound. */
   CompletableFuture<Optional<Answer.Outcome>> findOutcome(
-      UUID id, long minChainHeight, AnswerHandler<Answer.Outcome> handler, long deadlineNs) {
+      UUID id, AbsenceBound bound, long deadlineNs) {
+    return findOutcome(id, bound, answer -> caller.verifyOutcome(wallet, id, answer), deadlineNs);
+  }
+
+  /** As {@link #findOutcome(UUID, AbsenceBound, long)}, for a result that handler verifies. */
+  CompletableFuture<Optional<Answer.Outcome>> findOutcome(
+      UUID id, AbsenceBound bound, AnswerHandler<Answer.Outcome> handler, long deadlineNs) {
     CompletableFuture<Optional<Answer.Outcome>> result = caller.getScheduler().createFuture();
     CoarseTimers.Timer timer =
         caller
@@ -94,13 +100,7 @@ final class OutcomeFinder {
     result.whenComplete((_, _) -> timer.cancelTimer());
     queries.addItem(
         new Query(
-            id,
-            minChainHeight,
-            handler,
-            deadlineNs,
-            result,
-            new AtomicInteger(),
-            new AtomicBoolean()));
+            id, bound, handler, deadlineNs, result, new AtomicInteger(), new AtomicBoolean()));
     return result;
   }
 
@@ -148,7 +148,7 @@ final class OutcomeFinder {
       if (query.result.isDone()) {
         continue;
       }
-      if (tally.isAbsent(wallet, query.id, query.minChainHeight)) {
+      if (tally.isAbsent(wallet, query.id, query.bound)) {
         query.result.complete(Optional.empty());
       } else if (!absentIds.contains(query.id)
           && query.omissionCount.incrementAndGet() >= majority) {

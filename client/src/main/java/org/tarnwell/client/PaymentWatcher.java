@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.verification.AbsenceBound;
 
 /**
  * Waits for the payments of one wallet's requests. Only the ledger's results and times decide. All
@@ -48,7 +49,11 @@ final class PaymentWatcher {
     // Every update at a later chain height follows header, and refuses the payment.
     Result.Posting credit =
         incoming.findRequestCredit(
-            request.id(), isExpired ? header.chainHeight() + 1 : 0, deadlineNs);
+            request.id(),
+            isExpired
+                ? AbsenceBound.createForCredit(header.chainHeight() + 1)
+                : AbsenceBound.createBelow(0),
+            deadlineNs);
     if (credit != null) {
       return incoming.proveCredit(
           request.id(), credit, Math.max(deadlineNs, client.computeDeadlineNs()));

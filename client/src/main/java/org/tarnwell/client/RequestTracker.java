@@ -19,6 +19,7 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.verification.AbsenceBound;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.verification.VerificationException;
 import org.tarnwell.protocol.wallet.Action;
@@ -170,7 +171,11 @@ final class RequestTracker {
                         wallet
                             .outcomes()
                             .findOutcome(
-                                request.id(), isPastExpiry ? request.expiry() + 1 : 0, deadlineNs));
+                                request.id(),
+                                isPastExpiry
+                                    ? AbsenceBound.createForExpiry(request)
+                                    : AbsenceBound.createBelow(0),
+                                deadlineNs));
               }
               if (outcome.isPresent()) {
                 return Scheduler.awaitResult(
@@ -204,14 +209,19 @@ final class RequestTracker {
   Optional<Answer.Outcome> findCurrentOutcome(
       WalletReader wallet, UUID id, long minChainHeight, long deadlineNs)
       throws InterruptedException {
-    return findCurrentOutcome(wallet, id, minChainHeight, createHandler(wallet, id), deadlineNs);
+    return findCurrentOutcome(
+        wallet,
+        id,
+        AbsenceBound.createBelow(minChainHeight),
+        createHandler(wallet, id),
+        deadlineNs);
   }
 
   /** Asks the leader first, because the members learn of a commit after its client does. */
   Optional<Answer.Outcome> findCurrentOutcome(
       WalletReader wallet,
       UUID id,
-      long minChainHeight,
+      AbsenceBound bound,
       AnswerHandler<Answer.Outcome> handler,
       long deadlineNs)
       throws InterruptedException {
@@ -219,8 +229,7 @@ final class RequestTracker {
         Scheduler.awaitResult(requestOutcome(wallet, id, handler, Disposition.FAIL, deadlineNs));
     return outcome.isPresent()
         ? outcome
-        : Scheduler.awaitResult(
-            wallet.outcomes().findOutcome(id, minChainHeight, handler, deadlineNs));
+        : Scheduler.awaitResult(wallet.outcomes().findOutcome(id, bound, handler, deadlineNs));
   }
 
   /** Returns the verified outcome, or nothing if none was committed before this call. */
@@ -492,7 +501,9 @@ final class RequestTracker {
               || caller.getClock().getVerifiedHeight(wallet.address().ledger()) > request.expiry();
       if (mayBeExpired && isCheckingExpiry.compareAndSet(false, true)) {
         CompletableFuture<Optional<Answer.Outcome>> check =
-            wallet.outcomes().findOutcome(request.id(), request.expiry() + 1, deadlineNs);
+            wallet
+                .outcomes()
+                .findOutcome(request.id(), AbsenceBound.createForExpiry(request), deadlineNs);
         check.thenAccept(outcome::complete);
         outcome.whenComplete((_, _) -> Scheduler.abandonFuture(check));
       }

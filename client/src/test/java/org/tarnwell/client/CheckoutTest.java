@@ -113,6 +113,12 @@ class CheckoutTest extends NetworkFixture {
     destination.timeMillis++;
     assertThat(merchant.waitForPayment(request).join().status()).isEqualTo(Status.EXPIRED);
 
+    // The repair of any channel may repeat a lost payment of the request.
+    destination.heldLedgers = List.of(7);
+    assertThat(merchant.waitForPayment(request, Duration.ofMillis(500)).join().status())
+        .isEqualTo(Status.UNKNOWN);
+    destination.heldLedgers = List.of();
+
     // Members at the header's own chain height may lack an earlier update that holds the payment.
     network.behaviors.remove(3);
     assertThat(merchant.waitForPayment(request, Duration.ofMillis(500)).join().status())

@@ -55,6 +55,7 @@ final class FakeLedger {
   volatile boolean isRefusing;
   volatile int currentEpoch;
   volatile long chainHeight = 100;
+  volatile List<Integer> heldLedgers = List.of();
 
   /** 0 makes the entries and headers of format 1. */
   volatile long timeMillis = 1_800_000_000_000L;
@@ -323,7 +324,8 @@ final class FakeLedger {
         new Statement.Absence(
             new Address(id, call.wallet()),
             statedHeight,
-            call.ids().stream().filter(requestId -> !outcomes.containsKey(requestId)).toList()));
+            call.ids().stream().filter(requestId -> !outcomes.containsKey(requestId)).toList(),
+            heldLedgers));
   }
 
   synchronized Answer signCommit(int node, long height) {

@@ -84,6 +84,22 @@ class RepeatedIdTest extends NetworkFixture {
   }
 
   @Test
+  void expiryWaitsForTheRepairOfTheRecipientsChannel() {
+    openClient(LONG_BLOCK_MS, SHORT_TIMEOUT);
+    useKeyOnlyForReads();
+    replaceAnswers(Call.Submit.class, (_, _) -> createProblem(ProblemCode.EXPIRED));
+    source.chainHeight = 101;
+    SignedRequest request = signPayment(100);
+    source.heldLedgers = List.of(RECIPIENT.ledger());
+    assertThat(client.sendRequest(request).join().status()).isEqualTo(Status.UNKNOWN);
+    assertThat(client.getStatus(request.request()).join().status()).isEqualTo(Status.UNKNOWN);
+
+    source.heldLedgers = List.of(RECIPIENT.ledger() + 1);
+    assertThat(client.sendRequest(request, Duration.ofSeconds(30)).join().status())
+        .isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
   void censoredCancelLeavesTheIdUnknownAndTheRequestExpired() {
     source.chainHeight = 101;
     replaceAnswers(Call.Submit.class, (_, _) -> createProblem(ProblemCode.OVERLOADED));

@@ -90,15 +90,18 @@ final class RepairRules {
 
   /**
    * Returns whether request pays into a held channel, spends a balance that a repair may still
-   * need, or takes money out of a vault that has a deficit.
+   * need, cancels an id that a repair may still debit, or takes money out of a vault that has a
+   * deficit.
    */
   static boolean awaitsRepair(LedgerState state, Request request) {
     boolean hasDeficit = state.advances.getDeficit() > 0;
     Action action = request.action();
+    if (action instanceof Action.Cancel) {
+      return !state.heldChannels.isEmpty();
+    }
     if ((state.heldChannels.isEmpty() && !hasDeficit)
         || action instanceof Action.Open
-        || action instanceof Action.KeyChange
-        || action instanceof Action.Cancel) {
+        || action instanceof Action.KeyChange) {
       return false;
     }
     return state.heldChannels.defersSpending(state.chainHeight)

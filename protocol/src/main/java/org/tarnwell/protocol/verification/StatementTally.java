@@ -20,8 +20,8 @@ public final class StatementTally {
   private final EpochRecord epoch;
   private final Verifier verifier;
 
-  /** The highest chain height that each member has stated. */
-  private final Map<AbsentId, Map<Integer, Long>> absences = new HashMap<>();
+  /** Each member's statement with the highest chain height. */
+  private final Map<AbsentId, Map<Integer, Statement.Absence>> absences = new HashMap<>();
 
   private final Map<UpdateId, Set<Integer>> commits = new HashMap<>();
 
@@ -49,7 +49,10 @@ public final class StatementTally {
         for (UUID id : absence.ids()) {
           absences
               .computeIfAbsent(new AbsentId(absence.wallet(), id), _ -> new HashMap<>())
-              .merge(signer, absence.chainHeight(), Math::max);
+              .merge(
+                  signer,
+                  absence,
+                  (old, added) -> added.chainHeight() < old.chainHeight() ? old : added);
         }
       }
       case Statement.Commit commit -> {
@@ -61,9 +64,14 @@ public final class StatementTally {
   }
 
   /** Returns whether it is certain that no update below minChainHeight has a result for the id. */
-  public synchronized boolean isAbsent(Address wallet, UUID id, long minChainHeight) {
+  public boolean isAbsent(Address wallet, UUID id, long minChainHeight) {
+    return isAbsent(wallet, id, AbsenceBound.createBelow(minChainHeight));
+  }
+
+  /** Returns whether a majority has stated an absence of the id that covers bound. */
+  public synchronized boolean isAbsent(Address wallet, UUID id, AbsenceBound bound) {
     return absences.getOrDefault(new AbsentId(wallet, id), Map.of()).values().stream()
-            .filter(chainHeight -> chainHeight >= minChainHeight)
+            .filter(bound::isCoveredBy)
             .count()
         >= epoch.getThresholds().majority();
   }

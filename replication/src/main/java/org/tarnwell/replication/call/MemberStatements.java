@@ -2,6 +2,7 @@ package org.tarnwell.replication.call;
 
 import java.util.List;
 import java.util.UUID;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -32,7 +33,10 @@ final class MemberStatements {
             .filter(id -> index.findRequest(new HistoryIndex.RequestKey(call.wallet(), id)) == null)
             .toList();
     boolean lacksHistory = log.getStorage().getState().backfillHeight() > 0;
-    if (certificate == null || (lacksHistory && unindexedIds.size() == call.ids().size())) {
+    Ledger ledger = log.findLedger();
+    if (certificate == null
+        || ledger == null
+        || (lacksHistory && unindexedIds.size() == call.ids().size())) {
       return Answer.Problem.createProblem(
           ProblemCode.UNAVAILABLE,
           "this node is fetching the history of ledger=" + log.getLedgerId());
@@ -42,7 +46,8 @@ final class MemberStatements {
         new Statement.Absence(
             new Address(log.getLedgerId(), call.wallet()),
             certificate.header().chainHeight(),
-            lacksHistory ? List.of() : unindexedIds));
+            lacksHistory ? List.of() : unindexedIds,
+            ledger.listHeldPeers()));
   }
 
   Answer getCommit(Call.GetCommit call) {

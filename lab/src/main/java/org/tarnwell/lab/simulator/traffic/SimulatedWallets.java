@@ -24,6 +24,7 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.verification.AbsenceBound;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.verification.PageChecks;
 import org.tarnwell.protocol.verification.ProofVerifier;
@@ -286,7 +287,8 @@ public final class SimulatedWallets {
               talliesByEpoch.computeIfAbsent(
                   epoch.epoch(), _ -> new StatementTally(epoch, world.getVerifier()));
           tally.addAnswer(statement);
-          if (tally.isAbsent(request.wallet(), request.id(), request.expiry() + 1)) {
+          if (tally.isAbsent(
+              request.wallet(), request.id(), AbsenceBound.createForExpiry(request))) {
             invariants.getNoSilentLoss().checkExpired(request);
             pending.setState(SimulatedRequest.State.EXPIRED);
             world.logEvent("request_expired", "id=" + request.id());
