@@ -74,3 +74,7 @@ Ledgers of class 0 skip nobody. A ledger may take a quarter of a class, which le
 
 No honest member lost a seat outside a whole redraw. A draw is no easier to win, but there are more: at most one per ledger and class, ever.
 Charging the opening fee for it was rejected, because an outsider's traffic would then cost an honest operator money, and a poor one's ledger could not move.
+
+## The simulator
+400 seeds, all with classes, broke no invariant. The first version of `SeatsFitTheirLedgers` missed the mutant that keeps an outgrown quorum: it excused every ledger
+while any was marked as relocating, and that mutant set the mark. It now also requires a pending epoch.

@@ -17,12 +17,16 @@ import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.BaseDeclaration;
+import org.tarnwell.protocol.chain.CapacityPolicy;
+import org.tarnwell.protocol.chain.CapacitySettings;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.LiquidityTopUp;
+import org.tarnwell.protocol.chain.Load;
+import org.tarnwell.protocol.chain.OperatorClass;
 import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
@@ -46,7 +50,7 @@ class ChainPropertyTest {
   @Test
   void keepsItsInvariantsUnderRandomTransactions() {
     Set<Class<?>> appliedTypes = new HashSet<>();
-    for (int seed = 0; seed < 36; seed++) {
+    for (int seed = 0; seed < 48; seed++) {
       Random random = new Random(seed);
       TestNetwork network =
           new TestNetwork(OPERATOR_COUNT, 3 + 2 * (seed % 3), 1 + random.nextInt(8), seed);
@@ -59,7 +63,8 @@ class ChainPropertyTest {
           submitCorrupted(network, submitted.getLast(), random);
         }
         if (seed >= 30) {
-          submitted.add(createRecovery(network, random));
+          submitted.add(
+              seed < 36 ? createRecovery(network, random) : createCapacityChange(network, random));
           network.chain.submitTransaction(submitted.getLast());
           submitCorrupted(network, submitted.getLast(), random);
         }
@@ -114,6 +119,29 @@ class ChainPropertyTest {
       assertThatThrownBy(() -> Chain.restoreChain(lastSnapshot, network.chainSigner, verifier))
           .hasMessageContaining("needs the archive");
     }
+  }
+
+  /** Returns new classes for all operators, or the load reports of one ledger's members. */
+  private static Transaction createCapacityChange(TestNetwork network, Random random) {
+    if (random.nextInt(4) == 0) {
+      return network.chain.createCapacityChange(
+          new CapacitySettings(
+              new CapacityPolicy(List.of(new Load(100, 100), new Load(1000, 1000)), 2, 1),
+              IntStream.range(0, OPERATOR_COUNT)
+                  .mapToObj(
+                      id -> new OperatorClass(network.getKey(id), Math.min(1, random.nextInt(5))))
+                  .toList(),
+              List.of()));
+    }
+    int ledger = random.nextInt(OPERATOR_COUNT);
+    return new Transaction.ReportLoad(
+        network.listMembers(ledger).stream()
+            .map(
+                member ->
+                    CapacityTest.createReport(
+                        network, ledger, member, new Load(random.nextInt(100), 0)))
+            .map(transaction -> transaction.reports().getFirst())
+            .toList());
   }
 
   private static @Nullable ChainFact queryEffect(Chain chain, Transaction transaction) {

@@ -65,7 +65,10 @@ public final class SeatFit implements SimulationObserver {
     }
     boolean isAnyRelocating =
         IntStream.range(0, world.getChainLedgerCount())
-            .anyMatch(ledger -> capacity.getLedger(ledger).relocating());
+            .anyMatch(
+                ledger ->
+                    capacity.getLedger(ledger).relocating()
+                        && chain.getLedger(ledger).pendingEpoch() != 0);
     for (int id = 0; id < world.getChainLedgerCount(); id++) {
       LedgerRecord ledger = chain.getLedger(id);
       LedgerFit fit = fits.computeIfAbsent(id, _ -> new LedgerFit());
