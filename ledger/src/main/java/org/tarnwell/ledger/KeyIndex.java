@@ -40,25 +40,6 @@ final class KeyIndex<K extends Comparable<K>> {
     return slot == ABSENT ? shard.overflow.getOrDefault(key, ABSENT) : shard.references[slot];
   }
 
-  /** Makes room for keyCount keys at once, which saves the rehashing of each doubling. */
-  void reserveCapacity(int keyCount) {
-    for (Shard shard : shards) {
-      int slotCount = shard.tags.length;
-      while (shard.isOverloaded(keyCount / SHARD_COUNT, slotCount)) {
-        slotCount *= 2;
-      }
-      if (slotCount > shard.tags.length) {
-        shard.resizeTable(slotCount);
-      }
-    }
-  }
-
-  /** Returns whether one of the slots that key can occupy is empty. */
-  boolean hasFreeSlot(K key) {
-    long hash = hashFunction.applyAsLong(key);
-    return getShard(hash).findFreeSlot(hash) != ABSENT;
-  }
-
   /** The key must be absent. */
   void insertKey(K key, int reference) {
     long hash = hashFunction.applyAsLong(key);
@@ -67,22 +48,6 @@ final class KeyIndex<K extends Comparable<K>> {
       shard.resizeTable(2 * shard.tags.length);
     }
     shard.storeKey(key, hash, reference);
-  }
-
-  /** The key must be present. */
-  void removeKey(K key) {
-    long hash = hashFunction.applyAsLong(key);
-    Shard shard = getShard(hash);
-    int slot = shard.findSlot(key, hash);
-    if (slot == ABSENT) {
-      shard.overflow.remove(key);
-    } else {
-      shard.tags[slot] = 0;
-      shard.hasFreedSlots = true;
-    }
-    if (--shard.keyCount < shard.tags.length / 8) {
-      shard.resizeTable(shard.tags.length / 2);
-    }
   }
 
   private Shard getShard(long hash) {
@@ -102,7 +67,6 @@ final class KeyIndex<K extends Comparable<K>> {
 
     int[] references = new int[MIN_SLOT_COUNT];
     int keyCount;
-    boolean hasFreedSlots;
 
     Shard(int maxLoadPercent) {
       this.maxLoadPercent = maxLoadPercent;
@@ -119,7 +83,6 @@ final class KeyIndex<K extends Comparable<K>> {
       tags = new byte[slotCount];
       references = new int[slotCount];
       overflow = new TreeMap<>();
-      hasFreedSlots = false;
       for (int slot = 0; slot < oldTags.length; slot++) {
         if (oldTags[slot] != 0) {
           K key = keyReader.apply(oldReferences[slot]);
@@ -150,7 +113,6 @@ final class KeyIndex<K extends Comparable<K>> {
       return ABSENT;
     }
 
-    /** After a removal it scans past empty slots, so that no tombstones are needed. */
     int findSlot(K key, long hash) {
       byte tag = getTag(hash);
       int probeCount = Math.min(PROBE_COUNT, tags.length);
@@ -159,7 +121,7 @@ final class KeyIndex<K extends Comparable<K>> {
         if (tags[slot] == tag && keyReader.apply(references[slot]).equals(key)) {
           return slot;
         }
-        if (tags[slot] == 0 && !hasFreedSlots) {
+        if (tags[slot] == 0) {
           break;
         }
       }

@@ -61,7 +61,7 @@ public final class Ledger {
    * @throws MalformedException unless the chunks match the header's state root and totals
    */
   public static Ledger restoreLedger(Header header, List<Bytes> chunks) {
-    SnapshotReader reader = new SnapshotReader(header, chunks.size());
+    SnapshotReader reader = new SnapshotReader(header);
     chunks.forEach(reader::readChunk);
     return reader.createLedger();
   }

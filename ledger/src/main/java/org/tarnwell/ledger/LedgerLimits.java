@@ -15,7 +15,7 @@ public final class LedgerLimits {
 
   static final int MAX_REPLAY_FINGERPRINTS_BEFORE_FORMAT_FOUR = 1 << 24;
 
-  /** The most fingerprints of one chain height, whose rows the window indexes with 25 bits. */
+  /** The most fingerprints of one chain height. */
   static final int MAX_BLOCK_FINGERPRINTS = 1 << 25;
 
   /** The most paid payment requests that the state remembers. */

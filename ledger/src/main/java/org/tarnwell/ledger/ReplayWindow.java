@@ -1,6 +1,8 @@
 package org.tarnwell.ledger;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +22,7 @@ import org.tarnwell.protocol.wallet.RequestKey;
  * The 128-bit fingerprints of the (wallet, id) pairs of the recently saved requests. A
  * fingerprint's expiry is the last chain height at which it is kept.
  */
-final class ReplayWindow {
-  /** An index reference is a row number followed by this many low bits of the expiry. */
-  private static final int EXPIRY_BITS = 6;
-
-  private static final int RING_SIZE = 1 << EXPIRY_BITS;
-
+final class ReplayWindow implements FingerprintIndex.Rows {
   /**
    * A fingerprint outlives its own request, and any other signature of its id that the wallet made
    * while the request was pending, even if the header's chain height lagged by three blocks.
@@ -43,11 +40,14 @@ final class ReplayWindow {
   /** The fingerprints with one expiry, in the order of execution. */
   static final class Bucket {
     final long expiry;
+    private final int firstSequence;
     private final PagedArray rows = new PagedArray(2 * Long.BYTES);
     private Hash digest = Hash.ZERO;
+    private int hashedRowCount;
 
-    private Bucket(long expiry) {
+    private Bucket(long expiry, int firstSequence) {
       this.expiry = expiry;
+      this.firstSequence = firstSequence;
     }
 
     int getRowCount() {
@@ -58,18 +58,31 @@ final class ReplayWindow {
       return new UUID(rows.getLong(row, 0), rows.getLong(row, Long.BYTES));
     }
 
-    private int getReference(int row) {
-      return row << EXPIRY_BITS | getRingSlot(expiry);
+    private Hash computeDigest() {
+      while (hashedRowCount < getRowCount()) {
+        digest =
+            Hashing.hashRecord(new BucketLink(digest, expiry, getFingerprint(hashedRowCount++)));
+      }
+      return digest;
     }
   }
 
-  private final @Nullable Bucket[] ring = new Bucket[RING_SIZE];
-  private final NavigableMap<Long, Bucket> buckets = new TreeMap<>();
-  private final KeyIndex<UUID> index =
-      new KeyIndex<>(UUID::getMostSignificantBits, this::readFingerprint);
-  private PagedArray deferredReferences = new PagedArray(Long.BYTES);
+  /** Oldest first. Their rows have consecutive sequence numbers, which may wrap around. */
+  private final Deque<Bucket> buckets = new ArrayDeque<>();
+
+  private FingerprintIndex index = new FingerprintIndex(this);
+  private PagedArray deferredSequences = new PagedArray(Long.BYTES);
+  private int firstSequence;
   private int fingerprintCount;
   private @Nullable Hash cachedDigest;
+
+  ReplayWindow() {
+    this(0);
+  }
+
+  ReplayWindow(int firstSequence) {
+    this.firstSequence = firstSequence;
+  }
 
   static UUID computeFingerprint(Request request) {
     return new RequestKey(request.wallet().key(), request.id()).computeFingerprint();
@@ -79,26 +92,31 @@ final class ReplayWindow {
     return fingerprintCount;
   }
 
+  /** expiry must be at least {@link #getNewestExpiry}. */
   int getFingerprintCount(long expiry) {
-    Bucket bucket = ring[getRingSlot(expiry)];
-    return bucket == null ? 0 : bucket.getRowCount();
+    return expiry == getNewestExpiry() ? buckets.getLast().getRowCount() : 0;
+  }
+
+  /** Returns Long.MIN_VALUE if the window is empty. */
+  long getNewestExpiry() {
+    return buckets.isEmpty() ? Long.MIN_VALUE : buckets.getLast().expiry;
+  }
+
+  long getIndexSlotCount() {
+    return index.getHomeSlotCount();
   }
 
   Collection<Bucket> getBuckets() {
-    return buckets.values();
+    return buckets;
   }
 
   boolean containsFingerprint(UUID fingerprint) {
-    return index.findReference(fingerprint) != KeyIndex.ABSENT;
+    return index.containsFingerprint(fingerprint);
   }
 
-  void reserveCapacity(int count) {
-    index.reserveCapacity(count);
-  }
-
-  /** The fingerprint must be absent. */
+  /** The fingerprint must be absent, and expiry at least {@link #getNewestExpiry}. */
   void addFingerprint(UUID fingerprint, long expiry) {
-    index.insertKey(fingerprint, appendFingerprint(fingerprint, expiry));
+    index.insertFingerprint(fingerprint, appendFingerprint(fingerprint, expiry));
   }
 
   /**
@@ -106,74 +124,80 @@ final class ReplayWindow {
    * its size, is not found until {@link #indexDeferredFingerprints}.
    */
   void restoreFingerprint(UUID fingerprint, long expiry) {
-    int reference = appendFingerprint(fingerprint, expiry);
-    if (index.hasFreeSlot(fingerprint)) {
-      index.insertKey(fingerprint, reference);
-    } else {
-      deferredReferences.setLong(deferredReferences.appendRow(), 0, reference);
+    int sequence = appendFingerprint(fingerprint, expiry);
+    if (!index.insertIntoSlot(fingerprint, sequence)) {
+      deferredSequences.setLong(deferredSequences.appendRow(), 0, sequence);
     }
   }
 
-  /** Completes the index. The digest must have been verified, which excludes duplicates. */
+  /** Completes the index. The digest must have been verified. */
   void indexDeferredFingerprints() {
-    for (int row = 0; row < deferredReferences.getRowCount(); row++) {
-      int reference = (int) deferredReferences.getLong(row, 0);
-      index.insertKey(readFingerprint(reference), reference);
+    for (int row = 0; row < deferredSequences.getRowCount(); row++) {
+      int sequence = (int) deferredSequences.getLong(row, 0);
+      index.insertFingerprint(getFingerprint(sequence), sequence);
     }
-    deferredReferences = new PagedArray(Long.BYTES);
+    deferredSequences = new PagedArray(Long.BYTES);
   }
 
-  /** Returns the index reference of the appended row. */
+  /** Returns the sequence number of the appended row. */
   private int appendFingerprint(UUID fingerprint, long expiry) {
-    Bucket bucket = ring[getRingSlot(expiry)];
-    if (bucket == null) {
-      bucket = new Bucket(expiry);
-      ring[getRingSlot(expiry)] = bucket;
-      buckets.put(expiry, bucket);
-    } else if (bucket.expiry != expiry) {
+    int sequence = firstSequence + fingerprintCount;
+    if (expiry > getNewestExpiry()) {
+      buckets.addLast(new Bucket(expiry, sequence));
+    } else if (expiry < getNewestExpiry()) {
       throw new IllegalStateException(
-          "ring slot holds expiry=" + bucket.expiry + ", expected " + expiry);
+          "expiry=" + expiry + ", expected at least " + getNewestExpiry());
     }
-    int row = bucket.rows.appendRow();
-    bucket.rows.setLong(row, 0, fingerprint.getMostSignificantBits());
-    bucket.rows.setLong(row, Long.BYTES, fingerprint.getLeastSignificantBits());
-    bucket.digest = Hashing.hashRecord(new BucketLink(bucket.digest, expiry, fingerprint));
+    PagedArray rows = buckets.getLast().rows;
+    int row = rows.appendRow();
+    rows.setLong(row, 0, fingerprint.getMostSignificantBits());
+    rows.setLong(row, Long.BYTES, fingerprint.getLeastSignificantBits());
     fingerprintCount++;
     cachedDigest = null;
-    return bucket.getReference(row);
+    return sequence;
   }
 
-  /** Removes the fingerprints whose expiry is below chainHeight. */
+  /**
+   * Removes the fingerprints whose expiry is below chainHeight, in constant time per bucket. Each
+   * call also returns a part of the memory that the index no longer needs.
+   */
   void removeExpired(long chainHeight) {
-    Map<Long, Bucket> expired = buckets.headMap(chainHeight);
-    for (Bucket bucket : expired.values()) {
-      for (int row = 0; row < bucket.getRowCount(); row++) {
-        index.removeKey(bucket.getFingerprint(row));
-      }
-      ring[getRingSlot(bucket.expiry)] = null;
-      fingerprintCount -= bucket.getRowCount();
+    while (!buckets.isEmpty() && buckets.getFirst().expiry < chainHeight) {
+      int rowCount = buckets.removeFirst().getRowCount();
+      firstSequence += rowCount;
+      fingerprintCount -= rowCount;
       cachedDigest = null;
+      if (buckets.isEmpty()) {
+        index = new FingerprintIndex(this);
+      }
     }
-    expired.clear();
+    index.releaseMemory(fingerprintCount);
   }
 
+  /** Hashes the fingerprints that were added since the last call. */
   Hash computeDigest() {
     if (cachedDigest == null) {
       List<Hash> digests = new ArrayList<>(buckets.size());
-      for (Bucket bucket : buckets.values()) {
-        digests.add(bucket.digest);
+      for (Bucket bucket : buckets) {
+        digests.add(bucket.computeDigest());
       }
       cachedDigest = Hashing.hashRecord(new BucketDigests(digests));
     }
     return cachedDigest;
   }
 
-  private UUID readFingerprint(int reference) {
-    Bucket bucket = Objects.requireNonNull(ring[getRingSlot(reference)]);
-    return bucket.getFingerprint(reference >>> EXPIRY_BITS);
+  @Override
+  public boolean isLive(int sequence) {
+    return Integer.compareUnsigned(sequence - firstSequence, fingerprintCount) < 0;
   }
 
-  private static int getRingSlot(long value) {
-    return (int) (value & (RING_SIZE - 1));
+  @Override
+  public UUID getFingerprint(int sequence) {
+    for (Bucket bucket : buckets) {
+      if (sequence - bucket.firstSequence < bucket.getRowCount()) {
+        return bucket.getFingerprint(sequence - bucket.firstSequence);
+      }
+    }
+    throw new IllegalStateException("sequence=" + sequence + " is not live");
   }
 }

@@ -15,20 +15,15 @@ import org.tarnwell.protocol.update.Header;
  * then. After a {@link MalformedException} the reader is unusable.
  */
 public final class SnapshotReader {
-  /** Bounds the heap that an untrusted chunkCount reserves. A larger index grows as it fills. */
-  private static final int MAX_RESERVED_FINGERPRINTS = 1 << 24;
-
   private final Header header;
   final LedgerState state;
   private final List<ChannelState> declaredChannels = new ArrayList<>();
 
-  private int remainingChunkCount;
   private long balanceSum;
 
-  /** Begins to restore the state after header. chunkCount only sizes the data structures. */
-  public SnapshotReader(Header header, int chunkCount) {
+  /** Begins to restore the state after header. */
+  public SnapshotReader(Header header) {
     this.header = header;
-    remainingChunkCount = chunkCount;
     state = new LedgerState(header.ledger());
     state.chainHeight = header.chainHeight();
     state.timeMillis = header.timeMillis();
@@ -56,11 +51,11 @@ public final class SnapshotReader {
               + ", expected at most "
               + SnapshotChunk.MAX_BYTES);
     }
-    remainingChunkCount--;
     chunk.items().forEach(this::readItem);
     // The tree keeps these hashes, so the final root costs no pass over all wallets.
     state.wallets.computeRoot();
     state.idHorizon.computeDigest();
+    state.replayWindow.computeDigest();
   }
 
   /**
@@ -163,11 +158,9 @@ public final class SnapshotReader {
           "snapshot has expiry=" + expiry + " at chainHeight=" + state.chainHeight);
     }
     ReplayWindow window = state.replayWindow;
-    if (window.getFingerprintCount() == 0) {
-      // Fingerprints come last, so they fill the remaining chunks.
-      long count =
-          (long) remainingChunkCount * (SnapshotChunk.MAX_BYTES / SnapshotChunk.FINGERPRINT_BYTES);
-      window.reserveCapacity(Math.clamp(count, 0, MAX_RESERVED_FINGERPRINTS));
+    if (expiry < window.getNewestExpiry()) {
+      throw new MalformedException(
+          "snapshot has expiry=" + expiry + " after expiry=" + window.getNewestExpiry());
     }
     for (UUID fingerprint : fingerprints.values()) {
       if (window.containsFingerprint(fingerprint)

@@ -64,6 +64,7 @@ public final class UpdateBuilder {
     }
     state.timeMillis = start.timeMillis();
     state.paidRequests.removeExpired(state.timeMillis);
+    state.replayWindow.removeExpired(start.chainHeight());
     log = new ResultLog(state, start.salt());
     int epoch = start.epoch();
     long chainHeight = start.chainHeight();

@@ -51,7 +51,6 @@ final class UpdateContext {
   void advanceChainHeight(long chainHeight, UpdateId parent) {
     long previousHeight = state.chainHeight;
     state.chainHeight = chainHeight;
-    state.replayWindow.removeExpired(chainHeight);
     state.quotas.advanceBlocks(chainHeight - previousHeight);
     state.accounting.decayPeak(chainHeight - previousHeight);
     for (VaultEvent event : chain.listVaultEvents(state.ledgerId, previousHeight, chainHeight)) {

@@ -57,33 +57,11 @@ final class DataStructureTest {
               return reference;
             });
 
-    IntStream.range(0, keyCount).forEach(key -> index.insertKey(key, key));
-    IntStream.range(0, keyCount / 2).forEach(half -> index.removeKey(2 * half));
+    IntStream.range(0, keyCount / 2).forEach(half -> index.insertKey(2 * half + 1, 2 * half + 1));
     for (int key = 0; key < keyCount; key++) {
       assertThat(index.findReference(key)).isEqualTo(key % 2 == 0 ? KeyIndex.ABSENT : key);
     }
     assertThat(readCount[0]).isLessThan(64L * keyCount);
-  }
-
-  @Test
-  void replayWindowMatchesAMapWhileItGrowsAndShrinks() {
-    ReplayWindow window = new ReplayWindow();
-    Map<UUID, Long> expiries = new HashMap<>();
-    for (long height = 0; height < 200; height++) {
-      window.removeExpired(height);
-      if (height % 70 == 20) {
-        window.reserveCapacity(4 * window.getFingerprintCount());
-      }
-      for (int count = height < 100 ? 60 : 1; count > 0; count--) {
-        UUID fingerprint =
-            new UUID(random.nextBoolean() ? random.nextLong() : 0, random.nextLong());
-        expiries.put(fingerprint, height + random.nextInt(Limits.MAX_EXPIRY_BLOCKS + 1));
-        window.addFingerprint(fingerprint, expiries.get(fingerprint));
-      }
-      long chainHeight = height;
-      assertThat(expiries.keySet())
-          .allMatch(key -> window.containsFingerprint(key) == (expiries.get(key) >= chainHeight));
-    }
   }
 
   @Test

@@ -70,7 +70,7 @@ final class SnapshotMemoryTest {
     Header header =
         new Header(0, 1, 1, root, 0, root, root, root, root, state.accounting.getTotals(), 0);
 
-    SnapshotReader reader = new SnapshotReader(header, chunks.size());
+    SnapshotReader reader = new SnapshotReader(header);
     chunks.forEach(reader::readChunk);
     reader.createLedger();
 
@@ -84,7 +84,7 @@ final class SnapshotMemoryTest {
     long bytesBefore = measureUsedBytes();
     SnapshotReader reader =
         new SnapshotReader(
-            new Header(0, 1, 1, zero, 0, zero, zero, zero, zero, totals, 0), CHUNK_COUNT);
+            new Header(0, 1, 1, zero, 0, zero, zero, zero, zero, totals, 0));
     try {
       for (int index = 0; index < CHUNK_COUNT; index++) {
         SnapshotChunk chunk = new SnapshotChunk(SnapshotChunk.VERSION, createItems.apply(index));

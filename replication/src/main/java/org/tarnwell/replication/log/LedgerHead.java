@@ -90,7 +90,7 @@ public final class LedgerHead implements LogView {
     SnapshotManifest manifest = snapshots.findManifest();
     Ledger restored;
     if (manifest != null) {
-      SnapshotReader reader = new SnapshotReader(manifest.header(), manifest.chunkCount());
+      SnapshotReader reader = new SnapshotReader(manifest.header());
       for (int index = 0; index < manifest.chunkCount(); index++) {
         reader.readChunk(snapshots.getChunk(index));
       }

@@ -213,7 +213,7 @@ public final class SnapshotDownload {
       transfer =
           new Transfer(
               manifest,
-              new SnapshotReader(manifest.header(), manifest.chunkCount()),
+              new SnapshotReader(manifest.header()),
               log.getSnapshots().createDraft());
     }
     idleTickCount = 0;
