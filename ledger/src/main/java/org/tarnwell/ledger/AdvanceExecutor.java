@@ -77,6 +77,7 @@ final class AdvanceExecutor {
   /** The id derives from the wallet's state, so it repeats no id of the wallet's history. */
   private void postEntry(
       int walletIndex, EntryType type, long amount, PublicKey guarantor, String memo) {
+    log.linkEntries();
     UUID id =
         UUID.nameUUIDFromBytes(Hashing.hashRecord(state.wallets.getState(walletIndex)).getArray());
     log.postEntry(

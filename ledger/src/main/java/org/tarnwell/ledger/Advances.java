@@ -28,6 +28,10 @@ final class Advances {
     return advances.isEmpty() ? null : advances.get(wallet);
   }
 
+  boolean isEmpty() {
+    return advances.isEmpty();
+  }
+
   long getOwedAmount(PublicKey wallet) {
     Advance advance = findAdvance(wallet);
     return advance == null ? 0 : advance.amount();

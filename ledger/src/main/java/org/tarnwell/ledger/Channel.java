@@ -6,6 +6,8 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.update.ChannelMessage;
@@ -13,11 +15,27 @@ import org.tarnwell.protocol.update.ChannelMessage;
 /** The mutable form of {@link ChannelState}, with the unacknowledged outbound messages. */
 final class Channel {
   /** An outbound message and the head of the hash chain after it. */
-  private record QueuedMessage(ChannelMessage message, Hash head) {}
+  private static final class QueuedMessage {
+    final ChannelMessage message;
+
+    /** Null until {@link #hashOutbox}. */
+    @Nullable Hash head;
+
+    QueuedMessage(ChannelMessage message) {
+      this.message = message;
+    }
+  }
 
   final int index;
   final int peer;
   private final Deque<QueuedMessage> outbox = new ArrayDeque<>(1);
+
+  /** The newest messages of the outbox, whose heads are not yet computed. */
+  private final Deque<QueuedMessage> unhashedMessages = new ArrayDeque<>(1);
+
+  /** The head before unhashedMessages. */
+  private Hash hashedHead;
+
   private long inboundSequence;
   private Hash inboundHead;
   private long acknowledgedSequence;
@@ -35,6 +53,7 @@ final class Channel {
     inboundHead = state.inboundHead();
     acknowledgedSequence = state.acknowledgedSequence();
     acknowledgedHead = state.acknowledgedHead();
+    hashedHead = acknowledgedHead;
     owedCount = state.owedCount();
     owedValue = state.owedValue();
     owedSince = state.owedSince();
@@ -71,7 +90,24 @@ final class Channel {
   }
 
   Hash getOutboundHead() {
-    return outbox.isEmpty() ? acknowledgedHead : outbox.getLast().head();
+    hashOutbox();
+    return hashedHead;
+  }
+
+  /** Computes the missing heads now, which otherwise happens when one is read. */
+  void hashOutbox() {
+    while (!unhashedMessages.isEmpty()) {
+      QueuedMessage queued = unhashedMessages.removeFirst();
+      hashedHead = extendHead(hashedHead, queued.message);
+      queued.head = hashedHead;
+    }
+  }
+
+  private Hash getHeadAfter(QueuedMessage queued) {
+    if (queued.head == null) {
+      hashOutbox();
+    }
+    return Objects.requireNonNull(queued.head);
   }
 
   long getSequence(boolean isOutbound) {
@@ -101,17 +137,17 @@ final class Channel {
 
   /** Iterates over the outbox from its oldest message. */
   Iterator<ChannelMessage> iterateOutbound() {
-    return outbox.stream().map(QueuedMessage::message).iterator();
+    return outbox.stream().map(queued -> queued.message).iterator();
   }
 
   /** Returns the value of the outbox's credits up to throughSequence. */
   long sumCredits(long throughSequence) {
     long sum = 0;
     for (QueuedMessage queued : outbox) {
-      if (queued.message().sequence() > throughSequence) {
+      if (queued.message.sequence() > throughSequence) {
         break;
       }
-      if (queued.message().payload() instanceof ChannelMessage.Credit credit) {
+      if (queued.message.payload() instanceof ChannelMessage.Credit credit) {
         sum += credit.amount();
       }
     }
@@ -160,7 +196,9 @@ final class Channel {
   }
 
   void enqueueMessage(ChannelMessage message) {
-    outbox.addLast(new QueuedMessage(message, extendHead(getOutboundHead(), message)));
+    QueuedMessage queued = new QueuedMessage(message);
+    outbox.addLast(queued);
+    unhashedMessages.addLast(queued);
     if (message.payload() instanceof ChannelMessage.Credit) {
       creditCount++;
     }
@@ -168,12 +206,12 @@ final class Channel {
 
   ChannelMessage removeOldest() {
     QueuedMessage oldest = outbox.removeFirst();
-    if (oldest.message().payload() instanceof ChannelMessage.Credit) {
+    if (oldest.message.payload() instanceof ChannelMessage.Credit) {
       creditCount--;
     }
     acknowledgedSequence++;
-    acknowledgedHead = oldest.head();
-    return oldest.message();
+    acknowledgedHead = getHeadAfter(oldest);
+    return oldest.message;
   }
 
   /** Returns whether head follows the last acknowledged or a queued message with sequence. */
@@ -182,8 +220,8 @@ final class Channel {
       return sequence == acknowledgedSequence && head.equals(acknowledgedHead);
     }
     for (QueuedMessage queued : outbox.reversed()) {
-      if (queued.message().sequence() <= sequence) {
-        return queued.message().sequence() == sequence && head.equals(queued.head());
+      if (queued.message.sequence() <= sequence) {
+        return queued.message.sequence() == sequence && head.equals(getHeadAfter(queued));
       }
     }
     return false;
@@ -193,11 +231,11 @@ final class Channel {
   List<ChannelMessage> listOutbound(long afterSequence, long throughSequence) {
     List<ChannelMessage> messages = new ArrayList<>();
     for (QueuedMessage queued : outbox.reversed()) {
-      if (queued.message().sequence() <= afterSequence) {
+      if (queued.message.sequence() <= afterSequence) {
         break;
       }
-      if (queued.message().sequence() <= throughSequence) {
-        messages.add(queued.message());
+      if (queued.message.sequence() <= throughSequence) {
+        messages.add(queued.message);
       }
     }
     Collections.reverse(messages);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.tarnwell.protocol.Workers;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 
@@ -13,6 +14,9 @@ import org.tarnwell.protocol.crypto.Hashing;
  */
 final class IncrementalTree {
   private static final int[] NO_INDEXES = {};
+
+  /** Workers share the subtrees whose roots are this far below the root. */
+  private static final int SPLIT_DEPTH = 7;
 
   private final IntFunction<Hash> leafFunction;
 
@@ -40,31 +44,77 @@ final class IncrementalTree {
     dirtyIndexes[dirtyCount++] = leafIndex;
   }
 
-  /** Rehashes each ancestor of a dirty leaf once and returns the root. */
   Hash computeRoot() {
+    return computeRoot(Workers.INLINE);
+  }
+
+  /** Rehashes each ancestor of a dirty leaf once and returns the root. */
+  Hash computeRoot(Workers workers) {
     if (dirtyCount == 0) {
       return root;
     }
     Arrays.sort(dirtyIndexes, 0, dirtyCount);
     int depth = Integer.SIZE - Integer.numberOfLeadingZeros(leafCount - 1);
-    for (int level = 0; level < depth; level++) {
-      if (level == levels.size()) {
-        levels.add(new PagedArray(Hash.LENGTH));
-      }
-      int parentCount = 0;
+    appendNodes(depth);
+    int partCount = workers.countParts(dirtyCount);
+    int splitLevel = partCount == 1 ? 0 : Math.max(0, depth - SPLIT_DEPTH);
+    if (splitLevel > 0) {
+      workers.runTasks(
+          partCount,
+          part -> {
+            int start = findSubtreeStart(dirtyCount * part / partCount, splitLevel);
+            int end = findSubtreeStart(dirtyCount * (part + 1) / partCount, splitLevel);
+            rehashAncestors(
+                Arrays.copyOfRange(dirtyIndexes, start, end), end - start, 0, splitLevel);
+          });
       for (int position = 0; position < dirtyCount; position++) {
-        int parent = dirtyIndexes[position] >>> 1;
-        if (parentCount == 0 || dirtyIndexes[parentCount - 1] != parent) {
-          dirtyIndexes[parentCount++] = parent;
-          rehashParent(level, parent);
-        }
+        dirtyIndexes[position] >>>= splitLevel;
       }
-      dirtyCount = parentCount;
     }
+    rehashAncestors(dirtyIndexes, dirtyCount, splitLevel, depth);
     dirtyIndexes = NO_INDEXES;
     dirtyCount = 0;
     root = getNode(depth, 0);
     return root;
+  }
+
+  private void appendNodes(int depth) {
+    for (int level = 0; level < depth; level++) {
+      if (level == levels.size()) {
+        levels.add(new PagedArray(Hash.LENGTH));
+      }
+      PagedArray nodes = levels.get(level);
+      while (nodes.getRowCount() <= (leafCount - 1) >>> (level + 1)) {
+        nodes.appendRow();
+      }
+    }
+  }
+
+  /** Returns the first position from minPosition at which the dirty leaves enter a new subtree. */
+  private int findSubtreeStart(int minPosition, int subtreeLevel) {
+    int position = minPosition;
+    while (position > 0
+        && position < dirtyCount
+        && (dirtyIndexes[position] ^ dirtyIndexes[position - 1]) >>> subtreeLevel == 0) {
+      position++;
+    }
+    return position;
+  }
+
+  /** Overwrites indexes, whose first indexCount values are sorted nodes of startLevel. */
+  private void rehashAncestors(int[] indexes, int indexCount, int startLevel, int endLevel) {
+    int childCount = indexCount;
+    for (int level = startLevel; level < endLevel; level++) {
+      int parentCount = 0;
+      for (int position = 0; position < childCount; position++) {
+        int parent = indexes[position] >>> 1;
+        if (parentCount == 0 || indexes[parentCount - 1] != parent) {
+          indexes[parentCount++] = parent;
+          rehashParent(level, parent);
+        }
+      }
+      childCount = parentCount;
+    }
   }
 
   /** Returns the siblings from the leaf to the root. No leaf may be dirty. */
@@ -78,9 +128,6 @@ final class IncrementalTree {
 
   private void rehashParent(int childLevel, int parent) {
     PagedArray parents = levels.get(childLevel);
-    if (parent == parents.getRowCount()) {
-      parents.appendRow();
-    }
     if (childLevel > 0 && 2 * parent + 1 < levels.get(childLevel - 1).getRowCount()) {
       // Two siblings share a page, which holds an even number of rows.
       PagedArray children = levels.get(childLevel - 1);

@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.Workers;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
@@ -42,6 +43,7 @@ public final class Ledger {
   private final NavigableMap<Long, CreditTotal.Proof> creditProofs = new TreeMap<>();
   private @Nullable Header head;
   private UpdateId headId;
+  private Workers workers = Workers.INLINE;
 
   /** True while the state is not that of the head: during an update, and after an invalid one. */
   private boolean isUpdating;
@@ -80,6 +82,15 @@ public final class Ledger {
   public SnapshotWriter beginSnapshot() {
     requireStateAtHead();
     return new SnapshotWriter(state);
+  }
+
+  /** Lets workers share the hashing of later updates, which changes no result. */
+  public void setWorkers(Workers newWorkers) {
+    workers = newWorkers;
+  }
+
+  Workers getWorkers() {
+    return workers;
   }
 
   public UpdateId getHeadId() {
@@ -341,6 +352,7 @@ public final class Ledger {
             == Admission.APPLIED;
   }
 
+  /** During an update, the state's head may lack that update's entries. */
   public @Nullable WalletState findWallet(PublicKey key) {
     return state.wallets.findState(key);
   }

@@ -1,13 +1,15 @@
 package org.tarnwell.ledger;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Workers;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -15,9 +17,11 @@ import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
-import org.tarnwell.protocol.wallet.WalletState;
 
-/** Collects one update's results, and links each wallet entry into its wallet's history. */
+/**
+ * Collects one update's results. Balances change at once, but hashing waits for the end of the
+ * update: first {@link #linkEntries}, then {@link #createTree}.
+ */
 final class ResultLog {
   static final UUID NO_ID = new UUID(0, 0);
 
@@ -25,11 +29,34 @@ final class ResultLog {
   @Domain(67)
   record SaltInput(Hash updateSalt, int index) {}
 
+  /** A wallet entry without the fields that take a hash. */
+  private record Posting(
+      int resultIndex,
+      long sequence,
+      EntryType type,
+      long amount,
+      long fee,
+      long balance,
+      UUID id,
+      @Nullable Address counterparty,
+      long channelSequence,
+      String memo) {}
+
   private final LedgerState state;
   private final @Nullable Hash salt;
-  private final List<Result> results = new ArrayList<>();
-  private final List<Result> redactedResults = new ArrayList<>();
-  private final List<Hash> leaves = new ArrayList<>();
+
+  /** An entry is null until it is linked. */
+  private final List<@Nullable Result> results = new ArrayList<>();
+
+  /** The link hash of each linked entry, at the index of its result. */
+  private final List<@Nullable Hash> linkHashes = new ArrayList<>();
+
+  private final List<Posting> unlinkedPostings = new ArrayList<>();
+
+  /** The wallet of each unlinked posting. */
+  private int[] walletIndexes = new int[8];
+
+  private Result[] redactedResults = {};
 
   /** The indexes of the wallets that owe an advance and have had an inflow, in that order. */
   private final Set<Integer> creditedDebtors = new LinkedHashSet<>();
@@ -42,12 +69,18 @@ final class ResultLog {
     this.state = state;
   }
 
-  List<Result> getResults() {
-    return Collections.unmodifiableList(results);
+  int getResultCount() {
+    return results.size();
   }
 
+  /** Every entry must be linked. */
+  List<Result> getResults() {
+    return List.copyOf(results);
+  }
+
+  /** Valid after {@link #createTree}. */
   List<Result> getRedactedResults() {
-    return Collections.unmodifiableList(redactedResults);
+    return Collections.unmodifiableList(Arrays.asList(redactedResults));
   }
 
   long getBalanceChange() {
@@ -58,23 +91,14 @@ final class ResultLog {
     if (creditedDebtors.isEmpty()) {
       return List.of();
     }
-    List<Integer> walletIndexes = List.copyOf(creditedDebtors);
+    List<Integer> debtors = List.copyOf(creditedDebtors);
     creditedDebtors.clear();
-    return walletIndexes;
-  }
-
-  MerkleTree createTree() {
-    return new MerkleTree(leaves);
+    return debtors;
   }
 
   void appendResult(Result result) {
-    appendResult(result, result.redact());
-  }
-
-  private void appendResult(Result result, Result redacted) {
     results.add(result);
-    redactedResults.add(redacted);
-    leaves.add(redacted.computeHash());
+    linkHashes.add(null);
   }
 
   void postEntry(
@@ -86,20 +110,24 @@ final class ResultLog {
       @Nullable Address counterparty,
       long channelSequence,
       String memo) {
-    WalletState wallet = state.wallets.getState(walletIndex);
+    WalletTable wallets = state.wallets;
     long total = Math.addExact(amount, fee);
     long change = type.isOutflow() ? -total : total;
-    long balance = Math.addExact(wallet.balance(), change);
+    long balance = Math.addExact(wallets.getBalance(walletIndex), change);
     if (balance < 0) {
       throw new IllegalStateException(
-          "expected a non-negative balance, actual " + balance + " for wallet=" + wallet.key());
+          "expected a non-negative balance, actual %d for wallet=%s"
+              .formatted(balance, wallets.getKey(walletIndex)));
     }
-    Result.WalletEntry entry =
-        new Result.WalletEntry(
-            wallet.key(),
-            wallet.sequence() + 1,
-            wallet.sequence() == 0 ? Hash.ZERO : wallet.head(),
-            state.chainHeight,
+    long sequence = wallets.getSequence(walletIndex) + 1;
+    if (unlinkedPostings.size() == walletIndexes.length) {
+      walletIndexes = Arrays.copyOf(walletIndexes, 2 * walletIndexes.length);
+    }
+    walletIndexes[unlinkedPostings.size()] = walletIndex;
+    unlinkedPostings.add(
+        new Posting(
+            results.size(),
+            sequence,
             type,
             amount,
             fee,
@@ -107,26 +135,81 @@ final class ResultLog {
             id,
             counterparty,
             channelSequence,
-            memo,
-            state.timeMillis,
-            deriveEntrySalt());
-    Hash linkHash = entry.computeLinkHash();
-    appendResult(entry, salt == null ? entry : entry.redact(linkHash));
-    state.wallets.updateWallet(walletIndex, balance, entry.sequence(), linkHash);
+            memo));
+    results.add(null);
+    linkHashes.add(null);
+    wallets.updateWallet(walletIndex, balance, sequence);
     balanceChange += change;
-    if (change > 0 && state.advances.findAdvance(wallet.key()) != null) {
+    if (change > 0
+        && !state.advances.isEmpty()
+        && state.advances.findAdvance(wallets.getKey(walletIndex)) != null) {
       creditedDebtors.add(walletIndex);
     }
   }
 
-  private @Nullable UUID deriveEntrySalt() {
+  /** Brings every wallet's head up to date during the update. */
+  void linkEntries() {
+    linkEntries(0, 1);
+    unlinkedPostings.clear();
+  }
+
+  /**
+   * Appends the last entries of one part of the wallets to their histories. The parts may run at
+   * once.
+   */
+  void linkEntries(int part, int partCount) {
+    for (int position = 0; position < unlinkedPostings.size(); position++) {
+      if (walletIndexes[position] % partCount == part) {
+        linkEntry(walletIndexes[position], unlinkedPostings.get(position));
+      }
+    }
+  }
+
+  private void linkEntry(int walletIndex, Posting posting) {
+    Result.WalletEntry entry =
+        new Result.WalletEntry(
+            state.wallets.getKey(walletIndex),
+            posting.sequence(),
+            posting.sequence() == 1 ? Hash.ZERO : state.wallets.getHead(walletIndex),
+            state.chainHeight,
+            posting.type(),
+            posting.amount(),
+            posting.fee(),
+            posting.balance(),
+            posting.id(),
+            posting.counterparty(),
+            posting.channelSequence(),
+            posting.memo(),
+            state.timeMillis,
+            deriveEntrySalt(posting.resultIndex()));
+    Hash linkHash = entry.computeLinkHash();
+    state.wallets.setHead(walletIndex, linkHash);
+    results.set(posting.resultIndex(), entry);
+    linkHashes.set(posting.resultIndex(), linkHash);
+  }
+
+  /** Every entry must be linked. */
+  MerkleTree createTree(Workers workers) {
+    redactedResults = new Result[results.size()];
+    return new MerkleTree(results.size(), this::redactAndHashResult, workers);
+  }
+
+  private Hash redactAndHashResult(int index) {
+    Result result = Objects.requireNonNull(results.get(index));
+    redactedResults[index] =
+        salt != null && result instanceof Result.WalletEntry entry
+            ? entry.redact(Objects.requireNonNull(linkHashes.get(index)))
+            : result;
+    return redactedResults[index].computeHash();
+  }
+
+  private @Nullable UUID deriveEntrySalt(int resultIndex) {
     if (salt == null) {
       return null;
     }
-    ByteBuffer words =
-        ByteBuffer.wrap(Hashing.hashRecord(new SaltInput(salt, results.size())).getArray());
+    UUID bits = Hashing.computeFingerprint(new SaltInput(salt, resultIndex));
     // A new field would mark the format too, but clients of format 2 could not decode it.
     long mask = state.hasFormatThreeRules() ? -1L >>> Integer.SIZE : -1L;
-    return new UUID(words.getLong() & mask, words.getLong());
+    return new UUID(bits.getMostSignificantBits() & mask, bits.getLeastSignificantBits());
   }
 }

@@ -112,7 +112,9 @@ public final class SnapshotReader {
         if (declaredChannels.isEmpty()) {
           throw new MalformedException("snapshot has a message before the first channel");
         }
-        state.channels.getChannels().getLast().enqueueMessage(message.message());
+        Channel channel = state.channels.getChannels().getLast();
+        channel.enqueueMessage(message.message());
+        channel.hashOutbox();
       }
       case SnapshotChunk.Fingerprints fingerprints -> readFingerprints(fingerprints);
     }

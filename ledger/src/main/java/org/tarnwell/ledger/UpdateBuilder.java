@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.Workers;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hash;
@@ -19,6 +20,7 @@ import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.update.RepairStep;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.Action;
@@ -158,7 +160,7 @@ public final class UpdateBuilder {
             start.upgradeFormat(),
             start.blockHash(),
             null);
-    return finishBody(body, body.computeHash(), handoverEpoch, null, null);
+    return finishBody(body, null, handoverEpoch, null, null);
   }
 
   /** Returns why the arguments of {@link #finishUpdate} are invalid, or null. */
@@ -173,10 +175,10 @@ public final class UpdateBuilder {
     return null;
   }
 
-  /** Computes each of the state root and the reads root unless it is given. */
+  /** Computes each of the body hash, the state root and the reads root unless it is given. */
   Execution finishBody(
       UpdateBody body,
-      Hash bodyHash,
+      @Nullable Hash knownBodyHash,
       int handoverEpoch,
       @Nullable Hash knownStateRoot,
       @Nullable Hash knownReadsRoot) {
@@ -185,8 +187,21 @@ public final class UpdateBuilder {
     if (context != null) {
       context.closeUpdate(scansChannels);
     }
-    MerkleTree resultsTree = log.createTree();
-    MerkleTree readsTree = new MerkleTree(body.nonces().stream().map(Hashing::hashRecord).toList());
+    Workers workers = ledger.getWorkers();
+    List<Channel> channels = context == null ? List.of() : context.listProvenChannels();
+    Hash bodyHash = hashChains(body, knownBodyHash, channels, workers);
+    for (Channel channel : channels) {
+      log.appendResult(
+          new Result.ChannelHead(
+              channel.peer, channel.getOutboundSequence(), channel.getOutboundHead()));
+    }
+    MerkleTree resultsTree = log.createTree(workers);
+    List<ReadNonce> nonces = body.nonces();
+    MerkleTree readsTree =
+        new MerkleTree(nonces.size(), index -> Hashing.hashRecord(nonces.get(index)), workers);
+    if (knownStateRoot == null) {
+      state.wallets.rehashTree(workers);
+    }
     UpdateId parent = ledger.getHeadId();
     Header header =
         new Header(
@@ -212,6 +227,34 @@ public final class UpdateBuilder {
         resultsTree,
         readsTree,
         null);
+  }
+
+  /**
+   * Extends the hash chains of the wallets, of channels and of the replay window, and returns the
+   * body's hash. Each of these is sequential, but independent of the others.
+   */
+  private Hash hashChains(
+      UpdateBody body, @Nullable Hash knownBodyHash, List<Channel> channels, Workers workers) {
+    int partCount = workers.countParts(log.getResultCount());
+    @Nullable Hash[] bodyHash = {knownBodyHash};
+    List<Runnable> tasks = new ArrayList<>();
+    if (knownBodyHash == null) {
+      tasks.add(() -> bodyHash[0] = body.computeHash());
+    }
+    tasks.add(state.replayWindow::computeDigest);
+    for (int index = 0; index < partCount; index++) {
+      int part = index;
+      tasks.add(() -> log.linkEntries(part, partCount));
+      tasks.add(
+          () -> {
+            for (int position = part; position < channels.size(); position += partCount) {
+              channels.get(position).hashOutbox();
+            }
+          });
+    }
+    (partCount == 1 ? Workers.INLINE : workers)
+        .runTasks(tasks.size(), index -> tasks.get(index).run());
+    return Objects.requireNonNull(bodyHash[0]);
   }
 
   private Admission applyEntry(UpdateContext context, Entry entry) {

@@ -1,5 +1,6 @@
 package org.tarnwell.ledger;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -83,7 +84,7 @@ final class UpdateContext {
   }
 
   /**
-   * Pays the fees, proves the channel heads and closes the accounting.
+   * Pays the fees, selects the channel heads to prove and closes the accounting.
    *
    * @param scansChannels true once per block and epoch; other updates touch only their own channels
    */
@@ -92,17 +93,8 @@ final class UpdateContext {
       log.postEntry(operatorIndex, EntryType.FEE, earnedFees, 0, ResultLog.NO_ID, null, 0, "");
       advances.collectRepayments();
     }
-    List<Channel> channels = state.channels.getChannels();
     if (scansChannels) {
-      channels.forEach(this::scanChannel);
-    }
-    for (int index = appendedChannels.nextSetBit(0);
-        index >= 0;
-        index = appendedChannels.nextSetBit(index + 1)) {
-      Channel channel = channels.get(index);
-      log.appendResult(
-          new Result.ChannelHead(
-              channel.peer, channel.getOutboundSequence(), channel.getOutboundHead()));
+      state.channels.getChannels().forEach(this::scanChannel);
     }
     state.accounting.closeUpdate();
     if (!state.isFormatOne()) {
@@ -113,6 +105,17 @@ final class UpdateContext {
       throw new IllegalStateException(
           "expected wallets to change by " + bookedChange + ", actual " + log.getBalanceChange());
     }
+  }
+
+  /** Returns the channels that get a ChannelHead result, in the order of those results. */
+  List<Channel> listProvenChannels() {
+    List<Channel> channels = new ArrayList<>(appendedChannels.cardinality());
+    for (int index = appendedChannels.nextSetBit(0);
+        index >= 0;
+        index = appendedChannels.nextSetBit(index + 1)) {
+      channels.add(state.channels.getChannels().get(index));
+    }
+    return channels;
   }
 
   private void scanChannel(Channel channel) {

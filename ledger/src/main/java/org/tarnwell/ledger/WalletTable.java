@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Workers;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -108,7 +109,8 @@ final class WalletTable {
     int index = rows.appendRow();
     rows.setBytes(index, KEY_OFFSET, state.key().getArray());
     keyIndex.insertKey(state.key(), index);
-    updateWallet(index, state.balance(), state.sequence(), state.head());
+    updateWallet(index, state.balance(), state.sequence());
+    setHead(index, state.head());
     if (state.keys() != null) {
       changedKeys.put(index, state.keys());
     }
@@ -127,7 +129,7 @@ final class WalletTable {
     return index == ABSENT ? appendWallet(new WalletState(key, 0, 0, Hash.ZERO)) : index;
   }
 
-  void updateWallet(int index, long balance, long sequence, Hash head) {
+  void updateWallet(int index, long balance, long sequence) {
     preserveRow(index);
     if (balance > 0 && unfunded.get(index)) {
       unfunded.clear(index);
@@ -136,16 +138,29 @@ final class WalletTable {
     rows.setLong(index, BALANCE_OFFSET, balance);
     historyEntryCount += sequence - rows.getLong(index, SEQUENCE_OFFSET);
     rows.setLong(index, SEQUENCE_OFFSET, sequence);
-    rows.setBytes(index, HEAD_OFFSET, head.getArray());
     tree.markDirty(index);
+  }
+
+  /** Completes an {@link #updateWallet}. Threads may set the heads of different wallets at once. */
+  void setHead(int index, Hash head) {
+    rows.setBytes(index, HEAD_OFFSET, head.getArray());
   }
 
   /** A wallet's leaf is its neighbor's sibling, and with a zero head it would confirm a balance. */
   void saltIfUntouched(int index, Hash secret) {
-    if (rows.getLong(index, SEQUENCE_OFFSET) == 0 && getState(index).head().equals(Hash.ZERO)) {
-      updateWallet(
-          index, getBalance(index), 0, Hashing.hashRecord(new HeadSaltInput(secret, index)));
+    if (getSequence(index) == 0 && getHead(index).equals(Hash.ZERO)) {
+      updateWallet(index, getBalance(index), 0);
+      setHead(index, Hashing.hashRecord(new HeadSaltInput(secret, index)));
     }
+  }
+
+  long getSequence(int index) {
+    return rows.getLong(index, SEQUENCE_OFFSET);
+  }
+
+  /** During an update, it lacks the entries that the {@link ResultLog} has not yet linked. */
+  Hash getHead(int index) {
+    return Hash.wrapArray(rows.getBytes(index, HEAD_OFFSET, Hash.LENGTH));
   }
 
   long getBalance(int index) {
@@ -156,8 +171,8 @@ final class WalletTable {
     return new WalletState(
         getKey(index),
         getBalance(index),
-        rows.getLong(index, SEQUENCE_OFFSET),
-        Hash.wrapArray(rows.getBytes(index, HEAD_OFFSET, Hash.LENGTH)),
+        getSequence(index),
+        getHead(index),
         changedKeys.isEmpty() ? null : changedKeys.get(index),
         unfunded.get(index));
   }
@@ -198,6 +213,11 @@ final class WalletTable {
     return tree.computeRoot();
   }
 
+  /** Does the work of the next {@link #computeRoot}. */
+  void rehashTree(Workers workers) {
+    tree.computeRoot(workers);
+  }
+
   Hash computeEnrollmentRoot() {
     return enrollmentTree.computeRoot();
   }
@@ -212,7 +232,7 @@ final class WalletTable {
     }
   }
 
-  private PublicKey getKey(int index) {
+  PublicKey getKey(int index) {
     return PublicKey.wrapArray(rows.getBytes(index, KEY_OFFSET, PublicKey.LENGTH));
   }
 

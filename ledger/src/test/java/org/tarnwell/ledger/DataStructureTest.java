@@ -3,14 +3,12 @@ package org.tarnwell.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.Workers;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerkleTree;
@@ -40,7 +38,10 @@ final class DataStructureTest {
       }
       MerkleTree expected = new MerkleTree(leaves);
       int index = random.nextInt(leaves.size());
-      assertThat(tree.computeRoot()).isEqualTo(expected.getRoot());
+      Workers workers = new ParallelWorkers(random.nextInt(1, 9), 1);
+      assertThat(tree.computeRoot(workers)).isEqualTo(expected.getRoot());
+      assertThat(new MerkleTree(leaves.size(), leaves::get, workers).getPath(index))
+          .isEqualTo(expected.getPath(index));
       assertThat(tree.listSiblings(index)).isEqualTo(expected.getPath(index).siblings());
     }
   }

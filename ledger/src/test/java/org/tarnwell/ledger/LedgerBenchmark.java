@@ -1,20 +1,83 @@
 package org.tarnwell.ledger;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.wallet.Address;
 
 /**
  * Measures one replica's execution time and heap, without signature checks
- * (journal/ledger-state.md). Arguments: wallet count, transfers per update.
+ * (journal/ledger-state.md). Arguments: wallet count, transfers per update, threads.
  */
 public final class LedgerBenchmark {
   private static final int TRANSFERS_PER_ROUND = 200_000;
   private static final int ROUND_COUNT = 5;
+
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  /** The cost of one stage in a round. Wall time includes the waits for workers. */
+  private static final class Stage {
+    private long wallNanos;
+    private long cpuNanos;
+    private long allocatedBytes;
+
+    <T> T measureCall(Supplier<T> call) {
+      allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
+      cpuNanos -= THREADS.getCurrentThreadCpuTime();
+      wallNanos -= System.nanoTime();
+      T value = call.get();
+      wallNanos += System.nanoTime();
+      cpuNanos += THREADS.getCurrentThreadCpuTime();
+      allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
+      return value;
+    }
+
+    @Override
+    public String toString() {
+      return "%.2f/%.2f/%d"
+          .formatted(
+              wallNanos / 1e3 / TRANSFERS_PER_ROUND,
+              cpuNanos / 1e3 / TRANSFERS_PER_ROUND,
+              allocatedBytes / TRANSFERS_PER_ROUND);
+    }
+  }
+
+  /** A leader that proposes and encodes each update, and a member that decodes and executes it. */
+  private record Replicas(TestLedger ledger, Stage leader, Stage member) {
+    Replicas(TestLedger ledger) {
+      this(ledger, new Stage(), new Stage());
+    }
+
+    Execution executeEntries(List<Entry> entries) {
+      Execution execution = leader.measureCall(() -> proposeUpdate(ledger, entries));
+      Update proposal = new Update(execution.header(), TestLedger.NO_SIGNATURE, execution.body());
+      byte[] bytes = leader.measureCall(() -> Encoding.encodeValue(Update.class, proposal));
+      member.measureCall(
+          () -> {
+            Update update = Encoding.decodeValue(Update.class, bytes);
+            if (!update.hasMatchingBody()) {
+              throw new IllegalStateException("the body does not match header=" + update.header());
+            }
+            return ledger.member.executeUpdate(update, ledger.chain);
+          });
+      return execution;
+    }
+
+    void deliverMessages(Replicas source, Execution execution) {
+      ResultProof proof = TestLedger.createProof(execution, execution.results().size() - 1);
+      Entry.Delivery delivery = source.ledger.createDelivery(ledger, proof);
+      leader.measureCall(() -> ledger.operator.isDeliverable(delivery, ledger.chain));
+      executeEntries(List.of(delivery));
+    }
+  }
 
   private LedgerBenchmark() {}
 
@@ -24,30 +87,30 @@ public final class LedgerBenchmark {
     TestChain chain = new TestChain();
     TestLedger source = new TestLedger(0, chain, walletCount, 1L << 30, 0);
     TestLedger destination = new TestLedger(1, chain, walletCount, 0, 1L << 40);
+    for (Ledger ledger :
+        List.of(source.operator, source.member, destination.operator, destination.member)) {
+      ledger.setWorkers(new ParallelWorkers(Integer.parseInt(arguments[2]), 128));
+    }
     SplittableRandom random = new SplittableRandom(1);
+    System.out.println("per transfer: wall us/the caller's CPU us/its allocated bytes");
     for (int round = 0; round < ROUND_COUNT; round++) {
-      long debitNanos = 0;
-      long creditNanos = 0;
+      Replicas debits = new Replicas(source);
+      Replicas credits = new Replicas(destination);
       for (int sent = 0; sent < TRANSFERS_PER_ROUND; sent += batchSize) {
         List<Entry> requests = new ArrayList<>();
         for (int count = 0; count < batchSize; count++) {
           Address recipient = destination.getAddress(random.nextInt(walletCount));
           requests.add(source.createTransfer(random.nextInt(walletCount), recipient, 1));
         }
-        long startNanos = System.nanoTime();
-        Execution debits = executeEntries(source, requests);
-        long middleNanos = System.nanoTime();
-        deliverMessages(source, debits, destination);
-        creditNanos += System.nanoTime() - middleNanos;
-        debitNanos += middleNanos - startNanos;
+        credits.deliverMessages(debits, debits.executeEntries(requests));
         if (!destination.operator.listDueAcknowledgements(1).isEmpty()) {
-          Execution answer = executeEntries(destination, List.of(new Entry.Acknowledge(0)));
-          deliverMessages(destination, answer, source);
+          debits.deliverMessages(
+              credits, credits.executeEntries(List.of(new Entry.Acknowledge(0))));
         }
       }
       System.out.printf(
-          "debit %.2f us, credit %.2f us%n",
-          debitNanos / 1e3 / TRANSFERS_PER_ROUND, creditNanos / 1e3 / TRANSFERS_PER_ROUND);
+          "debit: leader %s, member %s; credit: leader %s, member %s%n",
+          debits.leader, debits.member, credits.leader, credits.member);
     }
     measureSnapshot(destination.operator);
     measureSnapshot(source.operator);
@@ -76,12 +139,7 @@ public final class LedgerBenchmark {
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
-  private static void deliverMessages(TestLedger source, Execution execution, TestLedger target) {
-    ResultProof proof = TestLedger.createProof(execution, execution.results().size() - 1);
-    executeEntries(target, List.of(source.createDelivery(target, proof)));
-  }
-
-  private static Execution executeEntries(TestLedger ledger, List<Entry> entries) {
+  private static Execution proposeUpdate(TestLedger ledger, List<Entry> entries) {
     UpdateBuilder builder = ledger.beginUpdate();
     for (Entry entry : entries) {
       Admission admission = builder.addEntry(entry);

@@ -83,8 +83,7 @@ final class SnapshotMemoryTest {
     Totals totals = new Totals(0, 0, 0, 0, 0, 0, 0);
     long bytesBefore = measureUsedBytes();
     SnapshotReader reader =
-        new SnapshotReader(
-            new Header(0, 1, 1, zero, 0, zero, zero, zero, zero, totals, 0));
+        new SnapshotReader(new Header(0, 1, 1, zero, 0, zero, zero, zero, zero, totals, 0));
     try {
       for (int index = 0; index < CHUNK_COUNT; index++) {
         SnapshotChunk chunk = new SnapshotChunk(SnapshotChunk.VERSION, createItems.apply(index));

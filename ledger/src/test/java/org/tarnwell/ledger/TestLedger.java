@@ -59,6 +59,7 @@ final class TestLedger {
     this.chain = chain;
     operator = Ledger.createEmpty(id);
     member = Ledger.createEmpty(id);
+    member.setWorkers(new ParallelWorkers(4, 1));
     chain.addLedger(id, walletCount * balance, liquidity);
     List<Entry.OpeningBalance> wallets =
         IntStream.range(0, walletCount)

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.tarnwell.protocol.Workers;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
@@ -92,6 +93,11 @@ public abstract class ForwardingHost implements NodeHost {
   @Override
   public int getLoadPercent() {
     return host.getLoadPercent();
+  }
+
+  @Override
+  public Workers getWorkers() {
+    return host.getWorkers();
   }
 
   @Override

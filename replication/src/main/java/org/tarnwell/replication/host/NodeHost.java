@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.tarnwell.protocol.Workers;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
@@ -57,6 +58,9 @@ public interface NodeHost {
    * ones appear.
    */
   <T> void runInBackground(Function<Store, T> task, Consumer<T> callback);
+
+  /** Returns the cores that may help the node's thread with a computation while it waits. */
+  Workers getWorkers();
 
   /** Announces a registry row: every known one at start, then each change. */
   void updatePeer(OperatorRecord operator);

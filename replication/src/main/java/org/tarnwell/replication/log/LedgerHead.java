@@ -101,6 +101,7 @@ public final class LedgerHead implements LogView {
       return;
     }
     ledger = restored;
+    restored.setWorkers(context.host().getWorkers());
     context.host().recordExecution(restored.getWalletCount());
     restored.replayUpdates(
         LongStream.rangeClosed(restored.getHeadId().height() + 1, getHeight())
@@ -222,6 +223,7 @@ public final class LedgerHead implements LogView {
     draft.commitSnapshot(manifest.header(), manifest.proof());
     clearCaches();
     ledger = restored;
+    restored.setWorkers(context.host().getWorkers());
   }
 
   public int getLedgerId() {

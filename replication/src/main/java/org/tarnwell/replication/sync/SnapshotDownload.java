@@ -212,9 +212,7 @@ public final class SnapshotDownload {
     if (transfer == null) {
       transfer =
           new Transfer(
-              manifest,
-              new SnapshotReader(manifest.header()),
-              log.getSnapshots().createDraft());
+              manifest, new SnapshotReader(manifest.header()), log.getSnapshots().createDraft());
     }
     idleTickCount = 0;
     Ledger restored;

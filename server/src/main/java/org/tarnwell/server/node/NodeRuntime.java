@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.tarnwell.protocol.Workers;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.HeldUpdate;
@@ -59,6 +60,7 @@ import org.tarnwell.server.storage.RocksStore;
  */
 public final class NodeRuntime implements NodeHost, PeerTransport.Listener, AutoCloseable {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final Workers WORKERS = new ForkJoinWorkers(CORE_COUNT);
   private static final int MAX_BODY_BYTES = 1 << 20;
   private static final int STOP_TIMEOUT_MS = 2000;
   private static final int MIN_HEAP_CHECK_PERIOD_S = 300;
@@ -397,6 +399,11 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   @Override
   public int getLoadPercent() {
     return loadMeter.getLoadPercent();
+  }
+
+  @Override
+  public Workers getWorkers() {
+    return WORKERS;
   }
 
   @Override

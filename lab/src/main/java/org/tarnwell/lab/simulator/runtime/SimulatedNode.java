@@ -13,6 +13,7 @@ import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.byzantine.ByzantineNode;
 import org.tarnwell.lab.byzantine.Collusion;
 import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.Workers;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
@@ -389,6 +390,7 @@ public final class SimulatedNode {
         new SimulatedThread(world.getLoop(), () -> process == this && pauseCount == 0);
     private final long skewMillis = world.getRandom().nextLong(-MAX_SKEW_MILLIS, MAX_SKEW_MILLIS);
     private final long clockOriginMicros = world.getRandom().nextLong(1L << 40);
+    private final Workers workers = new ShuffledWorkers(clockOriginMicros);
     private final ByzantineNode node;
     private long lastSyncMicros;
     private long verifierBusyUntilMicros;
@@ -448,6 +450,11 @@ public final class SimulatedNode {
     @Override
     public int getLoadPercent() {
       return thread.getLoadPercent();
+    }
+
+    @Override
+    public Workers getWorkers() {
+      return workers;
     }
 
     @Override
