@@ -223,7 +223,7 @@ final class FingerprintIndex {
     }
 
     private int getHomeIndex(int hash) {
-      return (int) ((long) hash * homeCount >>> 31);
+      return (int) (((long) hash * homeCount) >>> 31);
     }
   }
 }

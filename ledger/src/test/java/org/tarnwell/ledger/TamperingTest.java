@@ -187,7 +187,7 @@ final class TamperingTest {
     // No update touches this wallet, so only the state root reveals the change.
     Ledger damaged = Ledger.restoreLedger(head, snapshot);
     WalletTable wallets = damaged.getState().wallets;
-    wallets.updateWallet(wallets.findIndex(ledger.getAddress(7).key()), 0, 9, Hash.ZERO);
+    wallets.updateWallet(wallets.findIndex(ledger.getAddress(7).key()), 0, 9);
     assertThatThrownBy(() -> damaged.replayUpdates(updates.iterator(), chain, _ -> {}))
         .isInstanceOf(InvalidUpdateException.class);
   }

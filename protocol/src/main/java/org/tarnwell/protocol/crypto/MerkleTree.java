@@ -30,8 +30,8 @@ public final class MerkleTree {
     workers.runTasks(
         partCount,
         part -> {
-          int start = subtreeCount * part / partCount << splitLevel;
-          int end = subtreeCount * (part + 1) / partCount << splitLevel;
+          int start = (subtreeCount * part / partCount) << splitLevel;
+          int end = (subtreeCount * (part + 1) / partCount) << splitLevel;
           Hash[] leaves = levels.getFirst();
           for (int index = start; index < Math.min(end, leafCount); index++) {
             leaves[index] = computeLeaf.apply(index);
