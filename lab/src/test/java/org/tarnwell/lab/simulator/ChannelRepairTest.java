@@ -20,6 +20,8 @@ import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.chain.Vault;
 import org.tarnwell.protocol.chain.VoidHead;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.RepairStep;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.SignedRequest;
@@ -208,6 +210,17 @@ class ChannelRepairTest extends LostCommitFixture {
     return List.of(scenario.getBalance(0), scenario.getBalance(4));
   }
 
+  /** A leader pipelines the parts of a repair, so that one certificate could commit them all. */
+  private static boolean proposesLaterPart(PeerMessage message) {
+    return message instanceof PeerMessage.Propose propose
+        && propose.update().body().entries().stream()
+            .anyMatch(
+                entry ->
+                    entry instanceof Entry.ChannelRepair(_, RepairStep.Messages step)
+                        && step.received().stream()
+                            .noneMatch(received -> received.sequence() == 1));
+  }
+
   /** Each direction has over one part of messages, and the peer serves them in many pages. */
   @Test
   void longRepairOutlastsItsLeaderAndARestartOfEveryNode() {
@@ -225,24 +238,20 @@ class ChannelRepairTest extends LostCommitFixture {
     for (int node = 1; node < 8; node++) {
       restartNode(node);
     }
+    SimulatedNetwork.MessageFilter laterParts =
+        scenario.dropMessages((_, _, message) -> proposesLaterPart(message));
     restoreMessages(pages);
     for (int step = 0; step < 20_000 && getState().getInboundSequence(4) == 0; step++) {
       scenario.simulation.runBlocks(0.001);
     }
     assertThat(getState().isChannelHeld(4)).isTrue();
     restartNode(awaitLeader(0));
+    restoreMessages(laterParts);
     awaitRepair();
 
     assertThat(listBalances()).isEqualTo(balances);
     for (int node : scenario.getEpoch().listParticipants()) {
-      assertThat(
-              scenario
-                  .world
-                  .getNode(node)
-                  .getDisk()
-                  .scanRange(
-                      Table.REPAIR_MESSAGE.createKey(0), Table.REPAIR_MESSAGE.createKey(1), 1))
-          .isEmpty();
+      assertThat(listSpooledRows(node)).isEmpty();
     }
   }
 

@@ -18,6 +18,7 @@ import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.update.ChannelCursor;
@@ -163,6 +164,37 @@ class DishonestRepairTest extends LostCommitFixture {
             forgery == PageForgery.ENDLESS_SCAN ? new ChannelScan(1, 1, 0, 0) : page.nextScan(),
             forgery == PageForgery.OMITTED_MESSAGES ? List.of() : List.of(createDebit(1)),
             List.of());
+  }
+
+  /** A memo can be as long as a peer frame, and one member chooses the page. */
+  @Test
+  void oversizedMemoIsNotSpooled() {
+    ChannelMessage debit =
+        new ChannelMessage(
+            1,
+            0,
+            new ChannelMessage.Credit(
+                scenario.getWallet(0).key(),
+                scenario.getWallet(4).key(),
+                new UUID(0, 1),
+                5,
+                "x".repeat(Limits.MAX_MEMO_BYTES + 1)));
+    List<PeerMessage> forgedPages = new ArrayList<>();
+    for (int member : listPeerMembers()) {
+      forgeMessages(
+          member,
+          (_, message) ->
+              message instanceof PeerMessage.MessagePage page && forgedPages.add(page)
+                  ? new PeerMessage.MessagePage(
+                      0, 4, page.scan(), new ChannelScan(1, 1, 0, 0), List.of(debit), List.of())
+                  : message);
+    }
+    restoreMessages(withheldCursors);
+    scenario.simulation.runUntil("repeated pages", 3, () -> forgedPages.size() > 20);
+
+    for (int node : scenario.getEpoch().listParticipants()) {
+      assertThat(listSpooledRows(node)).isEmpty();
+    }
   }
 
   /** The true void head precedes the invented debit. */

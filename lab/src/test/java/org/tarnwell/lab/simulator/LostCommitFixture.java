@@ -23,7 +23,9 @@ import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.Table;
 
 /** Scripts in which ledger 0 loses committed updates, whose messages ledger 4 has processed. */
 abstract class LostCommitFixture {
@@ -223,6 +225,14 @@ abstract class LostCommitFixture {
               @Override
               public void onCall(int callee, LedgerCall call) {}
             });
+  }
+
+  List<Store.Row> listSpooledRows(int node) {
+    return scenario
+        .world
+        .getNode(node)
+        .getDisk()
+        .scanRange(Table.REPAIR_MESSAGE.createKey(0), Table.REPAIR_MESSAGE.createKey(1), 1);
   }
 
   void restoreMessages(SimulatedNetwork.MessageFilter filter) {

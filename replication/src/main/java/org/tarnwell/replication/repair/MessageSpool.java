@@ -1,9 +1,11 @@
 package org.tarnwell.replication.repair;
 
+import java.nio.charset.StandardCharsets;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.storage.Rows;
@@ -54,11 +56,20 @@ final class MessageSpool extends AbstractList<ChannelMessage> implements RandomA
   void addMessages(List<ChannelMessage> messages) {
     for (ChannelMessage message : messages.reversed()) {
       long sequence = message.sequence();
-      if (sequence > afterSequence && sequence >= missingSequence && sequence <= throughSequence) {
+      if (sequence > afterSequence
+          && sequence >= missingSequence
+          && sequence <= throughSequence
+          && isBounded(message)) {
         rows.putRow(ChannelMessage.class, createKey(sequence), message);
         missingSequence = Math.min(missingSequence, sequence - 1);
       }
     }
+  }
+
+  /** No honest ledger sends a longer memo, with which one server could fill the disk. */
+  private static boolean isBounded(ChannelMessage message) {
+    return !(message.payload() instanceof ChannelMessage.Credit credit)
+        || credit.memo().getBytes(StandardCharsets.UTF_8).length <= Limits.MAX_MEMO_BYTES;
   }
 
   boolean isComplete() {
