@@ -131,6 +131,24 @@ test("the review names a repeated line and an ignored column", async () => {
   await page.context().close();
 });
 
+test("a batch that loses to another version stops, and does not offer to continue", async () => {
+  const [{ page, wallet }, payee] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
+  const panel = page.locator("#batch");
+  await reviewFile(panel, `${HEADER}${payee.address},20,\n`);
+  await blockCalls(page, '"kind":"submit"');
+  const submission = page.waitForRequest((request) =>
+    `${request.postData()}`.includes("multi_transfer"),
+  );
+  await confirmPayment(panel);
+  await submission;
+  await wallet.sendBatch({ id: "Payroll January", rows: [{ to: payee.address, amount: 30n }] });
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await waitForText(panel, "The batch has stopped. This batch has already sent 30");
+  assert.equal(await panel.getByText("continues when you next unlock").count(), 0);
+  assert.equal(await payee.getBalance(), 30n);
+  await page.context().close();
+});
+
 test("a batch that is confirmed offline can be stopped at once, and is not continued", async () => {
   const [{ page }, payee] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
   const panel = page.locator("#batch");
