@@ -78,13 +78,16 @@ A JVM without memory exits with 3, which the command line uses for a final outco
 | Their repeat | 4.5 to 5.2 | 4.1 to 4.8 |
 | 10 rows after 40,000 entries | 1.7 to 2.2 | 1.7 to 2.2 |
 
+On 3 cores that also ran both clusters, parts are slower: 12.3 to 13.8 s against 10.1 to 11.2 s in four alternating runs of 20,000 rows. A profile showed the command's main thread trimming cells
+and writing the result file three times. After those two fixes the runs took 12.7 to 13.9 s against 10.7 to 13.5 s, on a busier machine. The likely rest is the 79 sequential commits and each row's `GetOutcome`; that was not measured.
+
 With `-XX:MaxRAM=512m`, 200,000 rows, their repeat and their dry run each peaked at 441 to 450 MiB of resident memory. They took 152, 197 and 76 s on three busy cores that also ran the cluster.
 A second batch whose 200,000 rows all equal earlier payments peaked at 461 MiB.
 
 On real processes, releases 0.2 and `0d0bfe35` each paid one batch and were killed during another, after 4,096 and 1,020 of 6,000 rows. After the upgrade this release paid exactly the rest.
 `0d0bfe35` also finished a batch that this release had begun. Release 0.2 refuses such a batch if a recipient has several rows, and pays nothing.
 
-The estimate was 500 lines of Java for the 1,685 of the claims, the row log, the trees and the review. They became about 1,300. Parts themselves are small; the rest is the review, the read of older rows and the bounds on memory and lookups.
+The estimate was 500 lines of Java for the 1,685 of the claims, the row log, the trees and the review. They became about 1,400. Parts themselves are small; the rest is the review, the read of older rows and the bounds on memory and lookups.
 
 ## A starved lookup on a slow link
 

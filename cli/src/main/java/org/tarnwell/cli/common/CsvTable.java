@@ -424,7 +424,12 @@ public final class CsvTable {
   }
 
   private static String getCell(CSVRecord record, int index) {
-    return index < record.size() ? PADDING.matcher(record.get(index)).replaceAll("") : "";
+    String cell = index < record.size() ? record.get(index) : "";
+    boolean isUnpadded =
+        cell.isEmpty()
+            || (Character.isLetterOrDigit(cell.charAt(0))
+                && Character.isLetterOrDigit(cell.charAt(cell.length() - 1)));
+    return isUnpadded ? cell : PADDING.matcher(cell).replaceAll("");
   }
 
   /** Returns the column count without trailing empty cells, which spreadsheets add. */

@@ -238,8 +238,7 @@ final class BatchCommand extends WalletSubcommand {
   private void prepareResultFile(
       BatchResults output, BatchReview review, List<RequestReport> earlierResults) {
     try {
-      output.reserveFile();
-      if (review.requiredAmount().signum() > 0) {
+      if (!output.reserveFile() && review.requiredAmount().signum() > 0) {
         output.writeResults(earlierResults);
       }
     } catch (IOException failure) {

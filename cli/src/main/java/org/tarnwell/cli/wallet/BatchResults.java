@@ -36,11 +36,12 @@ final class BatchResults {
   /** A spreadsheet may save 16,384 empty columns. */
   private static final int MAX_HEADER_BYTES = 1 << 20;
 
-  private static final List<Object> UNKNOWN_CELLS = List.of("unknown", "", "", "", "", "");
+  private static final String UNKNOWN_CELLS = "unknown,,,,,";
 
   private final Path file;
   private final Path receiptDirectory;
   private final Address payer;
+  private final String payerText;
   private final UUID batchUuid;
   private final BatchFile batch;
 
@@ -48,6 +49,7 @@ final class BatchResults {
     this.file = file;
     this.receiptDirectory = receiptDirectory;
     this.payer = payer;
+    this.payerText = payer.toString();
     this.batchUuid = batchUuid;
     this.batch = batch;
   }
@@ -83,12 +85,12 @@ final class BatchResults {
 
   /**
    * Creates the file with unknown results unless it exists, so that a concurrent batch is refused
-   * before it pays. Throws like {@link #requireOwnFile}.
+   * before it pays. Returns whether it has. Throws like {@link #requireOwnFile}.
    */
-  void reserveFile() throws IOException {
+  boolean reserveFile() throws IOException {
     if (Files.exists(file)) {
       requireOwnFile();
-      return;
+      return false;
     }
     Path partial = createPartialFile();
     try {
@@ -100,8 +102,10 @@ final class BatchResults {
         // The file exists, or the file system has no hard links.
         Files.move(partial, file);
       }
+      return true;
     } catch (FileAlreadyExistsException _) {
       requireOwnFile();
+      return false;
     } finally {
       Files.deleteIfExists(partial);
     }
@@ -129,18 +133,17 @@ final class BatchResults {
       for (int index = 0; index < batch.rows().size(); index++) {
         BatchFile.Row row = batch.rows().get(index);
         Payment payment = row.payment();
-        List<Object> resultCells =
+        String resultCells =
             results == null || results.get(index).status() == RequestResult.Status.UNKNOWN
                 ? UNKNOWN_CELLS
-                : listResultCells(results.get(index));
+                : CSVFormat.RFC4180.format(listResultCells(results.get(index)).toArray());
         writer.write(
             String.join(
                 ",",
-                CSVFormat.RFC4180.format(
-                    batchUuid, row.line(), payment.recipient(), payment.amount()),
+                batchUuid + "," + row.line() + "," + payment.recipient() + "," + payment.amount(),
                 CsvText.formatCell(payment.memo()),
-                CSVFormat.RFC4180.format(resultCells.toArray()),
-                payer + "\n"));
+                resultCells,
+                payerText + "\n"));
       }
     }
     DurableFiles.syncPath(partial);
@@ -168,6 +171,6 @@ final class BatchResults {
 
   /** A row's id does not depend on its payer, and wallets may share the directory. */
   private Path getReceiptFile(UUID rowId) {
-    return receiptDirectory.resolve(rowId + "-" + payer + ".json");
+    return receiptDirectory.resolve(rowId + "-" + payerText + ".json");
   }
 }
