@@ -87,7 +87,7 @@ A second batch whose 200,000 rows all equal earlier payments peaked at 461 MiB.
 On real processes, releases 0.2 and `0d0bfe35` each paid one batch and were killed during another, after 4,096 and 1,020 of 6,000 rows. After the upgrade this release paid exactly the rest.
 `0d0bfe35` also finished a batch that this release had begun. Release 0.2 refuses such a batch if a recipient has several rows, and pays nothing.
 
-The estimate was 500 lines of Java for the 1,685 of the claims, the row log, the trees and the review. They became about 1,400. Parts themselves are small; the rest is the review, the read of older rows and the bounds on memory and lookups.
+The estimate was 500 lines of Java for the 1,685 of the claims, the row log, the trees and the review. They became about 1,600, with the ids and the lookup window. Parts themselves are small; the rest is the review, the read of older rows and the bounds on memory and lookups.
 
 ## A starved lookup on a slow link
 
