@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Workers;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.update.ChannelMessage;
@@ -36,6 +37,7 @@ final class Channel {
   /** The head before unhashedMessages. */
   private Hash hashedHead;
 
+  private final InboundHeadCache inboundHeads = new InboundHeadCache();
   private long inboundSequence;
   private Hash inboundHead;
   private long acknowledgedSequence;
@@ -172,6 +174,17 @@ final class Channel {
 
   void setInboundHead(Hash head) {
     inboundHead = head;
+    releaseCheckedMessages();
+  }
+
+  /** Returns what the inbound head would be after messages. Repeating a prefix costs no hash. */
+  Hash computeInboundHead(List<ChannelMessage> messages, Workers workers) {
+    return inboundHeads.extendHead(inboundHead, messages, workers);
+  }
+
+  /** Drops the references that {@link #computeInboundHead} keeps. */
+  void releaseCheckedMessages() {
+    inboundHeads.releaseMessages();
   }
 
   /** Records an inbound message that needs an acknowledgement. The sum of values saturates. */

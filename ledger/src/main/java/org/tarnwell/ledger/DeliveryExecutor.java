@@ -44,13 +44,8 @@ final class DeliveryExecutor {
         applyCredit(channel, message.sequence(), credit);
       }
     }
-    if (knownHead != null) {
-      channel.setInboundHead(knownHead);
-    } else {
-      for (ChannelMessage message : messages) {
-        channel.setInboundHead(Channel.extendHead(channel.getInboundHead(), message));
-      }
-    }
+    channel.setInboundHead(
+        knownHead == null ? channel.computeInboundHead(messages, state.workers) : knownHead);
   }
 
   /** Repeats a message that a void update processed. That update's decision on a credit stands. */

@@ -1,7 +1,10 @@
 package org.tarnwell.ledger;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hash;
@@ -44,22 +47,51 @@ final class DeliveryRules {
     if (sequence > channel.getInboundSequence() || !EntryChecks.fitsEmptyUpdate(delivery)) {
       return Admission.INVALID;
     }
-    Hash head = channel.getInboundHead();
-    for (ChannelMessage message : delivery.messages()) {
-      sequence++;
-      if (message.sequence() != sequence) {
+    List<ChannelMessage> messages = delivery.messages();
+    int processedCount = (int) (channel.getInboundSequence() - sequence);
+    for (ChannelMessage message : messages) {
+      if (message.sequence() != ++sequence) {
         return Admission.INVALID;
       }
-      if (sequence > channel.getInboundSequence()) {
-        head = Channel.extendHead(head, message);
-      }
     }
+    Hash head =
+        channel.computeInboundHead(
+            messages.subList(processedCount, messages.size()), state.workers);
     for (Hash later : delivery.laterMessages()) {
       head = Hashing.combineHashes(head, later);
     }
-    return head.equals(proven.head()) && QuorumChecks.isLinked(delivery.proof())
-        ? Admission.APPLIED
-        : Admission.INVALID;
+    if (head.equals(proven.head()) && QuorumChecks.isLinked(delivery.proof())) {
+      return Admission.APPLIED;
+    }
+    channel.releaseCheckedMessages();
+    return Admission.INVALID;
+  }
+
+  /** Hashes the deliveries of different sources at once, ahead of their {@link #checkDelivery}. */
+  static void hashDeliveries(LedgerState state, List<Entry> entries) {
+    Set<Integer> sources = new HashSet<>();
+    List<Entry.Delivery> deliveries = new ArrayList<>();
+    int messageCount = 0;
+    for (Entry entry : entries) {
+      if (entry instanceof Entry.Delivery delivery && sources.add(delivery.getSource())) {
+        deliveries.add(delivery);
+        messageCount += delivery.messages().size();
+      }
+    }
+    int partCount = Math.min(deliveries.size(), state.workers.countParts(messageCount));
+    if (partCount > 1) {
+      state.workers.runTasks(
+          partCount,
+          part -> {
+            for (int index = part; index < deliveries.size(); index += partCount) {
+              Entry.Delivery delivery = deliveries.get(index);
+              state
+                  .channels
+                  .getChannel(delivery.getSource())
+                  .computeInboundHead(delivery.messages(), state.workers);
+            }
+          });
+    }
   }
 
   /** Returns whether delivery has consecutive messages, from another ledger's next expected one. */

@@ -9,8 +9,8 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 
 /**
- * A Merkle tree over a growing array, with the shape of {@link MerkleTree}. It stores only inner
- * nodes and computes leaves from the owner's rows.
+ * A Merkle tree over a growing array, with the shape of {@link MerkleTree}. It computes a leaf from
+ * the owner's row when that has changed.
  */
 final class IncrementalTree {
   private static final int[] NO_INDEXES = {};
@@ -20,7 +20,7 @@ final class IncrementalTree {
 
   private final IntFunction<Hash> leafFunction;
 
-  /** Element 0 holds the parents of the leaves. */
+  /** Element 0 holds the leaves. */
   private final List<PagedArray> levels = new ArrayList<>();
 
   private int[] dirtyIndexes = NO_INDEXES;
@@ -57,19 +57,18 @@ final class IncrementalTree {
     int depth = Integer.SIZE - Integer.numberOfLeadingZeros(leafCount - 1);
     appendNodes(depth);
     int partCount = workers.countParts(dirtyCount);
-    int splitLevel = partCount == 1 ? 0 : Math.max(0, depth - SPLIT_DEPTH);
-    if (splitLevel > 0) {
-      workers.runTasks(
-          partCount,
-          part -> {
-            int start = findSubtreeStart(dirtyCount * part / partCount, splitLevel);
-            int end = findSubtreeStart(dirtyCount * (part + 1) / partCount, splitLevel);
-            rehashAncestors(
-                Arrays.copyOfRange(dirtyIndexes, start, end), end - start, 0, splitLevel);
-          });
-      for (int position = 0; position < dirtyCount; position++) {
-        dirtyIndexes[position] >>>= splitLevel;
-      }
+    int splitLevel = Math.max(0, depth - SPLIT_DEPTH);
+    workers.runTasks(
+        partCount,
+        part -> {
+          int start = findSubtreeStart(dirtyCount * part / partCount, splitLevel);
+          int end = findSubtreeStart(dirtyCount * (part + 1) / partCount, splitLevel);
+          int[] indexes = Arrays.copyOfRange(dirtyIndexes, start, end);
+          rehashLeaves(indexes);
+          rehashAncestors(indexes, indexes.length, 0, splitLevel);
+        });
+    for (int position = 0; position < dirtyCount; position++) {
+      dirtyIndexes[position] >>>= splitLevel;
     }
     rehashAncestors(dirtyIndexes, dirtyCount, splitLevel, depth);
     dirtyIndexes = NO_INDEXES;
@@ -79,12 +78,12 @@ final class IncrementalTree {
   }
 
   private void appendNodes(int depth) {
-    for (int level = 0; level < depth; level++) {
+    for (int level = 0; level <= depth; level++) {
       if (level == levels.size()) {
         levels.add(new PagedArray(Hash.LENGTH));
       }
       PagedArray nodes = levels.get(level);
-      while (nodes.getRowCount() <= (leafCount - 1) >>> (level + 1)) {
+      while (nodes.getRowCount() <= (leafCount - 1) >>> level) {
         nodes.appendRow();
       }
     }
@@ -99,6 +98,16 @@ final class IncrementalTree {
       position++;
     }
     return position;
+  }
+
+  private void rehashLeaves(int[] sortedIndexes) {
+    PagedArray leaves = levels.getFirst();
+    for (int position = 0; position < sortedIndexes.length; position++) {
+      int index = sortedIndexes[position];
+      if (position == 0 || sortedIndexes[position - 1] != index) {
+        leaves.setBytes(index, 0, leafFunction.apply(index).getArray());
+      }
+    }
   }
 
   /** Overwrites indexes, whose first indexCount values are sorted nodes of startLevel. */
@@ -119,43 +128,31 @@ final class IncrementalTree {
 
   /** Returns the siblings from the leaf to the root. No leaf may be dirty. */
   List<Hash> listSiblings(int leafIndex) {
-    List<Hash> siblings = new ArrayList<>(levels.size() + 1);
-    for (int level = 0; level < levels.size(); level++) {
+    List<Hash> siblings = new ArrayList<>(levels.size());
+    for (int level = 0; level < levels.size() - 1; level++) {
       siblings.add(getNode(level, (leafIndex >>> level) ^ 1));
     }
     return siblings;
   }
 
   private void rehashParent(int childLevel, int parent) {
-    PagedArray parents = levels.get(childLevel);
-    if (childLevel > 0 && 2 * parent + 1 < levels.get(childLevel - 1).getRowCount()) {
-      // Two siblings share a page, which holds an even number of rows.
-      PagedArray children = levels.get(childLevel - 1);
-      byte[] page = children.getPage(2 * parent);
-      int offset = children.getOffset(2 * parent);
-      Hashing.combineHashes(
-          page,
-          offset,
-          page,
-          offset + Hash.LENGTH,
-          parents.getPage(parent),
-          parents.getOffset(parent));
-      return;
-    }
+    PagedArray children = levels.get(childLevel);
+    PagedArray parents = levels.get(childLevel + 1);
+    // Two siblings share a page, which holds an even number of rows.
+    byte[] page = children.getPage(2 * parent);
+    int offset = children.getOffset(2 * parent);
+    boolean hasRightChild = 2 * parent + 1 < children.getRowCount();
     Hashing.combineHashes(
-        getNode(childLevel, 2 * parent).getArray(),
-        0,
-        getNode(childLevel, 2 * parent + 1).getArray(),
-        0,
+        page,
+        offset,
+        hasRightChild ? page : Hash.ZERO.getArray(),
+        hasRightChild ? offset + Hash.LENGTH : 0,
         parents.getPage(parent),
         parents.getOffset(parent));
   }
 
   private Hash getNode(int level, int index) {
-    if (level == 0) {
-      return index < leafCount ? leafFunction.apply(index) : Hash.ZERO;
-    }
-    PagedArray nodes = levels.get(level - 1);
+    PagedArray nodes = levels.get(level);
     return index < nodes.getRowCount()
         ? Hash.wrapArray(nodes.getBytes(index, 0, Hash.LENGTH))
         : Hash.ZERO;

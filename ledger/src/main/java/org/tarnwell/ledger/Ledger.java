@@ -43,7 +43,6 @@ public final class Ledger {
   private final NavigableMap<Long, CreditTotal.Proof> creditProofs = new TreeMap<>();
   private @Nullable Header head;
   private UpdateId headId;
-  private Workers workers = Workers.INLINE;
 
   /** True while the state is not that of the head: during an update, and after an invalid one. */
   private boolean isUpdating;
@@ -85,12 +84,8 @@ public final class Ledger {
   }
 
   /** Lets workers share the hashing of later updates, which changes no result. */
-  public void setWorkers(Workers newWorkers) {
-    workers = newWorkers;
-  }
-
-  Workers getWorkers() {
-    return workers;
+  public void setWorkers(Workers workers) {
+    state.workers = workers;
   }
 
   public UpdateId getHeadId() {
@@ -205,6 +200,7 @@ public final class Ledger {
     isUpdating = true;
     UpdateBuilder builder =
         new UpdateBuilder(this, start, header.epoch() == 0 ? null : chain, false);
+    DeliveryRules.hashDeliveries(state, update.body().entries());
     for (Entry entry : update.body().entries()) {
       Admission admission = builder.addEntry(entry);
       if (admission != Admission.APPLIED) {

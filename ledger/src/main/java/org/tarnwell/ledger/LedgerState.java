@@ -3,6 +3,7 @@ package org.tarnwell.ledger;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Workers;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -54,6 +55,9 @@ final class LedgerState {
   final HeldChannels heldChannels = new HeldChannels();
   final Advances advances = new Advances();
   long chainHeight;
+
+  /** No hash depends on them. */
+  Workers workers = Workers.INLINE;
 
   /** See {@link CreditTotal}. */
   long creditedAmount;

@@ -3,9 +3,7 @@ package org.tarnwell.ledger;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * An append-only array of fixed-size binary rows. The first page grows by doubling, so a small
@@ -18,7 +16,7 @@ final class PagedArray {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final int rowBytes;
-  private final List<byte[]> pages = new ArrayList<>(1);
+  private byte[][] pages = new byte[1][];
   private int rowCount;
 
   PagedArray(int rowBytes) {
@@ -31,21 +29,25 @@ final class PagedArray {
 
   /** Appends a zeroed row and returns its index. */
   int appendRow() {
+    int pageIndex = rowCount >>> PAGE_SHIFT;
+    if (pageIndex == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * pageIndex);
+    }
     if (rowCount % PAGE_ROWS == 0) {
-      pages.add(new byte[(rowCount == 0 ? 1 : PAGE_ROWS) * rowBytes]);
-    } else if (getOffset(rowCount) == pages.getLast().length) {
-      pages.set(0, Arrays.copyOf(pages.getFirst(), 2 * rowCount * rowBytes));
+      pages[pageIndex] = new byte[(rowCount == 0 ? 1 : PAGE_ROWS) * rowBytes];
+    } else if (getOffset(rowCount) == pages[pageIndex].length) {
+      pages[0] = Arrays.copyOf(pages[0], 2 * rowCount * rowBytes);
     }
     return rowCount++;
   }
 
   byte[] getPage(int row) {
-    return pages.get(row >>> PAGE_SHIFT);
+    return pages[row >>> PAGE_SHIFT];
   }
 
   /** Returns the offset of the row within its page. */
   int getOffset(int row) {
-    return (row % PAGE_ROWS) * rowBytes;
+    return (row & (PAGE_ROWS - 1)) * rowBytes;
   }
 
   long getLong(int row, int fieldOffset) {

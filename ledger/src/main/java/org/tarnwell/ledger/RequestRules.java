@@ -151,6 +151,10 @@ final class RequestRules {
    * 0.
    */
   static int countCreditsAfter(LedgerState state, Request request) {
+    if (request.action() instanceof Action.Transfer transfer) {
+      int peer = transfer.recipient().ledger();
+      return peer == state.ledgerId ? 0 : state.channels.getChannel(peer).getCreditCount() + 1;
+    }
     Map<Integer, Integer> addedCounts = new HashMap<>();
     int maxCount = 0;
     for (Address recipient : request.action().listRecipients()) {

@@ -187,7 +187,7 @@ public final class UpdateBuilder {
     if (context != null) {
       context.closeUpdate(scansChannels);
     }
-    Workers workers = ledger.getWorkers();
+    Workers workers = state.workers;
     List<Channel> channels = context == null ? List.of() : context.listProvenChannels();
     Hash bodyHash = hashChains(body, knownBodyHash, channels, workers);
     for (Channel channel : channels) {

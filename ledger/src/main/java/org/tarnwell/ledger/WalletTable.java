@@ -227,8 +227,8 @@ final class WalletTable {
   }
 
   private void preserveRow(int index) {
-    for (Cursor cursor : cursors) {
-      cursor.preserveRow(index);
+    for (int position = 0; position < cursors.size(); position++) {
+      cursors.get(position).preserveRow(index);
     }
   }
 

@@ -15,7 +15,9 @@ public final class BinaryWriter {
   static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final int INITIAL_CAPACITY_BYTES = 512;
-  private static final int MAX_RETAINED_BYTES = 256 * 1024;
+
+  /** Holds a full update or a snapshot chunk, which would otherwise regrow the array each time. */
+  private static final int MAX_RETAINED_BYTES = 2 * 1024 * 1024;
 
   private byte[] array = new byte[INITIAL_CAPACITY_BYTES];
   private int length;
