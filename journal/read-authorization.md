@@ -27,7 +27,7 @@ successive commands sign the same bytes.
 A payment's second call needs no signature at all. Its credential is the hash of the transfer's content, which only the two
 parties know. The id alone would not do, since users choose guessable ids.
 
-The check lives in the server, and not in the state machine, so that it is one exhaustive `switch`: a new kind of call does not
+The check is `ReadAuthorizer`, in front of the node, where [the simulator also runs it](call-pipeline.md). It is one exhaustive `switch`: a new kind of call does not
 compile until it has a rule.
 
 ## What remains

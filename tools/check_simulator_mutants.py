@@ -140,7 +140,7 @@ MUTANTS = {
             ? peers.findNewestSignature(""",
         ),
     ],
-    "a syncing member denies a wallet": [Edit("CallHandler", "!leadership.isReady() ? createUnavailable(\"this node is syncing", "false ? createUnavailable(\"")],
+    "a syncing member denies a wallet": [Edit("QueryHandler", "!leadership.isReady() ? CallGate", "false ? CallGate")],
     "refunds count towards a channel's backlog": [
         Edit("RequestRules", ".getCreditCount()", ".getBacklog()"),
     ],

@@ -18,6 +18,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.api.Batch;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.Credential;
@@ -30,15 +33,18 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.server.config.ResourceLimits;
 
 /** A client at 127.0.0.2 takes all that it can get, and one at 127.0.0.1 must still be served. */
+@ParameterizedClass
+@ValueSource(ints = {0, 1})
 class ClientIsolationTest {
   private final List<Socket> sockets = new ArrayList<>();
+  @Parameter int apiThreadCount;
   private ServerFixture fixture;
 
   @BeforeEach
   void startNode(@TempDir Path directory) throws Exception {
     fixture = new ServerFixture(directory, 10_000);
     fixture.configureNode(
-        null, new ResourceLimits(null, null, null, null, null, null, null, null, 0));
+        null, new ResourceLimits(null, null, null, null, null, null, null, null, apiThreadCount));
     fixture.startNode();
   }
 

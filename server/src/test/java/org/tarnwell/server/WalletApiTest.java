@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -25,6 +27,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.client.WireFormat;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Batch;
@@ -50,6 +56,8 @@ import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.http.ProblemDocument;
 import org.tarnwell.server.testing.LoopThread;
 
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class WalletApiTest {
   private static final UUID ID = new UUID(1, 2);
   private static final HeaderProof PROOF =
@@ -58,7 +66,7 @@ class WalletApiTest {
   private static final Answer HEAD = StubNode.HEAD;
 
   /** The other tests of the API cover sockets on the core loop. */
-  private static final int SOCKET_THREAD_COUNT = 2;
+  @Parameter int apiThreadCount;
 
   private ServerFixture fixture;
   private LoopThread thread;
@@ -69,8 +77,7 @@ class WalletApiTest {
   void startNode(@TempDir Path directory) throws Exception {
     fixture = new ServerFixture(directory, 10_000);
     fixture.configureNode(
-        null,
-        new ResourceLimits(null, null, null, null, null, null, null, null, SOCKET_THREAD_COUNT));
+        null, new ResourceLimits(null, null, null, null, null, null, null, null, apiThreadCount));
     thread = fixture.startNode();
     address = new Address(7, fixture.accountSigner.getPublicKey());
     port = fixture.apiPort;
@@ -443,8 +450,7 @@ class WalletApiTest {
 
   @Test
   void refusesCallsPastThePendingLimitUntilOthersFinish() throws Exception {
-    restartNode(
-        new ResourceLimits(null, null, null, 3, null, null, null, null, SOCKET_THREAD_COUNT));
+    restartNode(new ResourceLimits(null, null, null, 3, null, null, null, null, apiThreadCount));
     List<Consumer<Answer>> replies = new CopyOnWriteArrayList<>();
     fixture.node.callHandler =
         (call, reply) -> {
@@ -465,8 +471,7 @@ class WalletApiTest {
 
   @Test
   void refusesOnlyTheSubmissionsOfABatchUnderOverload() throws Exception {
-    restartNode(
-        new ResourceLimits(null, null, null, 64, null, null, null, null, SOCKET_THREAD_COUNT));
+    restartNode(new ResourceLimits(null, null, null, 64, null, null, null, null, apiThreadCount));
     fixture.node.callHandler = (_, reply) -> reply.accept(HEAD);
     List<LedgerCall> calls =
         new ArrayList<>(
@@ -489,8 +494,7 @@ class WalletApiTest {
 
   @Test
   void limitsTheRateOfAnAddress() throws Exception {
-    restartNode(
-        new ResourceLimits(null, null, 2, null, null, null, null, null, SOCKET_THREAD_COUNT));
+    restartNode(new ResourceLimits(null, null, 2, null, null, null, null, null, apiThreadCount));
     assertThat(
             fixture
                 .sendRequest(port, "POST", "/v1/batch", Json.writeValue(createBatch(1000)))
@@ -501,16 +505,14 @@ class WalletApiTest {
 
   @Test
   void limitsConnections() throws Exception {
-    restartNode(
-        new ResourceLimits(1, null, null, null, null, null, null, null, SOCKET_THREAD_COUNT));
+    restartNode(new ResourceLimits(1, null, null, null, null, null, null, null, apiThreadCount));
     assertThat(fixture.sendGet(port, "/health").statusCode()).isEqualTo(200);
     assertThat(ServerFixture.sendRaw(port, "")).startsWith("HTTP/1.1 429");
   }
 
   @Test
   void closesIdleConnections() throws Exception {
-    restartNode(
-        new ResourceLimits(null, null, null, null, 50, null, null, null, SOCKET_THREAD_COUNT));
+    restartNode(new ResourceLimits(null, null, null, null, 50, null, null, null, apiThreadCount));
     try {
       assertThat(ServerFixture.sendRaw(port, "GET /health HT")).isEmpty();
     } catch (SocketException reset) {
@@ -518,6 +520,62 @@ class WalletApiTest {
       // open still fails the test, with a SocketTimeoutException.
       assertThat(reset).hasMessageContaining("Connection reset");
     }
+  }
+
+  @Test
+  void refusesAMalformedBodyWhileTheCoreLoopIsBlocked() throws Exception {
+    Semaphore permits = new Semaphore(0);
+    fixture.node.callHandler =
+        (_, reply) -> {
+          permits.acquireUninterruptibly();
+          reply.accept(HEAD);
+        };
+    var blocked =
+        fixture.client.sendAsync(
+            ServerFixture.createRequest(port, "POST", "/v1/batch", Json.writeValue(createBatch(1))),
+            HttpResponse.BodyHandlers.discarding());
+    waitUntil("the core loop is blocked", permits::hasQueuedThreads);
+    try {
+      assertThat(fixture.sendRequest(port, "POST", "/v1/batch", new byte[1]).statusCode())
+          .isEqualTo(400);
+    } finally {
+      permits.release();
+    }
+    assertThat(blocked.get().statusCode()).isEqualTo(200);
+  }
+
+  /** One event releases more entries than the API loop takes, so both loops encode pages. */
+  @Test
+  void burstOfPagesArrivesWhole() throws Exception {
+    int callCount = 10;
+    Answer large = createPage(Collections.nCopies(850, createEntry(1, 1)));
+    List<Consumer<Answer>> replies = new ArrayList<>();
+    fixture.node.callHandler =
+        (_, reply) -> {
+          replies.add(reply);
+          if (replies.size() == callCount) {
+            replies.forEach(held -> held.accept(large));
+          }
+        };
+    ByteBuffer body =
+        ByteBuffer.wrap(
+            fixture
+                .sendRequest(
+                    port,
+                    "POST",
+                    "/v1/batch",
+                    Json.writeValue(createBatch(callCount)),
+                    "accept",
+                    WireFormat.BINARY.getMediaType())
+                .body());
+    List<Batch.Item> items = new ArrayList<>();
+    while (body.hasRemaining()) {
+      byte[] item = new byte[body.getInt()];
+      body.get(item);
+      items.add(WireFormat.BINARY.decodeValue(Batch.Item.class, item, 0, item.length));
+    }
+    assertThat(items).map(Batch.Item::index).hasSize(callCount).doesNotHaveDuplicates();
+    assertThat(items).map(Batch.Item::answer).containsOnly(large);
   }
 
   @Test

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.Transaction;
-import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Intercepts the inputs and effects of an honest node. A filter drops by returning null. */
@@ -25,7 +25,7 @@ interface Attack {
   }
 
   /** Changes the results of signature checks before the node sees them. */
-  default void overrideChecks(List<SignatureCheck> checks, BitSet passed) {}
+  default void overrideChecks(List<? extends Signed> checks, BitSet passed) {}
 
   /** Returns true if the attack answers call in place of the node. */
   default boolean interceptCall(LedgerCall call, Consumer<Answer> reply) {

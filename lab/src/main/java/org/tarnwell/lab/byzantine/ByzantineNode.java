@@ -10,7 +10,7 @@ import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.Transaction;
-import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.Node;
 import org.tarnwell.replication.host.ForwardingHost;
@@ -161,7 +161,7 @@ public final class ByzantineNode implements NodeEvents {
     }
 
     @Override
-    public void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback) {
+    public void verifySignatures(List<? extends Signed> checks, Consumer<BitSet> callback) {
       host.verifySignatures(
           checks,
           passed -> {

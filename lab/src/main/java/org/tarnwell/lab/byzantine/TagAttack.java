@@ -16,6 +16,7 @@ import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.crypto.MacKey;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.HeaderProof;
@@ -46,7 +47,7 @@ final class TagAttack implements Attack {
   }
 
   @Override
-  public void overrideChecks(List<SignatureCheck> checks, BitSet passed) {
+  public void overrideChecks(List<? extends Signed> checks, BitSet passed) {
     for (int index = 0; index < checks.size(); index++) {
       if ((context.isEnabled(Behavior.FORGE_TAGS) || context.isEnabled(Behavior.FORGE_CERTIFICATE))
           && checks.get(index).signature().equals(FORGED_SIGNATURE)) {

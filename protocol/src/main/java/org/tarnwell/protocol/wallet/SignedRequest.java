@@ -11,6 +11,7 @@ import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Since;
 
@@ -26,7 +27,8 @@ public record SignedRequest(
     Request request,
     Signature signature,
     @Since(2) @Nullable PublicKey signer,
-    @Since(2) @Nullable MerklePath batchPath) {
+    @Since(2) @Nullable MerklePath batchPath)
+    implements Signed {
   public static final int MAX_PATH_LENGTH = Integer.numberOfTrailingZeros(Limits.MAX_SIGNED_BATCH);
 
   /** Larger batches lengthen every path and save under a microsecond per request. */
@@ -82,6 +84,7 @@ public record SignedRequest(
   }
 
   /** Returns a check that is equal for all requests of one batch. */
+  @Override
   public SignatureCheck createCheck() {
     Hash digest = Hashing.hashRecord(request);
     if (batchPath != null) {

@@ -1,10 +1,9 @@
 package org.tarnwell.replication.call;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares a limited capacity among clients without reserving any of it. While there is no room, a
@@ -19,8 +18,11 @@ final class FairAdmission {
       Object client, int weight, long deadlineMicros, Runnable onAdmitted, Runnable onRefused) {}
 
   private final BooleanSupplier hasRoom;
-  private final Deque<Object> recentClients = new ArrayDeque<>();
-  private final Map<Object, Integer> recentCounts = new HashMap<>();
+
+  /** A ring of the latest admissions, which is scanned only while there is no room. */
+  private final @Nullable Object[] recentClients = new Object[RECENT_ADMISSIONS];
+
+  private long admissionCount;
   private final FairQueue<Object, WaitingCall> waitingCalls = new FairQueue<>();
   private final Map<Object, Integer> waitingCounts = new HashMap<>();
 
@@ -28,16 +30,23 @@ final class FairAdmission {
     this.hasRoom = hasRoom;
   }
 
-  /**
-   * Runs exactly one of onAdmitted and onRefused, possibly within this call, which counts as weight
-   * calls.
-   */
-  void offerCall(
-      Object client, int weight, long deadlineMicros, Runnable onAdmitted, Runnable onRefused) {
+  /** Admits a call that counts as weight calls, if the waiting calls leave room for it. */
+  boolean tryAdmitCall(Object client, int weight) {
     admitWaitingCalls();
-    if (hasRoom.getAsBoolean()) {
-      admitCall(client, weight, onAdmitted);
-    } else if (mayWait(client)) {
+    boolean hasRoomLeft = hasRoom.getAsBoolean();
+    if (hasRoomLeft) {
+      recordAdmission(client, weight);
+    }
+    return hasRoomLeft;
+  }
+
+  /**
+   * Takes a call that {@link #tryAdmitCall} has not admitted. Runs exactly one of onAdmitted and
+   * onRefused, the latter possibly within this call.
+   */
+  void awaitRoom(
+      Object client, int weight, long deadlineMicros, Runnable onAdmitted, Runnable onRefused) {
+    if (mayWait(client)) {
       addCount(waitingCounts, client, 1);
       waitingCalls.addValue(
           client, new WaitingCall(client, weight, deadlineMicros, onAdmitted, onRefused), weight);
@@ -53,7 +62,11 @@ final class FairAdmission {
   /** n clients with equally many waiting calls leave 1 / (n + 1) of the queue free. */
   private boolean mayWait(Object client) {
     int waitingCount = waitingCounts.getOrDefault(client, 0);
-    return 2 * (recentCounts.getOrDefault(client, 0) + waitingCount) < recentClients.size()
+    int recentCount = 0;
+    for (Object recent : recentClients) {
+      recentCount += client.equals(recent) ? 1 : 0;
+    }
+    return 2L * (recentCount + waitingCount) < Math.min(admissionCount, RECENT_ADMISSIONS)
         && waitingCount < MAX_WAITING_CALLS - waitingCalls.getCount();
   }
 
@@ -61,7 +74,8 @@ final class FairAdmission {
     while (waitingCalls.getCount() > 0 && hasRoom.getAsBoolean()) {
       WaitingCall call = waitingCalls.removeNext();
       addCount(waitingCounts, call.client(), -1);
-      admitCall(call.client(), call.weight(), call.onAdmitted());
+      recordAdmission(call.client(), call.weight());
+      call.onAdmitted().run();
     }
   }
 
@@ -74,15 +88,10 @@ final class FairAdmission {
     }
   }
 
-  private void admitCall(Object client, int weight, Runnable onAdmitted) {
-    for (int count = 0; count < weight; count++) {
-      recentClients.add(client);
+  private void recordAdmission(Object client, int weight) {
+    for (int count = Math.min(weight, RECENT_ADMISSIONS); count > 0; count--) {
+      recentClients[(int) (admissionCount++ % RECENT_ADMISSIONS)] = client;
     }
-    addCount(recentCounts, client, weight);
-    while (recentClients.size() > RECENT_ADMISSIONS) {
-      addCount(recentCounts, recentClients.remove(), -1);
-    }
-    onAdmitted.run();
   }
 
   private static void addCount(Map<Object, Integer> counts, Object client, int delta) {

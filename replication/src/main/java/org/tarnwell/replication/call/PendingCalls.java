@@ -10,7 +10,6 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.Execution;
-import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -148,6 +147,7 @@ public final class PendingCalls {
     if (state != null && state.sequence() > watch.after()) {
       readAtHead(
           new Call.Read(watch.wallet(), null, watch.after(), WATCH_PAGE_ENTRIES),
+          state,
           waiter.reply(),
           null);
     } else {
@@ -155,15 +155,11 @@ public final class PendingCalls {
     }
   }
 
-  /** Captures an open wallet's state at the head, and answers once the head is committed. */
-  public void readAtHead(Call.Read read, Consumer<Answer> reply, @Nullable MerklePath noncePath) {
-    Ledger ledger = Objects.requireNonNull(log.findLedger());
-    CapturedRead capture =
-        new CapturedRead(
-            read,
-            Objects.requireNonNull(ledger.findWallet(read.wallet())),
-            ledger.getWalletPath(read.wallet()),
-            noncePath);
+  /** Captures state, which an open wallet has at the head, and answers once that is committed. */
+  void readAtHead(
+      Call.Read read, WalletState state, Consumer<Answer> reply, @Nullable MerklePath noncePath) {
+    MerklePath statePath = Objects.requireNonNull(log.findLedger()).getWalletPath(read.wallet());
+    CapturedRead capture = new CapturedRead(read, state, statePath, noncePath);
     long height = log.getHeight();
     if (height <= log.getCertifiedHeight()) {
       reply.accept(createPage(height, capture));
@@ -180,11 +176,13 @@ public final class PendingCalls {
     List<ReadNonce> included = execution.body().nonces();
     for (int index = 0; index < included.size() && nonces.getCount() > 0; index++) {
       for (Waiter<Call.Read> waiter : nonces.takeWaiters(included.get(index))) {
+        WalletState state =
+            Objects.requireNonNull(log.findLedger()).findWallet(waiter.value().wallet());
         // Only a commit that is newer than the read shows that this node does not merely lag.
-        if (Objects.requireNonNull(log.findLedger()).findWallet(waiter.value().wallet()) == null) {
+        if (state == null) {
           denials.addWaiter(execution.id().height(), waiter);
         } else {
-          readAtHead(waiter.value(), waiter.reply(), execution.readsTree().getPath(index));
+          readAtHead(waiter.value(), state, waiter.reply(), execution.readsTree().getPath(index));
         }
       }
     }
@@ -269,8 +267,12 @@ public final class PendingCalls {
                 header);
     for (int index = 0; index < execution.results().size(); index++) {
       Result result = execution.results().get(index);
-      answerWaiters(requests.takeWaiters(RequestKey.findForResult(result)), proofs, index);
-      answerWaiters(credits.takeWaiters(CreditKey.findForResult(result)), proofs, index);
+      if (requests.getCount() > 0) {
+        answerWaiters(requests.takeWaiters(RequestKey.findForResult(result)), proofs, index);
+      }
+      if (credits.getCount() > 0) {
+        answerWaiters(credits.takeWaiters(CreditKey.findForResult(result)), proofs, index);
+      }
     }
   }
 
@@ -282,8 +284,11 @@ public final class PendingCalls {
     }
   }
 
-  /** Returns the outcome at location without any balance, or null if it is not committed yet. */
-  public @Nullable Answer findOutcome(Location location) {
+  /** Returns the outcome at location without any balance, or null if none is committed there. */
+  public @Nullable Answer findOutcome(@Nullable Location location) {
+    if (location == null) {
+      return null;
+    }
     ResultProof proof = log.findProof(location.height(), location.index());
     return proof == null
         ? null

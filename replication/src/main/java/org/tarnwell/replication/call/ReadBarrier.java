@@ -1,16 +1,11 @@
 package org.tarnwell.replication.call;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.tarnwell.protocol.api.Answer;
-import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
-import org.tarnwell.protocol.api.ProblemCode;
-import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
 
@@ -27,21 +22,23 @@ final class ReadBarrier {
   private final NodeContext context;
   private final int ledger;
   private final Leadership leadership;
+  private final DenialCheck denialCheck;
   private final BiConsumer<LedgerCall, Consumer<Answer>> handler;
   private final Deque<WaitingCall> calls = new ArrayDeque<>();
 
   private boolean isReadPending;
-  private long readCount;
   private long nextMemberReadMicros = Long.MIN_VALUE;
 
   ReadBarrier(
       NodeContext context,
       int ledger,
       Leadership leadership,
+      DenialCheck denialCheck,
       BiConsumer<LedgerCall, Consumer<Answer>> handler) {
     this.context = context;
     this.ledger = ledger;
     this.leadership = leadership;
+    this.denialCheck = denialCheck;
     this.handler = handler;
   }
 
@@ -73,31 +70,19 @@ final class ReadBarrier {
 
   private void startRead() {
     int coveredCount = calls.size();
-    Call read =
-        new Call.Read(
-            context.settings().signer().getPublicKey(), createNonce(), Call.Read.LATEST, 0);
-    handler.accept(new LedgerCall(ledger, true, read), answer -> finishRead(answer, coveredCount));
+    // The wallet need not be open: its NOT_FOUND also follows the nonce's commit.
+    denialCheck.readWallet(
+        handler,
+        ledger,
+        context.settings().signer().getPublicKey(),
+        true,
+        _ -> finishRead(coveredCount, call -> call.onCurrent().run()),
+        problem -> finishRead(calls.size(), call -> call.reply().accept(problem)));
   }
 
-  /** A signature is unpredictable, so no leader can have put the nonce into an earlier update. */
-  private UUID createNonce() {
-    UUID input =
-        new UUID(context.settings().incarnation() + ledger, context.getTimeMicros() + readCount++);
-    ByteBuffer words = ByteBuffer.wrap(context.signRecord(new ReadNonce(input)).getArray());
-    return new UUID(words.getLong(), words.getLong());
-  }
-
-  private void finishRead(Answer answer, int coveredCount) {
-    // The read's wallet need not be open: its NOT_FOUND also follows the nonce's commit.
-    boolean hasFailed =
-        answer instanceof Answer.Problem problem && problem.code() != ProblemCode.NOT_FOUND;
-    for (int count = hasFailed ? calls.size() : coveredCount; count > 0; count--) {
-      WaitingCall call = calls.removeFirst();
-      if (hasFailed) {
-        call.reply().accept(answer);
-      } else {
-        call.onCurrent().run();
-      }
+  private void finishRead(int callCount, Consumer<WaitingCall> action) {
+    for (int count = callCount; count > 0; count--) {
+      action.accept(calls.removeFirst());
     }
     isReadPending = false;
     scheduleRead();

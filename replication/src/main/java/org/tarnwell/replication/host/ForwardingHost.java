@@ -9,7 +9,7 @@ import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.PublicKey;
-import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Passes every effect to another host. A subclass overrides those that it alters. */
@@ -61,7 +61,7 @@ public abstract class ForwardingHost implements NodeHost {
   }
 
   @Override
-  public void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback) {
+  public void verifySignatures(List<? extends Signed> checks, Consumer<BitSet> callback) {
     host.verifySignatures(checks, callback);
   }
 

@@ -9,7 +9,7 @@ import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.PublicKey;
-import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
@@ -47,9 +47,10 @@ public interface NodeHost {
   void syncStore(Runnable callback);
 
   /**
-   * Checks signatures, on any cores. Bit i is set if check i passed. Callbacks run in any order.
+   * Hashes and verifies values, on any cores. Bit i is set if check i passed. Callbacks run in any
+   * order.
    */
-  void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback);
+  void verifySignatures(List<? extends Signed> checks, Consumer<BitSet> callback);
 
   /**
    * Runs task on a spare core, and passes its result to callback. Callbacks run in any order. task

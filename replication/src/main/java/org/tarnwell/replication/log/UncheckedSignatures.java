@@ -95,7 +95,7 @@ public final class UncheckedSignatures {
       if (!deferred.isStarted) {
         deferred.isStarted = true;
         host.verifySignatures(
-            deferred.requests.stream().map(SignedRequest::createCheck).toList(),
+            deferred.requests,
             passed ->
                 onChecked(deferred, passed.cardinality() == deferred.requests.size(), listener));
       }

@@ -4,7 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.replication.host.ForwardingHost;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.Store;
@@ -38,7 +38,7 @@ final class StoppableHost extends ForwardingHost {
   }
 
   @Override
-  public void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback) {
+  public void verifySignatures(List<? extends Signed> checks, Consumer<BitSet> callback) {
     host.verifySignatures(checks, passed -> runCallback(() -> callback.accept(passed)));
   }
 

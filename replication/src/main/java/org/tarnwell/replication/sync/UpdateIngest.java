@@ -19,6 +19,7 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Entry;
@@ -318,14 +319,14 @@ public final class UpdateIngest {
         hasBadDelivery
             ? List.of()
             : inboundTags.listUntaggedChecks(candidate.update, candidate.tags);
-    List<SignatureCheck> checks = listRepairChecks(candidate.update);
+    List<Signed> checks = listRepairChecks(candidate.update);
     if (deliveryChecks == null || checks == null) {
       candidate.stage = Stage.BAD_SIGNATURE;
       return;
     }
     List<SignedRequest> requests = UncheckedSignatures.listRequests(candidate.update);
     candidate.deferredRequests = validator.takeDeferrable(candidate.update.header(), requests);
-    requests.forEach(request -> checks.add(request.createCheck()));
+    checks.addAll(requests);
     int requestCheckCount = checks.size();
     checks.addAll(deliveryChecks);
     if (checks.isEmpty()) {
@@ -357,8 +358,8 @@ public final class UpdateIngest {
   }
 
   /** Returns null if a repair is invalid whatever its signatures. No member shares these checks. */
-  private @Nullable List<SignatureCheck> listRepairChecks(Update update) {
-    List<SignatureCheck> checks = new ArrayList<>();
+  private @Nullable List<Signed> listRepairChecks(Update update) {
+    List<Signed> checks = new ArrayList<>();
     for (Entry entry : update.body().entries()) {
       if (entry instanceof Entry.ChannelRepair repair) {
         List<SignatureCheck> own = EntryChecks.listChecks(repair, context.chain());

@@ -19,15 +19,16 @@ class FairAdmissionTest {
 
   private void offerCalls(String client, int callCount) {
     for (int index = 0; index < callCount; index++) {
-      admission.offerCall(
-          client,
-          weight,
-          DEADLINE_MICROS,
+      Runnable onAdmitted =
           () -> {
             assertThat(freeCount--).isPositive();
             admitted.add(client);
-          },
-          () -> refused.add(client));
+          };
+      if (admission.tryAdmitCall(client, weight)) {
+        onAdmitted.run();
+      } else {
+        admission.awaitRoom(client, weight, DEADLINE_MICROS, onAdmitted, () -> refused.add(client));
+      }
     }
   }
 

@@ -47,8 +47,11 @@ public record ResourceLimits(
     return Objects.requireNonNullElse(callsPerSecondPerAddress, 50_000);
   }
 
+  /** One gateway gets a third for its submissions, which must cover a commit at the peak rate. */
   public int getMaxPendingCalls() {
-    return Objects.requireNonNullElse(maxPendingCalls, 32_768);
+    return Objects.requireNonNullElse(
+        maxPendingCalls,
+        Math.clamp(4096L * Runtime.getRuntime().availableProcessors(), 32_768, 131_072));
   }
 
   public int getIdleTimeoutMs() {
@@ -71,7 +74,8 @@ public record ResourceLimits(
 
   /** Returns 0 if the core thread checks every signature itself. */
   public int getVerifierThreads() {
+    int coreCount = Runtime.getRuntime().availableProcessors();
     return Objects.requireNonNullElse(
-        verifierThreads, Math.min(8, Runtime.getRuntime().availableProcessors() - 1));
+        verifierThreads, Math.min(Math.max(8, coreCount / 2), coreCount - 1));
   }
 }

@@ -1,5 +1,6 @@
 package org.tarnwell.server.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.*;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -11,16 +12,20 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.WireFormat;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.server.runtime.Sockets;
 
-/** One request and its response. Output to a closed connection is discarded. */
+/**
+ * One request and its response. Output to a closed connection is discarded. Confined to its
+ * listener's loop, unless a method says otherwise.
+ */
 public final class Exchange {
   private static final HttpRequest RELEASED_REQUEST =
       new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
@@ -39,11 +44,11 @@ public final class Exchange {
   private QueryStringDecoder uri;
   private byte[] body;
   private Map<String, String> pathParameters = Map.of();
-  private List<Supplier<byte[]>> streamParts = new ArrayList<>();
-  private int streamBytes;
+  private final List<byte[]> streamParts = new ArrayList<>();
+  private final AtomicInteger streamBytes = new AtomicInteger();
   private boolean streamHeadersSent;
   private boolean streamFlushRequested;
-  private boolean finished;
+  private volatile boolean finished;
 
   Exchange(HttpConnection connection, HttpRequest request, byte[] body, int reservedBytes) {
     this.connection = connection;
@@ -171,14 +176,14 @@ public final class Exchange {
     }
   }
 
-  /** Returns whether more output would reach the client. */
+  /** Returns whether more output would reach the client. Thread-safe. */
   public boolean isOpen() {
     return connection.isOpen() && !(headOnly && finished);
   }
 
-  /** Returns false while the client is too far behind in reading. */
+  /** Returns false while the client is too far behind in reading. Thread-safe. */
   public boolean isWritable() {
-    return connection.isWritable(streamBytes);
+    return connection.isWritable(streamBytes.get());
   }
 
   public void setHeader(String name, String value) {
@@ -196,6 +201,10 @@ public final class Exchange {
 
   public void respondProblem(Answer.Problem problem) {
     respondProblem(ProblemDocument.createDocument(problem, problem.code().getHttpStatus(), null));
+  }
+
+  public void respondProblem(ApiException exception) {
+    respondProblem(exception.toDocument());
   }
 
   public void respondProblem(ProblemDocument document) {
@@ -234,17 +243,14 @@ public final class Exchange {
 
   /** Appends to a streamed 200 response. The headers and all data of one turn share a packet. */
   public void writeStream(String mediaType, byte[] data) {
-    writeStream(mediaType, () -> data, data.length);
-  }
-
-  /** Appends what encoder later returns on the socket's thread. It must read no mutable state. */
-  public void writeStream(String mediaType, Supplier<byte[]> encoder, int estimatedBytes) {
     if (finished || !isOpen()) {
       return;
     }
-    streamParts.add(encoder);
-    streamBytes += estimatedBytes;
-    finished = headOnly;
+    streamParts.add(data);
+    streamBytes.addAndGet(data.length);
+    if (headOnly) {
+      finished = true;
+    }
     if (!streamFlushRequested) {
       streamFlushRequested = true;
       connection.getLoop().runBeforeFlush(() -> flushStream(mediaType));
@@ -270,12 +276,15 @@ public final class Exchange {
           new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, responseHeaders),
           keepAlive);
     }
-    connection.chargeOutput(streamBytes);
+    connection.chargeOutput(streamBytes.get());
     if (connection.isOpen()) {
-      connection.getSocket().writeChunk(new HttpSocket.Chunk(streamParts, streamBytes, finished));
+      ByteBuf content = Sockets.ALLOCATOR.directBuffer(streamBytes.get());
+      streamParts.forEach(content::writeBytes);
+      connection.writeContent(
+          finished ? new DefaultLastHttpContent(content) : new DefaultHttpContent(content));
     }
-    streamParts = new ArrayList<>();
-    streamBytes = 0;
+    streamParts.clear();
+    streamBytes.set(0);
     if (finished) {
       connection.finishExchange(keepAlive);
     }

@@ -3,6 +3,7 @@ package org.tarnwell.server.http;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.*;
+import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
@@ -16,7 +17,7 @@ import org.tarnwell.server.runtime.Sockets;
 
 /**
  * One HTTP/1.1 connection. It serves one exchange at a time, and stops reading while others wait.
- * Confined to the core loop; its {@link HttpSocket} reads and writes the socket.
+ * Confined to its listener's loop; its {@link HttpSocket} reads and writes the socket.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class HttpConnection {
@@ -41,7 +42,7 @@ final class HttpConnection {
   private final ArrayDeque<Exchange> pipelined = new ArrayDeque<>();
 
   /** While its thread closes the channel, that is briefly active and not writable. */
-  private boolean isAborted;
+  private volatile boolean isAborted;
 
   private ClientQuota quota;
   private @Nullable HttpRequest receiving;
@@ -89,7 +90,7 @@ final class HttpConnection {
   }
 
   boolean isWritable(int additionalBytes) {
-    return channel.bytesBeforeUnwritable() > socket.getUnencodedBytes() + additionalBytes;
+    return channel.bytesBeforeUnwritable() > additionalBytes;
   }
 
   void setCloseHandler(Runnable handler) {
@@ -213,6 +214,8 @@ final class HttpConnection {
   void writeContent(HttpObject message) {
     if (isOpen()) {
       getLoop().writeMessage(channel, message);
+    } else {
+      ReferenceCountUtil.release(message);
     }
   }
 
@@ -250,7 +253,7 @@ final class HttpConnection {
   }
 
   long getUnsentBytes() {
-    return isOpen() ? Sockets.getUnsentBytes(channel) + socket.getUnencodedBytes() : 0;
+    return isOpen() ? Sockets.getUnsentBytes(channel) : 0;
   }
 
   /** Closes the connection if it is idle, or slow to send a request or to read a response. */

@@ -36,7 +36,7 @@ import org.tarnwell.server.runtime.DescriptorBudget;
 import org.tarnwell.server.runtime.HandshakeThrottle;
 import org.tarnwell.server.runtime.Sockets;
 
-/** An HTTP server on the core loop, for the node and the chain. Handlers run as background work. */
+/** An HTTP server on one loop, for the node and the chain. Handlers run as background work. */
 public final class HttpListener implements CoreLoop.BackgroundWork {
   private static final int MAX_BUFFERED_REQUEST_BYTES = 32 << 20;
   private static final Duration CERTIFICATE_NOTICE = Duration.ofDays(14);
@@ -76,13 +76,13 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
   private final Map<Integer, Long> responseCounts = new TreeMap<>();
   private final SharedCapacity requestBuffer = new SharedCapacity(MAX_BUFFERED_REQUEST_BYTES);
 
-  /** Serves its sockets on the core loop. */
+  /** Serves its sockets on loop. */
   public HttpListener(CoreLoop loop, Settings settings, Consumer<Exchange> handler)
       throws IOException {
     this(loop, loop.getEventLoop(), settings, handler);
   }
 
-  /** socketThreads do the system calls, TLS, HTTP framing and encoding of streamed answers. */
+  /** socketThreads do the system calls, TLS and HTTP framing. */
   public HttpListener(
       CoreLoop loop, EventLoopGroup socketThreads, Settings settings, Consumer<Exchange> handler)
       throws IOException {
@@ -250,7 +250,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
         handler.accept(exchange);
       }
     } catch (ApiException exception) {
-      exchange.respondProblem(exception.toDocument());
+      exchange.respondProblem(exception);
     }
   }
 

@@ -1,15 +1,11 @@
 package org.tarnwell.server.http;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelPromise;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -18,29 +14,23 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.Sockets;
 
 /**
- * The part of an {@link HttpConnection} that runs on its socket's thread, which may not be the core
- * loop. It passes input to the connection on the core loop, in order, and encodes streamed output.
+ * The part of an {@link HttpConnection} that runs on its socket's thread, which may not be that of
+ * the listener's loop. It passes input to the connection on that loop, in order.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class HttpSocket extends ChannelDuplexHandler {
-  /** Reading pauses while more than this waits for the core loop. */
+final class HttpSocket extends ChannelInboundHandlerAdapter {
+  /** Reading pauses while more than this waits for the listener's loop. */
   private static final int MAX_QUEUED_BYTES = 64 * 1024;
-
-  /** A piece of a streamed response, whose parts are not encoded yet. */
-  record Chunk(List<Supplier<byte[]>> parts, int estimatedBytes, boolean isLast) {}
 
   private final HttpConnection connection;
   private final CoreLoop loop;
   private final Channel channel;
   private final AtomicInteger queuedBytes = new AtomicInteger();
-  private final AtomicLong unencodedBytes = new AtomicLong();
   private volatile boolean paused;
   private List<Runnable> events = new ArrayList<>();
   private int eventBytes;
@@ -52,18 +42,7 @@ final class HttpSocket extends ChannelDuplexHandler {
     this.channel = channel;
   }
 
-  /** Thread-safe. */
-  long getUnencodedBytes() {
-    return unencodedBytes.get();
-  }
-
-  /** Call it on the core loop. */
-  void writeChunk(Chunk chunk) {
-    unencodedBytes.addAndGet(chunk.estimatedBytes());
-    loop.writeMessage(channel, chunk);
-  }
-
-  /** Call it on the core loop. */
+  /** Call it on the listener's loop. */
   void setPaused(boolean isPaused) {
     if (paused != isPaused) {
       paused = isPaused;
@@ -108,7 +87,7 @@ final class HttpSocket extends ChannelDuplexHandler {
     }
   }
 
-  /** The events of one read share a wake-up of the core loop. */
+  /** The events of one read share a wake-up of the listener's loop. */
   private void addEvent(Runnable event, int bytes) {
     events.add(event);
     eventBytes += bytes;
@@ -148,28 +127,6 @@ final class HttpSocket extends ChannelDuplexHandler {
       postEvents();
       loop.runOnLoop(connection::handleInputEnd);
     }
-  }
-
-  @Override
-  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-    if (!(message instanceof Chunk chunk)) {
-      context.write(message, promise);
-      return;
-    }
-    ByteBuf content = context.alloc().directBuffer(chunk.estimatedBytes());
-    try {
-      for (Supplier<byte[]> part : chunk.parts()) {
-        content.writeBytes(part.get());
-      }
-    } catch (RuntimeException failure) {
-      content.release();
-      loop.reportFailure(failure);
-      return;
-    }
-    context.write(
-        chunk.isLast() ? new DefaultLastHttpContent(content) : new DefaultHttpContent(content),
-        promise);
-    unencodedBytes.addAndGet(-chunk.estimatedBytes());
   }
 
   @Override

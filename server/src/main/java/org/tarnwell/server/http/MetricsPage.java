@@ -24,18 +24,18 @@ public final class MetricsPage {
 
   /** Starts with the samples that the node and the chain have in common. */
   public MetricsPage(HttpListener listener, RocksStore store, Path dataDirectory) {
+    this(store, dataDirectory);
+    addListener(listener);
+  }
+
+  /** Omits the samples of {@link #addListener}, for a listener on another loop. */
+  public MetricsPage(RocksStore store, Path dataDirectory) {
     Runtime runtime = Runtime.getRuntime();
     addGauge("heap_used_bytes", "Java heap in use", runtime.totalMemory() - runtime.freeMemory());
     addGauge(
         "socket_buffer_bytes",
         "Native memory held for socket buffers",
         Sockets.ALLOCATOR.metric().usedDirectMemory());
-    addGauge("http_connections", "Open API connections", listener.getConnectionCount());
-    listener
-        .getResponseCounts()
-        .forEach(
-            (status, count) ->
-                addCounter("http_responses", "API responses", count, "status", status.toString()));
     addGauge("store_table_bytes", "Size of the store's table files", store.getTableBytes());
     addGauge(
         "store_memory_bytes",
@@ -51,6 +51,15 @@ public final class MetricsPage {
         "disk_size_bytes",
         "Size of the data directory's file system",
         dataDirectory.toFile().getTotalSpace());
+  }
+
+  public void addListener(HttpListener listener) {
+    addGauge("http_connections", "Open API connections", listener.getConnectionCount());
+    listener
+        .getResponseCounts()
+        .forEach(
+            (status, count) ->
+                addCounter("http_responses", "API responses", count, "status", status.toString()));
   }
 
   public void addProblem(String kind, boolean isPresent) {

@@ -4,15 +4,20 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.Credential;
+import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
-import org.tarnwell.protocol.crypto.MacKey;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.server.runtime.CoreLoop;
@@ -28,16 +33,18 @@ final class CredentialCache {
    */
   private static final int MAX_POOLED_CHECKS = 128;
 
+  /** Secret, so that nobody can search for two credentials with one fingerprint. */
+  private static final byte[] SALT = createSalt();
+
   private record PendingCheck(SignatureCheck check, Consumer<Boolean> callback) {}
 
   private final CoreLoop loop;
   private final Verifier verifier;
   private final SignatureVerifier pool;
 
-  /** Secret, so that nobody can search for two credentials with one fingerprint. */
-  private final MacKey fingerprintKey;
+  /** In order of use. */
+  private final SequencedMap<UUID, Boolean> valid = new LinkedHashMap<>(16, 0.75f, true);
 
-  private final LinkedHashSet<UUID> valid = new LinkedHashSet<>();
   private final Map<UUID, PendingCheck> pending = new HashMap<>();
   private List<UUID> unsubmitted = new ArrayList<>();
   private long checkCount;
@@ -46,9 +53,31 @@ final class CredentialCache {
     this.loop = loop;
     this.verifier = verifier;
     this.pool = pool;
-    byte[] secret = new byte[Hash.LENGTH];
-    new SecureRandom().nextBytes(secret);
-    this.fingerprintKey = new MacKey(Hash.wrapArray(secret));
+  }
+
+  private static byte[] createSalt() {
+    byte[] salt = new byte[Hash.LENGTH];
+    new SecureRandom().nextBytes(salt);
+    return salt;
+  }
+
+  /** Identifies the signature check of a call's reader credential, if it has one. Thread-safe. */
+  static @Nullable UUID findFingerprint(LedgerCall call) {
+    if (!(call.credential() instanceof Credential.Reader reader)) {
+      return null;
+    }
+    byte[] content =
+        ByteBuffer.allocate(
+                SALT.length + 2 * Integer.BYTES + Long.BYTES + PublicKey.LENGTH + Signature.LENGTH)
+            .put(SALT)
+            .putInt(call.ledger())
+            .putInt(reader.node())
+            .putLong(reader.expiry())
+            .put(reader.key().getArray())
+            .put(reader.signature().getArray())
+            .array();
+    ByteBuffer words = ByteBuffer.wrap(Hashing.hashBytes(content).getArray());
+    return new UUID(words.getLong(), words.getLong());
   }
 
   long getCheckCount() {
@@ -56,12 +85,14 @@ final class CredentialCache {
   }
 
   /** Passes callback whether the signature is valid, within this call or in a later event. */
-  void verifyCheck(SignatureCheck check, Consumer<Boolean> callback) {
-    UUID fingerprint = computeFingerprint(check);
-    if (valid.contains(fingerprint)) {
-      valid.addLast(fingerprint);
+  void verifyReader(
+      int ledger, Credential.Reader reader, UUID fingerprint, Consumer<Boolean> callback) {
+    if (valid.get(fingerprint) != null) {
       callback.accept(true);
-    } else if (!pool.hasPool()
+      return;
+    }
+    SignatureCheck check = reader.createCheck(ledger);
+    if (!pool.hasPool()
         || pending.size() >= MAX_POOLED_CHECKS
         || pending.containsKey(fingerprint)) {
       // A repeated credential is checked now, so that the rest of its batch finds it cached.
@@ -93,15 +124,9 @@ final class CredentialCache {
 
   private boolean recordResult(UUID fingerprint, boolean isValid) {
     checkCount++;
-    if (isValid && valid.add(fingerprint) && valid.size() > CAPACITY) {
-      valid.removeFirst();
+    if (isValid && valid.put(fingerprint, true) == null && valid.size() > CAPACITY) {
+      valid.pollFirstEntry();
     }
     return isValid;
-  }
-
-  private UUID computeFingerprint(SignatureCheck check) {
-    Hash content = Hashing.combineHashes(check.digest(), Hash.wrapArray(check.key().getArray()));
-    ByteBuffer tag = ByteBuffer.wrap(fingerprintKey.computeTag(content, check.signature()));
-    return new UUID(tag.getLong(), tag.getLong());
   }
 }

@@ -3,7 +3,7 @@ package org.tarnwell.server.node;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -23,14 +23,14 @@ final class EventStream {
   private static final int RETRY_DELAY_MS = 500;
 
   private final CoreLoop loop;
-  private final CallQueue calls;
+  private final CallAdmission calls;
   private final Exchange exchange;
   private final Address address;
   private final boolean escalate;
   private final @Nullable Credential credential;
   private long cursor;
 
-  EventStream(CoreLoop loop, CallQueue calls, Exchange exchange, Address address) {
+  EventStream(CoreLoop loop, CallAdmission calls, Exchange exchange, Address address) {
     this.loop = loop;
     this.calls = calls;
     this.exchange = exchange;
@@ -55,28 +55,39 @@ final class EventStream {
   void startStream() {
     submitCall(
         new Call.Read(address.key(), null, Call.Read.LATEST, 0),
-        answer -> {
-          if (answer instanceof Answer.Problem problem) {
-            exchange.respondProblem(problem);
-          } else {
-            writeText("retry: 1000\n\n");
-            loop.deferEvent(this::watchWallet);
-          }
-        });
+        answer ->
+            () -> {
+              if (answer instanceof Answer.Problem problem) {
+                exchange.respondProblem(problem);
+              } else {
+                writeText("retry: 1000\n\n");
+                loop.deferEvent(this::watchWallet);
+              }
+            });
   }
 
   private void watchWallet() {
     if (exchange.isOpen()) {
-      submitCall(new Call.Watch(address.key(), cursor), this::handleAnswer);
+      submitCall(new Call.Watch(address.key(), cursor), this::encodeEvent);
     }
   }
 
-  private void handleAnswer(Answer answer) {
-    if (answer instanceof Answer.WalletPage page && !page.entries().isEmpty()) {
-      cursor = page.entries().getLast().sequence();
-      writeText("id: " + cursor + "\nevent: page\ndata: " + Json.writeString(page) + "\n\n");
+  /** Runs on either loop, and returns the task that continues the stream. */
+  private Runnable encodeEvent(Answer answer) {
+    if (!(answer instanceof Answer.WalletPage page) || page.entries().isEmpty()) {
+      return () -> handleMissingPage(answer);
+    }
+    long sequence = page.entries().getLast().sequence();
+    String text = "id: " + sequence + "\nevent: page\ndata: " + Json.writeString(page) + "\n\n";
+    return () -> {
+      cursor = sequence;
+      writeText(text);
       loop.deferEvent(this::watchWallet);
-    } else if (answer instanceof Answer.Problem problem
+    };
+  }
+
+  private void handleMissingPage(Answer answer) {
+    if (answer instanceof Answer.Problem problem
         && problem.code() != ProblemCode.TIMEOUT
         && problem.code() != ProblemCode.OVERLOADED) {
       String document =
@@ -94,11 +105,11 @@ final class EventStream {
     loop.runAfter(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, this::watchWallet);
   }
 
-  private void submitCall(Call call, Consumer<Answer> reply) {
+  private void submitCall(Call call, Function<Answer, Runnable> encoder) {
     calls.submitCalls(
         exchange,
         List.of(new LedgerCall(address.ledger(), escalate, call, credential)),
-        (_, answer) -> reply.accept(answer));
+        (_, answer) -> encoder.apply(answer));
   }
 
   private void writeText(String text) {

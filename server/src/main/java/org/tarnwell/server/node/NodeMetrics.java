@@ -116,7 +116,7 @@ final class NodeMetrics {
     }
   }
 
-  static void addCalls(MetricsPage page, CallQueue calls) {
+  static void addCalls(MetricsPage page, CallAdmission calls) {
     page.addCounter(
         "abandoned_calls", "Calls dropped because the client had gone", calls.getAbandonedCount());
     page.addGauge("pending_calls", "Calls admitted and not yet answered", calls.getPendingCalls());

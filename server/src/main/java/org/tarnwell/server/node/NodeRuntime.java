@@ -2,31 +2,33 @@ package org.tarnwell.server.node;
 
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Workers;
-import org.tarnwell.protocol.api.BlockPage;
+import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ChainFact;
-import org.tarnwell.protocol.api.HeldUpdate;
-import org.tarnwell.protocol.api.NodeHealth;
+import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.OperatorRecord;
-import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
-import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
-import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.call.DenialCheck;
+import org.tarnwell.replication.call.ReadAuthorizer;
 import org.tarnwell.replication.host.CheckpointSource;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeFactory;
@@ -36,14 +38,12 @@ import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.server.admin.AdminListeners;
-import org.tarnwell.server.chain.ChainApi;
 import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.Exchange;
 import org.tarnwell.server.http.HttpConnector;
 import org.tarnwell.server.http.HttpListener;
-import org.tarnwell.server.http.Liveness;
 import org.tarnwell.server.http.MetricsPage;
 import org.tarnwell.server.http.Router;
 import org.tarnwell.server.peer.PeerTransport;
@@ -51,7 +51,6 @@ import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.DescriptorBudget;
 import org.tarnwell.server.runtime.LoadMeter;
 import org.tarnwell.server.runtime.Log;
-import org.tarnwell.server.runtime.SocketThreads;
 import org.tarnwell.server.runtime.TenuredHeapLimiter;
 import org.tarnwell.server.storage.RocksStore;
 
@@ -79,11 +78,11 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   private final AccountReader accountReader;
   private final CheckpointSource checkpointSource;
   private final NodeEvents node;
+  private final ReadAuthorizer authorizer;
   private final ChainFollower follower;
-  private final CallQueue calls;
-  private final SocketThreads apiThreads;
-  private final HttpListener api;
-  private final Router apiRouter = new Router();
+  private final ApiServer api;
+  private final CallDispatcher dispatcher;
+  private final CallAdmission calls;
   private final Router adminRouter;
 
   private final NodeCondition condition;
@@ -124,15 +123,14 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     this.checkpointSource = new CheckpointReader(connector, settings.network().chainUrl());
     this.accountReader = new AccountReader(connector, settings);
     this.node = factory.createNode(settings, store, this);
+    this.authorizer =
+        new ReadAuthorizer(node, new DenialCheck(settings.signer(), UUID.randomUUID()));
     this.follower = new ChainFollower(loop, connector, settings.network().chainUrl(), node, store);
     transport.startListening(config.peerListen());
     SslContext tls = HttpListener.loadTls(configFile, config.apiTls());
-    // Apart from those of the peers, whose messages must not wait for the encoding of answers.
-    this.apiThreads = SocketThreads.createThreads(loop, limits.getPeerThreads(), "api-");
     this.api =
-        new HttpListener(
+        new ApiServer(
             loop,
-            apiThreads.group(),
             new HttpListener.Settings(
                 config.apiListen(),
                 tls,
@@ -140,14 +138,10 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
                 DescriptorBudget.API_CONNECTIONS,
                 MAX_BODY_BYTES,
                 true),
-            apiRouter::dispatchExchange);
-    // After the listener, so that a request is parsed and started within one turn.
-    this.calls =
-        new CallQueue(
-            loop,
-            new ReadAuthorizer(node, credentials)::handleCall,
-            verifier::isBacklogged,
-            limits.getMaxPendingCalls());
+            limits.getPeerThreads());
+    // After the listener, so that on one loop a request is parsed and started within one turn.
+    this.dispatcher = new CallDispatcher(loop, this::handleCall, verifier::isBacklogged);
+    this.calls = new CallAdmission(api.getLoop(), loop, dispatcher, limits.getMaxPendingCalls());
     this.condition =
         new NodeCondition(
             node,
@@ -158,16 +152,18 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
                 loop, connector, settings.network(), () -> node.getStatus().operator()),
             HttpListener.readCertificateExpiry(configFile, config.apiTls()));
     loop.setStopHandler(this::beginStop);
-    new WalletApi(loop, calls).addRoutes(apiRouter);
-    apiRouter.addRoute("GET", "/health", this::handleHealth);
-    apiRouter.addRoute("GET", "/ready", this::handleReady);
-    apiRouter.addRoute("GET", "/metrics", this::handleMetrics);
-    apiRouter.addRoute(
-        "GET",
-        "/v1/status",
-        exchange -> exchange.sendResponse(200, NodeHealth.class, condition.createPublicStatus()));
-    apiRouter.addRoute("GET", "/v1/blocks", this::handleBlocks);
-    apiRouter.addRoute("GET", "/v1/ledgers/{ledger}/held-update", this::handleHeldUpdate);
+    new WalletApi(api.getLoop(), calls).addRoutes(api.getRouter());
+    new NodeApi(
+            calls,
+            node,
+            condition,
+            () -> stopping ? "this node is stopping" : condition.findUnreadyReason())
+        .addRoutes(api.getRouter());
+    api.getRouter()
+        .addRoute(
+            "GET",
+            "/metrics",
+            exchange -> calls.submitQuery(exchange, () -> readMetrics(exchange)));
     AdminListeners admin = new AdminListeners(loop, store, dataDirectory);
     adminRouter = admin.getRouter();
     adminRouter.addRoute(
@@ -213,8 +209,19 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
 
   /** Returns "METHOD template" for each route of both listeners. */
   public List<String> listRoutes() {
-    return Stream.concat(apiRouter.listRoutes().stream(), adminRouter.listRoutes().stream())
+    return Stream.concat(api.getRouter().listRoutes().stream(), adminRouter.listRoutes().stream())
         .toList();
+  }
+
+  private void handleCall(
+      InetAddress client, LedgerCall call, @Nullable UUID fingerprint, Consumer<Answer> reply) {
+    authorizer.handleCall(
+        client,
+        call,
+        (reader, callback) ->
+            credentials.verifyReader(
+                call.ledger(), reader, Objects.requireNonNull(fingerprint), callback),
+        reply);
   }
 
   private void handleResign(Exchange exchange) {
@@ -224,60 +231,6 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
           ProblemCode.NOT_OPERATOR, "this node does not operate ledger=" + ledger);
     }
     store.syncWrites(() -> exchange.respondEmpty(202));
-  }
-
-  /**
-   * If the requested block is no longer kept, the newest one proves to the chain that it exists.
-   */
-  private void handleBlocks(Exchange exchange) {
-    long fromHeight = ChainApi.parseFromHeight(exchange);
-    long tipHeight = node.getChainHeight();
-    List<SignedBlock> blocks = node.getQueries().listBlocks(fromHeight);
-    if (blocks.isEmpty() && fromHeight < tipHeight) {
-      blocks = node.getQueries().listBlocks(tipHeight);
-    }
-    exchange.sendResponse(200, BlockPage.class, new BlockPage(tipHeight, blocks));
-  }
-
-  private void handleHeldUpdate(Exchange exchange) {
-    int ledger = WalletApi.parseLedger(exchange);
-    HeldUpdate held =
-        node.getQueries()
-            .findHeldUpdate(
-                ledger, exchange.parseQueryParameter("height", Long::parseLong).orElse(0L));
-    if (held == null) {
-      throw new ApiException(ProblemCode.UNAVAILABLE, "this node knows no ledger=" + ledger);
-    }
-    exchange.sendResponse(200, HeldUpdate.class, held);
-  }
-
-  /** A starting chain takes the answer for the height of the node that the query names. */
-  private void handleHealth(Exchange exchange) {
-    Hash networkId = exchange.parseQueryParameter("network_id", Hash::parseHex).orElse(null);
-    PublicKey nodeKey = exchange.parseQueryParameter("node_key", PublicKey::parseHex).orElse(null);
-    if ((networkId == null) != (nodeKey == null)) {
-      throw new ApiException(
-          ProblemCode.MALFORMED, "network_id and node_key must be given together");
-    }
-    if (networkId != null
-        && nodeKey != null
-        && !node.getQueries().hasIdentity(networkId, nodeKey)) {
-      throw new ApiException(
-          ProblemCode.NOT_FOUND,
-          "this is not the node with node_key=" + nodeKey + " in network_id=" + networkId);
-    }
-    if (nodeKey != null) {
-      exchange.setHeader(Liveness.NODE_KEY_HEADER, nodeKey.toString());
-    }
-    exchange.sendResponse(200, Liveness.class, new Liveness(node.getChainHeight()));
-  }
-
-  private void handleReady(Exchange exchange) {
-    String reason = stopping ? "this node is stopping" : condition.findUnreadyReason();
-    if (reason != null) {
-      throw new ApiException(ProblemCode.UNAVAILABLE, reason);
-    }
-    exchange.respondJson(200, new Liveness(node.getChainHeight()));
   }
 
   /** Keeps serving while the node transfers its leads. */
@@ -290,8 +243,9 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     }
   }
 
-  private void handleMetrics(Exchange exchange) {
-    MetricsPage page = new MetricsPage(api, store, dataDirectory);
+  /** Returns the task that adds the samples of the API loop, and responds. */
+  private Runnable readMetrics(Exchange exchange) {
+    MetricsPage page = new MetricsPage(store, dataDirectory);
     NodeMetrics.addStatus(page, node.getStatus(), leaderChanges);
     NodeMetrics.addProblems(page, condition.listProblems().keySet());
     page.addGauge(
@@ -299,14 +253,17 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
         "Recent share of time that the core thread ran or was kept from running",
         getLoadPercent());
     NodeMetrics.addDiskUsage(page, store.measureUsage());
-    NodeMetrics.addCalls(page, calls);
     NodeMetrics.addPeers(page, transport.getStatistics());
     page.addGauge("chain_connected", "1 while the chain answers", follower.isConnected() ? 1 : 0);
     page.addCounter(
         "signature_checks", "Signatures checked in batches", verifier.getCompletedChecks());
     page.addCounter(
         "credential_checks", "Signatures of credentials checked", credentials.getCheckCount());
-    page.respondTo(exchange);
+    return () -> {
+      page.addListener(api.getListener());
+      NodeMetrics.addCalls(page, calls);
+      page.respondTo(exchange);
+    };
   }
 
   @Override
@@ -356,7 +313,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   }
 
   @Override
-  public void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback) {
+  public void verifySignatures(List<? extends Signed> checks, Consumer<BitSet> callback) {
     verifier.verifyChecks(checks, callback);
   }
 
@@ -413,7 +370,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
 
   @Override
   public long getCallDelayMicros() {
-    return calls.getDelayNanos() / 1000;
+    return dispatcher.getDelayNanos() / 1000;
   }
 
   @Override
@@ -431,6 +388,6 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     background.close();
     verifier.close();
     transport.close();
-    apiThreads.close();
+    api.close();
   }
 }

@@ -1,30 +1,43 @@
 package org.tarnwell.server.node;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.server.runtime.CoreLoop;
 
 /**
- * Checks signatures on the core loop when a thread handoff would not pay, and otherwise on a pool.
- * Jobs advance round-robin, a slice at a time, so that a busy ledger's do not delay another's.
+ * Hashes and verifies signed values, on the core loop when a thread handoff would not pay, and
+ * otherwise on a pool. Jobs advance round-robin, a slice at a time, so that a busy ledger's do not
+ * delay another's.
  */
 final class SignatureVerifier implements AutoCloseable {
   /** About half a millisecond of work. */
   private static final int SLICE_CHECKS = 16;
 
+  /**
+   * The requests of a signed batch are adjacent, and several threads would miss the cache at once.
+   * So a slice grows up to this size while the signature repeats.
+   */
+  private static final int MAX_SLICE_VALUES = 64;
+
   /** Fewer checks than this cost less than the two thread wake-ups of a handoff. */
   private static final int MIN_POOLED_CHECKS = 4;
 
   private static final int BACKLOG_CHECKS_PER_THREAD = 256;
+
+  private enum SliceResult {
+    SLICES_LEFT,
+    /** Other threads may still run theirs. */
+    NO_SLICE_LEFT,
+    JOB_COMPLETE
+  }
 
   private final CoreLoop loop;
   private final Verifier verifier;
@@ -66,30 +79,8 @@ final class SignatureVerifier implements AutoCloseable {
     return completedChecks;
   }
 
-  void verifyChecks(List<SignatureCheck> checks, Consumer<BitSet> callback) {
-    // The requests of a signed batch are adjacent, and several threads would miss the cache at
-    // once.
-    List<SignatureCheck> distinct = new ArrayList<>(checks.size());
-    int[] distinctIndexes = new int[checks.size()];
-    for (int index = 0; index < distinctIndexes.length; index++) {
-      SignatureCheck check = checks.get(index);
-      if (index == 0 || !check.equals(distinct.getLast())) {
-        distinct.add(check);
-      }
-      distinctIndexes[index] = distinct.size() - 1;
-    }
-    startJob(
-        distinct,
-        distinctPassed -> {
-          BitSet passed = new BitSet(distinctIndexes.length);
-          for (int index = 0; index < distinctIndexes.length; index++) {
-            passed.set(index, distinctPassed.get(distinctIndexes[index]));
-          }
-          callback.accept(passed);
-        });
-  }
-
-  private void startJob(List<SignatureCheck> checks, Consumer<BitSet> callback) {
+  /** No thread may change checks until callback has run. */
+  void verifyChecks(List<? extends Signed> checks, Consumer<BitSet> callback) {
     Job job = new Job(checks, callback);
     pendingChecks += checks.size();
     if (pool == null || checks.size() < MIN_POOLED_CHECKS) {
@@ -103,20 +94,22 @@ final class SignatureVerifier implements AutoCloseable {
   }
 
   private final class Job {
-    private final List<SignatureCheck> checks;
+    private final List<? extends Signed> checks;
     private final Consumer<BitSet> callback;
-    private final BitSet passed = new BitSet();
-    private final AtomicInteger nextIndex = new AtomicInteger();
-    private int remaining;
+    private final BitSet passed;
+    private int nextIndex;
+    private int remainingCount;
+    private int distinctCount;
 
-    Job(List<SignatureCheck> checks, Consumer<BitSet> callback) {
+    Job(List<? extends Signed> checks, Consumer<BitSet> callback) {
       this.checks = checks;
       this.callback = callback;
-      this.remaining = checks.size();
+      this.passed = new BitSet(checks.size());
+      this.remainingCount = checks.size();
     }
 
     void runInline() {
-      if (runSlice(nextIndex.getAndAdd(SLICE_CHECKS))) {
+      if (runSlice() == SliceResult.JOB_COMPLETE || checks.isEmpty()) {
         completeJob();
       } else {
         loop.deferEvent(this::runInline);
@@ -125,11 +118,15 @@ final class SignatureVerifier implements AutoCloseable {
 
     void runPooled(ThreadPoolExecutor executor) {
       try {
-        for (int start;
-            loop.isRunning() && (start = nextIndex.getAndAdd(SLICE_CHECKS)) < checks.size(); ) {
-          if (runSlice(start)) {
+        while (loop.isRunning()) {
+          SliceResult result = runSlice();
+          if (result == SliceResult.JOB_COMPLETE) {
             loop.postEvent(this::completeJob);
-          } else if (!executor.getQueue().isEmpty()) {
+          }
+          if (result != SliceResult.SLICES_LEFT) {
+            return;
+          }
+          if (!executor.getQueue().isEmpty()) {
             executor.execute(() -> runPooled(executor));
             return;
           }
@@ -139,25 +136,52 @@ final class SignatureVerifier implements AutoCloseable {
       }
     }
 
-    /** Returns whether the job is complete. */
-    private boolean runSlice(int start) {
-      int end = Math.min(checks.size(), start + SLICE_CHECKS);
-      int mask = 0;
+    private SliceResult runSlice() {
+      int start;
+      int end;
+      synchronized (this) {
+        start = nextIndex;
+        end = findSliceEnd(start);
+        nextIndex = end;
+      }
+      long passedBits = 0;
+      int checkCount = 0;
+      SignatureCheck previous = null;
+      boolean isValid = false;
       for (int index = start; index < end; index++) {
-        mask |= (verifier.verifySignature(checks.get(index)) ? 1 : 0) << (index - start);
+        SignatureCheck check = checks.get(index).createCheck();
+        if (!check.equals(previous)) {
+          isValid = verifier.verifySignature(check);
+          previous = check;
+          checkCount++;
+        }
+        passedBits |= (isValid ? 1L : 0) << (index - start);
       }
       synchronized (this) {
         for (int index = start; index < end; index++) {
-          passed.set(index, (mask >> (index - start) & 1) != 0);
+          passed.set(index, (passedBits >> (index - start) & 1) != 0);
         }
-        remaining -= end - start;
-        return remaining == 0;
+        distinctCount += checkCount;
+        remainingCount -= end - start;
+        if (remainingCount == 0 && end > start) {
+          return SliceResult.JOB_COMPLETE;
+        }
+        return nextIndex < checks.size() ? SliceResult.SLICES_LEFT : SliceResult.NO_SLICE_LEFT;
       }
+    }
+
+    private int findSliceEnd(int start) {
+      int maxEnd = Math.min(checks.size(), start + MAX_SLICE_VALUES);
+      int end = Math.min(maxEnd, start + SLICE_CHECKS);
+      while (end < maxEnd && checks.get(end).signature().equals(checks.get(end - 1).signature())) {
+        end++;
+      }
+      return end;
     }
 
     private void completeJob() {
       pendingChecks -= checks.size();
-      completedChecks += checks.size();
+      completedChecks += distinctCount;
       callback.accept(passed);
     }
   }

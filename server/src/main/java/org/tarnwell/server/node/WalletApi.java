@@ -3,7 +3,7 @@ package org.tarnwell.server.node;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.WireFormat;
 import org.tarnwell.protocol.api.Answer;
@@ -12,6 +12,8 @@ import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.encoding.BinaryWriter;
+import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.wallet.Address;
@@ -24,16 +26,20 @@ import org.tarnwell.server.http.ProblemDocument;
 import org.tarnwell.server.http.Router;
 import org.tarnwell.server.runtime.CoreLoop;
 
-/** The wallet routes of a node (docs/api.md). Each translates HTTP to {@link LedgerCall}s. */
+/**
+ * The wallet routes of a node (docs/api.md). Each translates HTTP to {@link LedgerCall}s, on the
+ * API loop.
+ */
 final class WalletApi {
   private static final int DEFAULT_HISTORY_LIMIT = 100;
-  private static final int SMALL_ANSWER_BYTES = 1536;
+  private static final ThreadLocal<BinaryWriter> ITEM_WRITER =
+      ThreadLocal.withInitial(BinaryWriter::new);
   private static final String BEARER = "Bearer ";
 
   private final CoreLoop loop;
-  private final CallQueue calls;
+  private final CallAdmission calls;
 
-  WalletApi(CoreLoop loop, CallQueue calls) {
+  WalletApi(CoreLoop loop, CallAdmission calls) {
     this.loop = loop;
     this.calls = calls;
   }
@@ -110,30 +116,28 @@ final class WalletApi {
         exchange,
         batch,
         (index, answer) -> {
-          Batch.Item item = new Batch.Item(index, answer);
-          if (isSmall(answer)) {
-            exchange.writeStream(mediaType, () -> encodeItem(format, item), SMALL_ANSWER_BYTES);
-          } else {
-            exchange.writeStream(mediaType, encodeItem(format, item));
-          }
-          if (--unanswered[0] == 0) {
-            exchange.finishStream();
-          }
+          byte[] item = encodeItem(format, new Batch.Item(index, answer));
+          return () -> {
+            exchange.writeStream(mediaType, item);
+            if (--unanswered[0] == 0) {
+              exchange.finishStream();
+            }
+          };
         });
-  }
-
-  /** A large answer is encoded at once, because its size must count against a slow reader. */
-  private static boolean isSmall(Answer answer) {
-    return answer instanceof Answer.Outcome
-        || (answer instanceof Answer.WalletPage page && page.entries().size() <= 1);
   }
 
   /** Returns a line of JSON, or a u32 length and the binary encoding. */
   private static byte[] encodeItem(WireFormat format, Batch.Item item) {
-    byte[] bytes = format.encodeValue(Batch.Item.class, item);
-    return format == WireFormat.JSON
-        ? ByteBuffer.allocate(bytes.length + 1).put(bytes).put((byte) '\n').array()
-        : ByteBuffer.allocate(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes).array();
+    if (format == WireFormat.JSON) {
+      byte[] text = format.encodeValue(Batch.Item.class, item);
+      return ByteBuffer.allocate(text.length + 1).put(text).put((byte) '\n').array();
+    }
+    BinaryWriter writer = ITEM_WRITER.get();
+    writer.writeInt(0);
+    Encoding.encodeValue(Batch.Item.class, item, writer);
+    byte[] bytes = writer.toByteArray();
+    writer.resetBuffer();
+    return ByteBuffer.wrap(bytes).putInt(0, bytes.length - Integer.BYTES).array();
   }
 
   private void handleSubmit(Exchange exchange) {
@@ -159,12 +163,12 @@ final class WalletApi {
             Answer.Problem conflict =
                 Answer.Problem.createProblem(
                     ProblemCode.CONFLICT, "id=" + request.id() + " was used for different content");
-            exchange.respondProblem(
-                ProblemDocument.createDocument(
-                    conflict, ProblemCode.CONFLICT.getHttpStatus(), outcome));
-          } else {
-            respondAnswer(exchange, answer);
+            return () ->
+                exchange.respondProblem(
+                    ProblemDocument.createDocument(
+                        conflict, ProblemCode.CONFLICT.getHttpStatus(), outcome));
           }
+          return encodeResponse(exchange, answer);
         });
   }
 
@@ -178,24 +182,27 @@ final class WalletApi {
   }
 
   private void answerCall(Exchange exchange, int ledger, Call call) {
-    submitCall(exchange, ledger, call, answer -> respondAnswer(exchange, answer));
+    submitCall(exchange, ledger, call, answer -> encodeResponse(exchange, answer));
   }
 
-  private void submitCall(Exchange exchange, int ledger, Call call, Consumer<Answer> reply) {
+  private void submitCall(
+      Exchange exchange, int ledger, Call call, Function<Answer, Runnable> encoder) {
     calls.submitCalls(
         exchange,
         List.of(
             new LedgerCall(
                 ledger, exchange.parseQueryFlag("escalate"), call, parseCredential(exchange))),
-        (_, answer) -> reply.accept(answer));
+        (_, answer) -> encoder.apply(answer));
   }
 
-  private static void respondAnswer(Exchange exchange, Answer answer) {
+  /** Returns the task that writes the response. */
+  private static Runnable encodeResponse(Exchange exchange, Answer answer) {
     if (answer instanceof Answer.Problem problem) {
-      exchange.respondProblem(problem);
-    } else {
-      exchange.sendResponse(200, Answer.class, answer);
+      return () -> exchange.respondProblem(problem);
     }
+    WireFormat format = exchange.getResponseFormat();
+    byte[] content = format.encodeValue(Answer.class, answer);
+    return () -> exchange.respondBytes(200, format.getMediaType(), content);
   }
 
   /** Ignores other schemes, which belong to a proxy. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The thread that owns the state machine and, on a small machine, all sockets. One turn polls the
  * sockets, which handles peer messages at once, runs deferred events, flushes, and then runs one
  * bounded slice of client work. Create it on the thread that will call {@link #runUntilStopped};
- * methods belong to that thread unless they say otherwise.
+ * methods belong to that thread unless they say otherwise. A {@link SecondaryLoop} runs another.
  */
 public final class CoreLoop implements AutoCloseable {
   /** How long deferred events, or posted ones, may run before the sockets are polled again. */
@@ -40,6 +40,7 @@ public final class CoreLoop implements AutoCloseable {
   private final ManualIoEventLoop eventLoop =
       new ManualIoEventLoop(Thread.currentThread(), EpollIoHandler.newFactory());
   private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> eventEndTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> flushTasks = new ArrayDeque<>();
   private final Set<Channel> unflushedChannels = new LinkedHashSet<>();
   private final List<BackgroundWork> backgroundWork = new ArrayList<>();
@@ -70,6 +71,7 @@ public final class CoreLoop implements AutoCloseable {
       long startNanos = System.nanoTime();
       try {
         event.run();
+        runEventEndTasks();
       } catch (Throwable error) {
         reportFailure(error);
       }
@@ -79,6 +81,17 @@ public final class CoreLoop implements AutoCloseable {
             "slow_event",
             "duration_ms=" + elapsedMs + " event=" + event.getClass().getSimpleName());
       }
+    }
+  }
+
+  /** Runs task when the current event ends, or outside an event before the next flush. */
+  public void runAfterEvent(Runnable task) {
+    eventEndTasks.add(task);
+  }
+
+  private void runEventEndTasks() {
+    while (!eventEndTasks.isEmpty()) {
+      eventEndTasks.remove().run();
     }
   }
 
@@ -162,7 +175,7 @@ public final class CoreLoop implements AutoCloseable {
     boolean ranSlice = false;
     for (BackgroundWork work : backgroundWork) {
       if (isRunning() && work.hasRunnableWork()) {
-        work.runSlice();
+        runEvent(work::runSlice);
         ranSlice = true;
       }
     }
@@ -177,10 +190,14 @@ public final class CoreLoop implements AutoCloseable {
         return true;
       }
     }
-    return !deferred.isEmpty() || !flushTasks.isEmpty() || !unflushedChannels.isEmpty();
+    return !deferred.isEmpty()
+        || !eventEndTasks.isEmpty()
+        || !flushTasks.isEmpty()
+        || !unflushedChannels.isEmpty();
   }
 
   private void runDeferredAndFlush(long budgetNanos) {
+    runEventEndTasks();
     long startNanos = System.nanoTime();
     while (!deferred.isEmpty() && System.nanoTime() - startNanos < budgetNanos) {
       runEvent(deferred.remove());

@@ -5,7 +5,9 @@ import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +24,12 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.PublicKey;
-import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.call.DenialCheck;
+import org.tarnwell.replication.call.ReadAuthorizer;
 import org.tarnwell.replication.host.CheckpointSource;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeHost;
@@ -315,7 +319,10 @@ public final class SimulatedNode {
     receiveCall(NodeEvents.LOCAL_CLIENT, call, reply);
   }
 
-  /** Receives a call from the address that client stands for. */
+  /**
+   * Receives a call from the address that client stands for. Only one with a credential is
+   * authorized.
+   */
   public void receiveCall(Object client, LedgerCall call, Consumer<Answer> reply) {
     if (refusesConnections) {
       reply.accept(CONNECTION_CLOSED);
@@ -326,13 +333,16 @@ public final class SimulatedNode {
             interceptor.onCall(id, call);
           }
           openCalls.add(reply);
-          node.onCall(
-              client,
-              call,
+          Consumer<Answer> finishCall =
               answer -> {
                 openCalls.remove(reply);
                 reply.accept(answer);
-              });
+              };
+          if (call.credential() == null) {
+            node.onCall(client, call, finishCall);
+          } else {
+            Objects.requireNonNull(process).authorizeCall(client, call, finishCall);
+          }
         });
   }
 
@@ -392,6 +402,7 @@ public final class SimulatedNode {
     private final long clockOriginMicros = world.getRandom().nextLong(1L << 40);
     private final Workers workers = new ShuffledWorkers(clockOriginMicros);
     private final ByzantineNode node;
+    private final ReadAuthorizer authorizer;
     private long lastSyncMicros;
     private long verifierBusyUntilMicros;
     private long backgroundBusyUntilMicros;
@@ -411,6 +422,19 @@ public final class SimulatedNode {
               world.getTopology().getUpdatePeriodMicros(),
               failoverTimeoutMicros);
       node = new ByzantineNode(settings, disk, this, () -> exitRequested = true);
+      authorizer =
+          new ReadAuthorizer(node, new DenialCheck(signer, new UUID(-1, settings.incarnation())));
+    }
+
+    void authorizeCall(Object client, LedgerCall call, Consumer<Answer> reply) {
+      authorizer.handleCall(
+          client,
+          call,
+          (reader, callback) ->
+              verifySignatures(
+                  List.of(reader.createCheck(call.ledger())),
+                  passed -> callback.accept(passed.get(0))),
+          reply);
     }
 
     void runTask(Runnable task) {
@@ -552,10 +576,10 @@ public final class SimulatedNode {
     }
 
     @Override
-    public void verifySignatures(List<SignatureCheck> checks, Consumer<BitSet> callback) {
+    public void verifySignatures(List<? extends Signed> checks, Consumer<BitSet> callback) {
       BitSet passed = new BitSet(checks.size());
       for (int index = 0; index < checks.size(); index++) {
-        passed.set(index, world.getVerifier().verifySignature(checks.get(index)));
+        passed.set(index, world.getVerifier().verifySignature(checks.get(index).createCheck()));
       }
       signatureCheckCount += checks.size();
       // Batches queue on a second core.

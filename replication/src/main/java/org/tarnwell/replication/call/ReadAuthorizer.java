@@ -1,8 +1,6 @@
-package org.tarnwell.server.node;
+package org.tarnwell.replication.call;
 
-import java.net.InetAddress;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
@@ -18,9 +16,15 @@ import org.tarnwell.replication.host.NodeQueries.ReadAccess;
 
 /**
  * Passes a call to the node, and its answer back, only if its credential allows that (docs/api.md,
- * journal/read-authorization.md). Confined to the core loop.
+ * journal/read-authorization.md). A host passes it every call from the network.
  */
-final class ReadAuthorizer {
+public final class ReadAuthorizer {
+  /** Checks the signature of one call's credential. */
+  public interface ReaderVerifier {
+    /** Passes callback whether the signature is valid, within this call or in a later event. */
+    void verifyReader(Credential.Reader reader, Consumer<Boolean> callback);
+  }
+
   /** One text for every cause, so that it reveals nothing about a wallet's keys. */
   private static final Answer DENIED =
       Answer.Problem.createProblem(
@@ -35,33 +39,34 @@ final class ReadAuthorizer {
       Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, "this node is syncing");
 
   private final NodeEvents node;
-  private final CredentialCache credentials;
+  private final DenialCheck denialCheck;
   private int ownId = -1;
 
-  ReadAuthorizer(NodeEvents node, CredentialCache credentials) {
+  public ReadAuthorizer(NodeEvents node, DenialCheck denialCheck) {
     this.node = node;
-    this.credentials = credentials;
+    this.denialCheck = denialCheck;
   }
 
-  void handleCall(InetAddress client, LedgerCall call, Consumer<Answer> reply) {
+  public void handleCall(
+      Object client, LedgerCall call, ReaderVerifier verifier, Consumer<Answer> reply) {
     switch (call.call()) {
       case Call.Submit _, Call.GetHead _, Call.GetTotals _, Call.GetCommit _, Call.CheckOpen _ ->
           node.onCall(client, call, reply);
-      case Call.Read read -> readWallet(client, call, read.wallet(), reply);
-      case Call.Watch watch -> readWallet(client, call, watch.wallet(), reply);
+      case Call.Read read -> readWallet(client, call, verifier, read.wallet(), reply);
+      case Call.Watch watch -> readWallet(client, call, verifier, watch.wallet(), reply);
       case Call.GetOutcome get when call.credential() instanceof Credential.Payment ->
           readPayment(client, call, get.wallet(), reply);
-      case Call.GetOutcome get -> readWallet(client, call, get.wallet(), reply);
-      case Call.GetAbsence get -> readWallet(client, call, get.wallet(), reply);
-      case Call.GetIncoming get -> readWallet(client, call, get.wallet(), reply);
+      case Call.GetOutcome get -> readWallet(client, call, verifier, get.wallet(), reply);
+      case Call.GetAbsence get -> readWallet(client, call, verifier, get.wallet(), reply);
+      case Call.GetIncoming get -> readWallet(client, call, verifier, get.wallet(), reply);
       case Call.GetCredit _ -> readCredit(client, call, reply);
-      case Call.GetUpdates _ -> readUpdates(client, call, reply);
+      case Call.GetUpdates _ -> readUpdates(client, call, verifier, reply);
     }
   }
 
   /** The credential of a credit also opens the RequestPayment that names that credit. */
   private void readPayment(
-      InetAddress client, LedgerCall call, PublicKey wallet, Consumer<Answer> reply) {
+      Object client, LedgerCall call, PublicKey wallet, Consumer<Answer> reply) {
     node.onCall(
         client,
         call,
@@ -95,8 +100,8 @@ final class ReadAuthorizer {
    * answer would tell a caller without the credential that the id is used.
    */
   private void answerAsUnused(
-      InetAddress client, LedgerCall call, PublicKey wallet, Consumer<Answer> reply) {
-    Call unusedId = new Call.GetOutcome(wallet, UUID.randomUUID());
+      Object client, LedgerCall call, PublicKey wallet, Consumer<Answer> reply) {
+    Call unusedId = new Call.GetOutcome(wallet, denialCheck.createNonce());
     node.onCall(
         client,
         new LedgerCall(call.ledger(), call.escalate(), unusedId),
@@ -104,10 +109,10 @@ final class ReadAuthorizer {
   }
 
   private static Answer filterPayment(LedgerCall call, Answer answer) {
-    return isOwnPayment(call, answer) || isUnanswered(answer) ? answer : NO_PAYMENT;
+    return isOwnPayment(call, answer) || DenialCheck.isUnanswered(answer) ? answer : NO_PAYMENT;
   }
 
-  private void readCredit(InetAddress client, LedgerCall call, Consumer<Answer> reply) {
+  private void readCredit(Object client, LedgerCall call, Consumer<Answer> reply) {
     if (!(call.credential() instanceof Credential.Payment)) {
       reply.accept(DENIED);
       return;
@@ -136,14 +141,19 @@ final class ReadAuthorizer {
 
   /** Checks the key again for the answer, so that a revocation also ends the calls that wait. */
   private void readWallet(
-      InetAddress client, LedgerCall call, PublicKey wallet, Consumer<Answer> reply) {
+      Object client,
+      LedgerCall call,
+      ReaderVerifier verifier,
+      PublicKey wallet,
+      Consumer<Answer> reply) {
     verifyReader(
         call,
+        verifier,
         reply,
         key -> {
           Consumer<Answer> checkAgain =
               answer -> {
-                if (isUnanswered(answer)) {
+                if (DenialCheck.isUnanswered(answer)) {
                   reply.accept(answer);
                 } else {
                   authorizeKey(client, call, wallet, key, reply, () -> reply.accept(answer));
@@ -154,17 +164,12 @@ final class ReadAuthorizer {
         });
   }
 
-  /** Returns whether answer says nothing about the ledger's content. */
-  private static boolean isUnanswered(Answer answer) {
-    return answer instanceof Answer.Problem problem && problem.code() != ProblemCode.NOT_FOUND;
-  }
-
   /**
    * Runs onGranted if key may read wallet. A denial is final, and this node's state may predate the
    * key, so a linearizable read precedes it. That read depends on neither key nor the call's ids.
    */
   private void authorizeKey(
-      InetAddress client,
+      Object client,
       LedgerCall call,
       PublicKey wallet,
       PublicKey key,
@@ -175,26 +180,26 @@ final class ReadAuthorizer {
       onGranted.run();
       return;
     }
-    Call read = new Call.Read(wallet, UUID.randomUUID(), Call.Read.LATEST, 0);
-    node.onCall(
-        client,
-        new LedgerCall(call.ledger(), call.escalate() || access == ReadAccess.DENIED, read),
+    denialCheck.readWallet(
+        (read, readReply) -> node.onCall(client, read, readReply),
+        call.ledger(),
+        wallet,
+        call.escalate() || access == ReadAccess.DENIED,
         page -> {
-          if (isUnanswered(page)) {
-            reply.accept(page);
-            return;
-          }
           switch (node.getQueries().getReadAccess(call.ledger(), wallet, key)) {
             case GRANTED -> onGranted.run();
             case DENIED -> reply.accept(DENIED);
             case UNKNOWN -> reply.accept(page instanceof Answer.Problem ? page : NO_STATE);
           }
-        });
+        },
+        reply);
   }
 
-  private void readUpdates(InetAddress client, LedgerCall call, Consumer<Answer> reply) {
+  private void readUpdates(
+      Object client, LedgerCall call, ReaderVerifier verifier, Consumer<Answer> reply) {
     verifyReader(
         call,
+        verifier,
         reply,
         key -> {
           if (node.getQueries().isAuditor(key)) {
@@ -206,7 +211,11 @@ final class ReadAuthorizer {
   }
 
   /** Passes onValid the key of the call's reader credential, or passes reply a refusal. */
-  private void verifyReader(LedgerCall call, Consumer<Answer> reply, Consumer<PublicKey> onValid) {
+  private void verifyReader(
+      LedgerCall call,
+      ReaderVerifier verifier,
+      Consumer<Answer> reply,
+      Consumer<PublicKey> onValid) {
     if (!(call.credential() instanceof Credential.Reader reader)) {
       reply.accept(DENIED);
       return;
@@ -216,8 +225,8 @@ final class ReadAuthorizer {
       reply.accept(refusal);
       return;
     }
-    credentials.verifyCheck(
-        reader.createCheck(call.ledger()),
+    verifier.verifyReader(
+        reader,
         isValid -> {
           if (isValid) {
             onValid.accept(reader.key());
