@@ -11,9 +11,10 @@ That entry has the repair of the channels. This one has the chain's side and the
 | The administrator names a height | It cannot know which one the members hold |
 | The members' head, without a proof | It may be an abandoned proposal. Its messages would differ from those that a peer processed, and no repair could continue that channel |
 | The highest certified update of a majority of the members | Built first. Old logs keep one certificate per 32 updates, so in a test it voided the updates 3 to 8, which all members held |
-| **That, or their common head if any node proves it** | The proof needs only headers and a later certificate, which a damaged store usually still has. The same test resumes at 8 |
+| That, or their common head if any node proves it | The proof needs only headers and a later certificate, which a damaged store usually still has. The same test resumed at 8, until a redraw seated two newcomers. They cannot fetch uncertified updates, so it voided 3 to 8 again, which three nodes held |
+| **That, or the highest head of any participant that any node proves** | The test resumes at 8 with any members. A liar can claim such a head and not serve it. That costs another declaration without it, and the command names the holders |
 
-Members fetch whatever a holder serves, so their majority has the highest available update, and a minority cannot choose it. An update that no remaining certificate covers is still voided, although a node may hold it.
+Members fetch every certified update that a holder serves, so a minority cannot choose a lower base. An update that no remaining certificate covers is still voided, although a node may hold it.
 
 Every other participant since that update can stop the command, by silence or by claiming more. Claims are not verified: the administrator can override one with `--without`, but cannot undo a declaration.
 

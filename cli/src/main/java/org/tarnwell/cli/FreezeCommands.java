@@ -147,7 +147,7 @@ final class FreezeCommands {
             "nothing was declared. Start any named node or salvage its stores, and let the members fetch from it. Name an operator with --without only if its copy cannot be recovered");
       }
       String loss =
-          "ledger=%d loses its updates after height=%d%s, through height=%d. Their local payments, key changes and unpaid withdrawals are void. It repeats their deposits, their payments from and to other ledgers, and %d paid withdrawals of amount=%d"
+          "ledger=%d loses its updates after height=%d%s, through height=%d. Their local payments, key changes and unpaid withdrawals are void. It repeats their deposits, their payments from and to other ledgers, and %d paid withdrawals of amount=%d. It resumes from the copies of operators=%s"
               .formatted(
                   ledger,
                   result.baseHeight(),
@@ -156,7 +156,8 @@ final class FreezeCommands {
                       : " of " + Instant.ofEpochMilli(result.baseTimeMillis()),
                   result.lostHeight(),
                   result.withdrawalCount(),
-                  result.withdrawalAmount());
+                  result.withdrawalAmount(),
+                  result.holders());
       if (!result.applied()) {
         printDiagnostic("tarnwell: " + loss);
         throw new CommandException(

@@ -3,6 +3,7 @@ package org.tarnwell.settlement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +20,9 @@ import org.tarnwell.protocol.update.UpdateId;
 
 /**
  * Decides from the nodes' answers whether a ledger's base is lost, and where the ledger can resume.
- * Members fetch whatever a holder serves, so the update that their majority holds is the highest
- * available one, and no minority can choose it. The caller asks {@link #listUnaskedNodes} until
- * none remains.
+ * Members fetch every certified update that a holder serves, so no minority can choose a lower one.
+ * A holder's later updates count if any node proves them. The caller asks {@link #listUnaskedNodes}
+ * until none remains.
  */
 public final class BaseSearch {
   /** The time that members get to fetch a base, or the updates before it. */
@@ -35,8 +36,8 @@ public final class BaseSearch {
   private final Set<Integer> askedNodes = new HashSet<>();
   private final Map<Integer, HeldUpdate> answers = new TreeMap<>();
 
-  /** The nodes that were asked to prove the members' head. */
-  private final Set<Integer> askedProvers = new HashSet<>();
+  /** By height, the nodes that were asked to prove a head. */
+  private final Map<Long, Set<Integer>> askedProvers = new HashMap<>();
 
   private @Nullable HeldUpdate provenHead;
 
@@ -56,23 +57,60 @@ public final class BaseSearch {
 
   /**
    * Returns the current members at first, and then every other node that may hold an update. Logs
-   * keep few certificates, so a last round asks them all to prove the members' head.
+   * keep few certificates, so further rounds ask them to prove each head, highest first.
    */
   public List<Integer> listUnaskedNodes() {
-    Set<Integer> asked = getRequestedHeight() == 0 ? askedNodes : askedProvers;
+    long height = getRequestedHeight();
+    if (height > 0) {
+      return listUnaskedProvers(height);
+    }
     Collection<Integer> nodes =
         askedNodes.containsAll(epoch.listMembers()) && isBaseMissing()
             ? listHolders()
             : epoch.listMembers();
-    return nodes.stream().filter(node -> !asked.contains(node)).toList();
+    return nodes.stream().filter(node -> !askedNodes.contains(node)).toList();
+  }
+
+  private List<Integer> listUnaskedProvers(long height) {
+    Set<Integer> asked = askedProvers.getOrDefault(height, Set.of());
+    return answers.keySet().stream().filter(node -> !asked.contains(node)).toList();
   }
 
   /** Returns the height of the update to ask {@link #listUnaskedNodes} for; 0 for their highest. */
   public long getRequestedHeight() {
-    UpdateId head = findMajority(HeldUpdate::head);
-    return head != null && isBaseMissing() && askedNodes.containsAll(listHolders())
-        ? head.height()
-        : 0;
+    if (!isBaseMissing() || !askedNodes.containsAll(listHolders())) {
+      return 0;
+    }
+    long provenHeight = provenHead == null ? 0 : provenHead.computeId(ledger.id).height();
+    return listCandidateHeads().stream()
+        .mapToLong(UpdateId::height)
+        .filter(height -> height >= provenHeight && !listUnaskedProvers(height).isEmpty())
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Returns the members' common head, and each higher one that its holder has no certificate for.
+   * Members cannot fetch such updates until the chain names them as the base.
+   */
+  private List<UpdateId> listCandidateHeads() {
+    List<UpdateId> heads = new ArrayList<>();
+    UpdateId common = findMajority(HeldUpdate::head);
+    if (common != null) {
+      heads.add(common);
+    }
+    HeldUpdate committed = findCommittedBase();
+    for (HeldUpdate answer : answers.values()) {
+      long height = answer.head().height();
+      if (committed != null
+          && !ignoredHolders.contains(answer.operator())
+          && height > committed.computeId(ledger.id).height()
+          && height > answer.computeId(ledger.id).height()
+          && height < getAwaitedBase().height()) {
+        heads.add(answer.head());
+      }
+    }
+    return heads;
   }
 
   /** answer is null if the node did not answer. */
@@ -83,9 +121,11 @@ public final class BaseSearch {
       }
       return;
     }
-    askedProvers.add(operator);
+    long height = getRequestedHeight();
+    askedProvers.computeIfAbsent(height, _ -> new HashSet<>()).add(operator);
     if (answer != null
-        && answer.computeId(ledger.id).equals(findMajority(HeldUpdate::head))
+        && answer.computeId(ledger.id).height() == height
+        && listCandidateHeads().contains(answer.computeId(ledger.id))
         && isCommitted(answer)) {
       provenHead = answer;
     }
@@ -114,7 +154,19 @@ public final class BaseSearch {
         .orElse(null);
   }
 
-  /** Returns a valid answer whose update a majority of the members holds, or null. */
+  /** Returns the nodes whose head or highest committed update is update. */
+  public List<Integer> listHolders(UpdateId update) {
+    return answers.values().stream()
+        .filter(
+            answer -> answer.head().equals(update) || answer.computeId(ledger.id).equals(update))
+        .map(HeldUpdate::operator)
+        .toList();
+  }
+
+  /**
+   * Returns the highest proven head, or else the committed update of the members' majority, or
+   * null.
+   */
   public @Nullable HeldUpdate findBase() {
     return provenHead == null ? findCommittedBase() : provenHead;
   }

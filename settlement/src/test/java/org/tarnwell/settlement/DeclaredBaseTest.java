@@ -355,6 +355,29 @@ class DeclaredBaseTest {
   }
 
   @Test
+  void baseIsTheProvenHeadOfASingleHolderUnlessItIsGivenUp() {
+    Header head = createFirstEpochHeader(20);
+    Header unproven = createFirstEpochHeader(30);
+    endEpoch();
+    HeaderProof proof = createAnswer(1, base).proof();
+    Map<Integer, HeldUpdate> answers =
+        Map.of(
+            0,
+            createAnswer(0, head),
+            1,
+            createAnswer(1, base),
+            2,
+            new HeldUpdate(2, base, proof, unproven.computeId(), 30),
+            3,
+            new HeldUpdate(3, base, proof, head.computeId(), 20));
+
+    BaseSearch search = searchBase(answers, 0);
+    assertThat(requireNonNull(search.findBase()).header()).isEqualTo(head);
+    assertThat(search.listHolders(head.computeId())).containsExactly(0, 3);
+    assertThat(requireNonNull(searchBase(answers, 0, 3).findBase()).header()).isEqualTo(base);
+  }
+
+  @Test
   void minorityCanNeitherChooseNorInvalidateTheBase() {
     endEpoch();
     network.createBlocks(BaseSearch.MIN_WAIT_BLOCKS);

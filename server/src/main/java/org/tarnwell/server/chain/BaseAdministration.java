@@ -58,7 +58,7 @@ final class BaseAdministration {
           List<String> obstacles = search.listObstacles();
           if (!obstacles.isEmpty()) {
             exchange.sendResponse(
-                200, BaseResult.class, new BaseResult(false, obstacles, 0, 0, 0, 0, 0));
+                200, BaseResult.class, new BaseResult(false, obstacles, 0, 0, 0, 0, 0, List.of()));
             return;
           }
           UpdateId lostBase = search.getAwaitedBase();
@@ -68,7 +68,7 @@ final class BaseAdministration {
               base,
               (transaction, _) -> {
                 BaseResult result =
-                    createResult(transaction.declaration(), base.header(), isForced);
+                    createResult(search, transaction.declaration(), base.header(), isForced);
                 Runnable respond = () -> exchange.sendResponse(200, BaseResult.class, result);
                 if (isForced) {
                   declareBase(exchange, lostBase, base, respond);
@@ -158,7 +158,7 @@ final class BaseAdministration {
   }
 
   private static BaseResult createResult(
-      BaseDeclaration declaration, @Nullable Header base, boolean isApplied) {
+      BaseSearch search, BaseDeclaration declaration, @Nullable Header base, boolean isApplied) {
     return new BaseResult(
         isApplied,
         List.of(),
@@ -168,7 +168,8 @@ final class BaseAdministration {
         declaration.withdrawals().size(),
         declaration.withdrawals().stream()
             .mapToLong(entry -> ((Result.Posting) entry).amount())
-            .sum());
+            .sum(),
+        search.listHolders(declaration.base()));
   }
 
   /** Answers once a block has applied the approval. */

@@ -13,6 +13,7 @@ import java.util.List;
  * @param baseTimeMillis that update's Unix time, or 0 if it has none
  * @param withdrawalCount the later withdrawals that the vault has paid, which the ledger repeats
  * @param withdrawalAmount their sum
+ * @param holders the operators that state that they hold the last remaining update
  */
 public record BaseResult(
     boolean applied,
@@ -21,4 +22,5 @@ public record BaseResult(
     long baseHeight,
     long baseTimeMillis,
     int withdrawalCount,
-    long withdrawalAmount) {}
+    long withdrawalAmount,
+    List<Integer> holders) {}
