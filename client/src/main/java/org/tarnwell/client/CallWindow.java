@@ -1,6 +1,8 @@
 package org.tarnwell.client;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -20,6 +22,9 @@ final class CallWindow {
   private static final double DECREASE_FACTOR = 0.75;
   private static final double MIN_INCREASE_PER_ANSWER = 0.125;
 
+  /** About a millisecond of signing, which other tasks of the executor may have to wait for. */
+  private static final int GRANTS_PER_TASK = 64;
+
   private final Executor executor;
   private final double initialIncrease;
 
@@ -34,7 +39,7 @@ final class CallWindow {
 
   private int outstandingCount;
   private int decreaseCount;
-  private boolean isGrantScheduled;
+  private int grantTaskCount;
 
   /** The right to one outstanding attempt. Release it exactly once. */
   record Permit(CallWindow window, int decreaseCount) {}
@@ -47,6 +52,8 @@ final class CallWindow {
   }
 
   private record Waiter(long startNs, Consumer<Permit> receiver) {}
+
+  private record Grant(Consumer<Permit> receiver, Permit permit) {}
 
   /**
    * @param executor must not run a task on the calling thread
@@ -105,26 +112,34 @@ final class CallWindow {
     return !waiters.isEmpty() || !unsignedWaiters.isEmpty();
   }
 
+  private int countGrantablePermits() {
+    return Math.min(
+        waiters.size() + unsignedWaiters.size(), (int) Math.ceil(limit) - outstandingCount);
+  }
+
+  /** Receivers sign requests, which is more than one thread sustains at a busy ledger. */
   private void scheduleGrants() {
-    if (!isGrantScheduled && hasWaiters() && outstandingCount < limit) {
-      isGrantScheduled = true;
+    if (countGrantablePermits() > grantTaskCount * GRANTS_PER_TASK) {
+      grantTaskCount++;
       executor.execute(this::grantPermits);
     }
   }
 
   private void grantPermits() {
-    while (true) {
-      Consumer<Permit> receiver;
-      Permit permit;
-      synchronized (this) {
-        if (!hasWaiters() || outstandingCount >= limit) {
-          isGrantScheduled = false;
-          return;
-        }
-        receiver = waiters.isEmpty() ? unsignedWaiters.remove() : waiters.remove().receiver;
-        permit = createPermit();
+    List<Grant> grants = new ArrayList<>();
+    synchronized (this) {
+      while (grants.size() < GRANTS_PER_TASK && countGrantablePermits() > 0) {
+        grants.add(
+            new Grant(
+                waiters.isEmpty() ? unsignedWaiters.remove() : waiters.remove().receiver,
+                createPermit()));
       }
-      receiver.accept(permit);
+      scheduleGrants();
+    }
+    grants.forEach(grant -> grant.receiver.accept(grant.permit));
+    synchronized (this) {
+      grantTaskCount--;
+      scheduleGrants();
     }
   }
 

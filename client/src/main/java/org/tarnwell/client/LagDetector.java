@@ -40,8 +40,12 @@ final class LagDetector {
 
   /** Records a header that the current members of its ledger have certified. */
   void observeHeader(Header header) {
-    newestHeaders.merge(
-        header.ledger(), header, (known, _) -> known.height() > header.height() ? known : header);
+    Header newest = newestHeaders.get(header.ledger());
+    // Most answers repeat a header, and merge takes a lock that all of them share.
+    if (newest == null || (newest.height() <= header.height() && !newest.equals(header))) {
+      newestHeaders.merge(
+          header.ledger(), header, (known, _) -> known.height() > header.height() ? known : header);
+    }
   }
 
   /** Returns the chain height of the newest observed header of ledger, or fallback. */

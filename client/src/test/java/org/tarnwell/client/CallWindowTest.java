@@ -75,6 +75,22 @@ class CallWindowTest {
   }
 
   @Test
+  void backlogIsGrantedByConcurrentTasks() {
+    acquirePermits(0, 1000);
+    releasePermits(1, Feedback.OVERLOADED);
+    List<Integer> queuedTaskCounts = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      window.queueUnsigned(_ -> queuedTaskCounts.add(tasks.size()));
+    }
+    while (permits.size() > 1) {
+      window.releasePermit(permits.remove(), Feedback.NONE);
+    }
+    releasePermits(1, Feedback.NONE);
+    assertThat(queuedTaskCounts).hasSize(500);
+    assertThat(queuedTaskCounts.getFirst()).isBetween(4, 8);
+  }
+
+  @Test
   void everyWaiterGetsOnePermit() {
     Random random = new Random(1);
     int acquiredCount = 0;

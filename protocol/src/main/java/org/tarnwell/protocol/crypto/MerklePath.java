@@ -1,6 +1,7 @@
 package org.tarnwell.protocol.crypto;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proves that a leaf is at {@code index}. Siblings run from the leaf to the root; bit i of {@code
@@ -8,6 +9,15 @@ import java.util.List;
  */
 public record MerklePath(int index, List<Hash> siblings) {
   public static final int MAX_SIBLINGS = 31;
+
+  /**
+   * Per level, the last node that this thread computed. The answers of one update arrive together,
+   * and their paths share all but the lowest nodes.
+   */
+  private static final ThreadLocal<@Nullable InnerNode[]> LAST_NODES =
+      ThreadLocal.withInitial(() -> new InnerNode[MAX_SIBLINGS]);
+
+  private record InnerNode(Hash left, Hash right, Hash hash) {}
 
   public MerklePath {
     if (siblings.size() > MAX_SIBLINGS) {
@@ -26,13 +36,18 @@ public record MerklePath(int index, List<Hash> siblings) {
    * passes as a leaf.
    */
   public Hash computeRoot(Hash leaf) {
+    @Nullable InnerNode[] lastNodes = LAST_NODES.get();
     Hash node = leaf;
     for (int level = 0; level < siblings.size(); level++) {
-      Hash sibling = siblings.get(level);
-      node =
-          ((index >>> level) & 1) == 0
-              ? Hashing.combineHashes(node, sibling)
-              : Hashing.combineHashes(sibling, node);
+      boolean isLeftChild = ((index >>> level) & 1) == 0;
+      Hash left = isLeftChild ? node : siblings.get(level);
+      Hash right = isLeftChild ? siblings.get(level) : node;
+      InnerNode parent = lastNodes[level];
+      if (parent == null || !parent.left.equals(left) || !parent.right.equals(right)) {
+        parent = new InnerNode(left, right, Hashing.combineHashes(left, right));
+        lastNodes[level] = parent;
+      }
+      node = parent.hash;
     }
     return node;
   }

@@ -20,12 +20,12 @@ public final class ProofVerifier {
   private final Verifier verifier;
   private final Object[] locks = Stream.generate(Object::new).limit(256).toArray();
 
-  /**
-   * The signature checks of recent valid certificates, direct-mapped by digest. Only signatures are
-   * cached: membership and the epoch's end are checked against the current record every time.
-   */
-  private final AtomicReferenceArray<List<SignatureCheck>> validChecks =
+  /** Recent valid certificates, direct-mapped by their signatures. */
+  private final AtomicReferenceArray<ValidCertificate> validCertificates =
       new AtomicReferenceArray<>(CACHE_SLOT_COUNT);
+
+  /** A certificate is checked again once its epoch's record has changed. */
+  private record ValidCertificate(QuorumProof.Certificate certificate, EpochRecord epoch) {}
 
   public ProofVerifier(EpochLookup epochs, Verifier verifier) {
     this.epochs = epochs;
@@ -40,29 +40,34 @@ public final class ProofVerifier {
     if (epoch == null) {
       throw new UnknownEpochException(ledger, header.epoch());
     }
-    List<SignatureCheck> checks = QuorumChecks.listChecks(certificate, epoch);
-    if (checks == null || epoch.state() == EpochRecord.State.FORMING) {
-      throw new VerificationException(
-          "certificate at height=%d is outside epoch=%d of ledger=%d or is not signed by a majority of its members"
-              .formatted(header.height(), header.epoch(), ledger));
-    }
-    int slot = checks.getFirst().digest().hashCode() & (CACHE_SLOT_COUNT - 1);
-    if (checks.equals(validChecks.get(slot))) {
+    ValidCertificate candidate = new ValidCertificate(certificate, epoch);
+    int slot = certificate.signatures().hashCode() & (CACHE_SLOT_COUNT - 1);
+    if (candidate.equals(validCertificates.get(slot))) {
       return;
     }
     // The answers of one update arrive together, on several threads. One of them verifies.
     synchronized (locks[slot % locks.length]) {
-      if (checks.equals(validChecks.get(slot))) {
-        return;
+      if (!candidate.equals(validCertificates.get(slot))) {
+        verifySignatures(certificate, epoch);
+        validCertificates.set(slot, candidate);
       }
-      for (SignatureCheck check : checks) {
-        if (!verifier.verifySignature(check)) {
-          throw new VerificationException(
-              "certificate at height=%d of ledger=%d has an invalid signature of key=%s"
-                  .formatted(header.height(), ledger, check.key()));
-        }
+    }
+  }
+
+  private void verifySignatures(QuorumProof.Certificate certificate, EpochRecord epoch) {
+    Header header = certificate.header();
+    List<SignatureCheck> checks = QuorumChecks.listChecks(certificate, epoch);
+    if (checks == null || epoch.state() == EpochRecord.State.FORMING) {
+      throw new VerificationException(
+          "certificate at height=%d is outside epoch=%d of ledger=%d or is not signed by a majority of its members"
+              .formatted(header.height(), header.epoch(), header.ledger()));
+    }
+    for (SignatureCheck check : checks) {
+      if (!verifier.verifySignature(check)) {
+        throw new VerificationException(
+            "certificate at height=%d of ledger=%d has an invalid signature of key=%s"
+                .formatted(header.height(), header.ledger(), check.key()));
       }
-      validChecks.set(slot, checks);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -30,6 +31,30 @@ class MerkleTreeTest {
           .isNotEqualTo(tree.getRoot());
       assertThat(new MerklePath(index ^ 1, path.siblings()).computeRoot(leaves.get(index)))
           .isNotEqualTo(tree.getRoot());
+    }
+  }
+
+  @Test
+  void pathWithOneWrongNodeFailsRightAfterTheValidPath() {
+    List<Hash> leaves =
+        IntStream.range(0, 16).mapToObj(length -> Hashing.hashBytes(new byte[length])).toList();
+    MerkleTree tree = new MerkleTree(leaves);
+    for (int index = 0; index < leaves.size(); index++) {
+      MerklePath path = tree.getPath(index);
+      Hash leaf = leaves.get(index);
+      for (int level = 0; level < path.siblings().size(); level++) {
+        List<Hash> siblings = new ArrayList<>(path.siblings());
+        siblings.set(level, Hash.ZERO);
+        for (MerklePath wrong :
+            List.of(
+                new MerklePath(index, siblings),
+                new MerklePath(index ^ (1 << level), path.siblings()))) {
+          assertThat(path.computeRoot(leaf)).isEqualTo(tree.getRoot());
+          assertThat(wrong.computeRoot(leaf)).isNotEqualTo(tree.getRoot());
+        }
+      }
+      assertThat(path.computeRoot(leaf)).isEqualTo(tree.getRoot());
+      assertThat(path.computeRoot(Hash.ZERO)).isNotEqualTo(tree.getRoot());
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.api.Answer;
@@ -92,6 +93,28 @@ class FormerMembersTest {
 
     HeaderProof earlier = certifyHeader(createHeader(9, FORGED_ROOT));
     assertThat(proofs.needsConfirmation(earlier)).isTrue();
+  }
+
+  @Test
+  void cachedCertificateIsRefusedOnceItsEpochHasEndedBelowIt() {
+    AtomicReference<EpochRecord> epoch =
+        new AtomicReference<>(createEpoch(1, 0, EpochRecord.State.ACTIVE, 0, null));
+    ProofVerifier verifier = new ProofVerifier((_, _) -> epoch.get(), VERIFIER);
+    HeaderProof later = certifyHeader(createHeader(11, Hash.ZERO));
+    verifier.verifyHeader(0, later);
+    epoch.set(ENDED);
+    assertThatThrownBy(() -> verifier.verifyHeader(0, later))
+        .isInstanceOf(VerificationException.class);
+  }
+
+  @Test
+  void cachedSignaturesDoNotCertifyAnotherHeader() {
+    QuorumProof.Certificate valid = certifyHeader(createHeader(9, Hash.ZERO)).certificate();
+    proofs.verifyCertificate(0, valid);
+    QuorumProof.Certificate forged =
+        new QuorumProof.Certificate(createHeader(9, FORGED_ROOT), valid.signatures());
+    assertThatThrownBy(() -> proofs.verifyCertificate(0, forged))
+        .hasMessageContaining("invalid signature");
   }
 
   @Test
