@@ -39,3 +39,24 @@ A checkpoint cannot show that the node's tip is on the chain's branch. A node th
 - `operator salvage` needs the chain if it executes updates from the skipped heights.
 - A node keeps no skipped block, so it cannot supply those to a chain that has lost its journal.
 - A join grows with the number of epochs, about 1 MiB per 2,048 changed ones, and not with the blocks.
+
+## What went wrong
+
+- The leader's guard was first in the proposal itself. Every event then scheduled that proposal again, a million times in one block. 300 random seeds missed it; a scenario in which every node skips a deposit did not.
+- Two readers of vault events appeared while this was built: declared bases, and the first update of an epoch, which reads up to the epoch's registration. Reads that throw make such a caller fail in the simulator, and `CheckpointTest` fails when a block gains a field.
+- The simulator's salvage read the whole chain, so the node could not replay the imported updates. It now uses the node's view, as the command does.
+- A node's live heap seemed to grow from 12 to 60 MiB over 400,000 blocks. A histogram showed filler objects, which the serial collector leaves in dead space. Without them four samples had 14.5, 13.3, 10.8 and 9.8 MiB.
+- The chain's heap did grow with [accounts](chain-archive.md), and a start after a restore read every block for its parameters. The index now has those.
+
+## Results
+
+[The measurements](../docs/checkpoints.md#measurements). A first ageing run, stopped at 17 million orders, had the same flat memory. Ageing slowed from 52 s to between 95 and 225 s per million orders, on cores that tests shared, so that shows no trend by itself.
+A replacement spends its minute on re-executing a day of orders, at any age. The restore before it copies the store, 4.3 GB here, and no design can avoid that transfer, because an old order's id must still apply only once; it can only precede the outage.
+
+| Planted defect | Found by |
+| --- | --- |
+| A member executes without the extracts | `Liveness`, seed 16 |
+| A leader proposes without them | `NoCrash`, seed 16 |
+| Extracts omit the vault events | `CommittedUpdatesAreValid`, seed 16 |
+| Checkpoints omit ended epochs | `NoCrash`, seed 140 |
+| A restart forgets the skipped heights | None of 250 seeds, so it is no mutant of the tool. `CheckpointTest` fails. |

@@ -93,9 +93,6 @@ MUTANTS = {
     "checkpoint: ended epochs are omitted": [
         Edit("CheckpointBuilder", "List.copyOf(epochs.values())", "epochs.values().stream().filter(epoch -> epoch.end() == null).toList()"),
     ],
-    "checkpoint: a restart forgets the skipped heights": [
-        Edit("SkippedBlocks", "readRanges(Table.BLOCK.createKey(SKIPPED_ROW))", "HeightRanges.EMPTY"),
-    ],
     # Defects that reviews found in the first release.
     "a majority removes a member that is present": [
         Edit("Removals", "ledgers.forEach(id -> state.ledgers.get(id).removals.remove(operator.id()));", ""),
