@@ -10,11 +10,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.byzantine.FalseHead;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
+import org.tarnwell.protocol.chain.Accusation;
+import org.tarnwell.protocol.chain.Report;
+import org.tarnwell.protocol.chain.SignedAccusation;
+import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** The epoch without witnesses that follows a stall by one member beside unwritable witnesses. */
@@ -166,5 +173,70 @@ class UnwitnessedEpochTest {
         .isNotEmpty()
         .allMatch(signed -> signed.report().notVoting().isEmpty());
     assertThat(getWitnessSet(scenario).isUnwitnessed()).isFalse();
+  }
+
+  /**
+   * Members 1 and 2 freeze member 3 alone, with accusations that expire before it can relay them.
+   * Its report and theirs fence every witness, so the writes of members 4 and 5 get no quorum.
+   */
+  @Test
+  void minorityCannotRemoveWitnessesByFencingThem() {
+    Scenario scenario = createScenario(24, 5);
+    List<PeerMessage.Reports> reports = scenario.recordMessages(PeerMessage.Reports.class);
+    freezeAlone(scenario, 3);
+    List<SignedReport> majority =
+        List.of(signReport(scenario, 1), signReport(scenario, 2), getReport(reports, 3));
+    getWitnessSet(scenario)
+        .witnesses()
+        .forEach(
+            witness ->
+                scenario.injectMessage(1, witness, new PeerMessage.ReadLock(0, 1, majority)));
+
+    // Members 1 and 2 run the production code, and so name whom members 4 and 5 name.
+    assertPaymentCompletes(scenario, 4);
+
+    assertThat(scenario.listOutcomes()).hasSize(1);
+    assertThat(getWitnessSet(scenario).isUnwitnessed()).isFalse();
+    assertThat(getReport(reports, 4).report().notVoting()).isEmpty();
+    scenario.finishScenario();
+  }
+
+  /** member suspects a stall, and gets a block half a tick after the others. */
+  private static void freezeAlone(Scenario scenario, int member) {
+    long expiry = scenario.world.getChain().getHeight() + 1;
+    scenario.faults.delayLinks(
+        List.of(scenario.world.getNetwork().getChainEndpoint()),
+        List.of(member),
+        EventLoop.convertBlocksToMicros(0.05),
+        0.6);
+    scenario.simulation.runBlocks(0.52);
+    assertThat(scenario.world.getChain().getHeight()).isEqualTo(expiry);
+    scenario.deliverAccusation(member, Accusation.Kind.STALL, List.of(member));
+    for (int accuser : List.of(1, 2)) {
+      Accusation accusation = new Accusation(0, 1, accuser, 0, Accusation.Kind.STALL, expiry);
+      SignedAccusation signed =
+          new SignedAccusation(
+              accusation, scenario.world.getNode(accuser).getSigner().signRecord(accusation));
+      scenario.injectMessage(accuser, member, new PeerMessage.Accuse(0, List.of(signed)));
+    }
+    scenario.simulation.runBlocks(0.1);
+    assertThat(scenario.listMembers())
+        .filteredOn(id -> scenario.getReplica(id).phase() == NodeStatus.Phase.FROZEN)
+        .containsExactly(member);
+  }
+
+  private static SignedReport signReport(Scenario scenario, int member) {
+    Report report =
+        new Report(
+            0, 1, member, null, List.of(), null, Verdict.BLAMELESS, null, List.of(), false, null);
+    return new SignedReport(report, scenario.world.getNode(member).getSigner().signRecord(report));
+  }
+
+  private static SignedReport getReport(List<PeerMessage.Reports> messages, int member) {
+    return messages.stream()
+        .flatMap(message -> message.reports().stream())
+        .filter(signed -> signed.report().member() == member)
+        .findFirst()
+        .orElseThrow();
   }
 }

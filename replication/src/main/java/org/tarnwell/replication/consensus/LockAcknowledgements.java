@@ -44,6 +44,10 @@ final class LockAcknowledgements {
     return memberHeights.getOrDefault(member, 0L);
   }
 
+  long getWitnessHeight(int witness) {
+    return witnessHeights.getOrDefault(witness, 0L);
+  }
+
   /** Returns the height that a write quorum of witnesses has acknowledged. */
   long computeWitnessedHeight() {
     if (witnessSet == null) {

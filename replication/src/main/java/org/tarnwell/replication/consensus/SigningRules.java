@@ -315,6 +315,11 @@ public final class SigningRules {
     return acknowledgements.getMemberHeight(member);
   }
 
+  /** Returns the height of the highest lock that witness has acknowledged to this process, or 0. */
+  public long getWrittenHeight(int witness) {
+    return acknowledgements.getWitnessHeight(witness);
+  }
+
   /** Returns the height of the highest lock that a write quorum of witnesses has acknowledged. */
   public long computeWitnessedHeight() {
     return acknowledgements.computeWitnessedHeight();

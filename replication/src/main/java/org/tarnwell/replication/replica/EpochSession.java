@@ -103,7 +103,7 @@ final class EpochSession {
             new Deadline(parts.clock, startupMicros));
     witnessReader = new WitnessReader(context, record);
     lostWitnesses = new LostWitnesses(context.chain(), record);
-    witnessWriter = new WitnessWriter(context, rules);
+    witnessWriter = new WitnessWriter(context, rules, witnessReader);
     collector = new SignatureCollector(record.getThresholds(), context::verifyAttestation);
     takeover =
         new TakeoverCoordinator(

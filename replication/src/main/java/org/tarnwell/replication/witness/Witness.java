@@ -123,11 +123,18 @@ public final class Witness {
     return epoch.state() != EpochRecord.State.ENDED && epoch.state() != EpochRecord.State.CANCELLED;
   }
 
-  /** Stores lock if it is the highest, and acknowledges the highest to the members. */
+  /**
+   * Stores lock if it is the highest, and acknowledges the highest to the members. After a fence it
+   * answers as to a read, so that the writer does not take it for unavailable.
+   */
   public void onWrite(int peer, LockId lock) {
     EpochRecord epoch = admitRequest(peer, lock.update().ledger(), lock.update().epoch());
     State state = epoch == null ? null : getState(epoch);
-    if (epoch == null || state == null || state.isFenced()) {
+    if (epoch == null || state == null) {
+      return;
+    }
+    if (state.isFenced()) {
+      sendHighestLock(peer, state);
       return;
     }
     LockId highest = state.lock();
@@ -167,8 +174,12 @@ public final class Witness {
           createKey(epoch),
           new State(epoch.ledger(), epoch.epoch(), state.lock(), true));
     }
+    sendHighestLock(peer, state);
+  }
+
+  private void sendHighestLock(int peer, State state) {
     context.sendAfterSync(
-        peer, new PeerMessage.LockRead(epoch.ledger(), epoch.epoch(), state.lock()));
+        peer, new PeerMessage.LockRead(state.ledger(), state.epoch(), state.lock()));
   }
 
   private boolean hasMajority(EpochRecord epoch, List<SignedReport> reports) {

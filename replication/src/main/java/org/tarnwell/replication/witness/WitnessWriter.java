@@ -1,6 +1,7 @@
 package org.tarnwell.replication.witness;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.update.QuorumProof;
@@ -19,6 +20,7 @@ public final class WitnessWriter {
 
   private final NodeContext context;
   private final SigningRules rules;
+  private final WitnessReader reader;
 
   /** The earliest time of the next write. */
   private long dueMicros;
@@ -30,7 +32,8 @@ public final class WitnessWriter {
 
   private long pendingSinceMicros;
 
-  public WitnessWriter(NodeContext context, SigningRules rules) {
+  public WitnessWriter(NodeContext context, SigningRules rules, WitnessReader reader) {
+    this.reader = reader;
     this.context = context;
     this.rules = rules;
     dueMicros = context.getTimeMicros() - BURST_WRITES * INTERVAL_MICROS;
@@ -63,12 +66,30 @@ public final class WitnessWriter {
    */
   public List<Integer> listBlockingMembers() {
     boolean isOverdue =
-        isWritePending()
+        pendingHeight > rules.getCertifiedHeight()
+            && lacksAnswers()
             && context.getTimeMicros() - pendingSinceMicros
                 >= context.getTimeouts().getRetryMicros();
     return rules.getRecord().listMembers().stream()
         .filter(member -> isOverdue && rules.getLockedHeight(member) < pendingHeight)
         .toList();
+  }
+
+  /**
+   * Returns whether fewer than a write quorum of witnesses have answered the pending write. A
+   * fenced one counts, because a minority can fence them all with one honest member's report.
+   */
+  private boolean lacksAnswers() {
+    WitnessSet set = findSet();
+    long unansweredCount =
+        reader.listAwaitedWitnesses().stream()
+            .filter(witness -> rules.getWrittenHeight(witness) < pendingHeight)
+            .count();
+    return set != null && set.witnesses().size() - unansweredCount < set.writeThreshold();
+  }
+
+  private @Nullable WitnessSet findSet() {
+    return context.chain().findWitnessSet(rules.getRecord().ledger(), rules.getRecord().epoch());
   }
 
   private boolean isWritePending() {
@@ -77,7 +98,7 @@ public final class WitnessWriter {
 
   private void writeLock() {
     EpochRecord epoch = rules.getRecord();
-    WitnessSet set = context.chain().findWitnessSet(epoch.ledger(), epoch.epoch());
+    WitnessSet set = findSet();
     if (set != null
         && !set.witnesses().isEmpty()
         && rules.isOpen()
