@@ -177,6 +177,11 @@ public final class FaultModel implements SimulationObserver {
     return diskLostUntilMicros[node] > 0;
   }
 
+  /** Returns a time that identifies the last disk loss of node. */
+  long getDiskLostUntilMicros(int node) {
+    return diskLostUntilMicros[node];
+  }
+
   /**
    * Stops waiting for a frozen ledger without an intact majority, whose declaration risks commits.
    */

@@ -1,7 +1,9 @@
 package org.tarnwell.lab.simulator.fault;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -23,11 +25,14 @@ public final class SimulatedAdministrator implements SimulationObserver {
 
   private record Seat(int ledger, int epoch, int member) {}
 
+  private record DiskLoss(int node, long untilMicros) {}
+
   private final World world;
   private final FaultModel model;
   private final BooleanSupplier networkHealthy;
   private final Set<Seat> seatsWithLostState = new HashSet<>();
   private final Set<Seat> witnessesWithLostState = new HashSet<>();
+  private final Map<DiskLoss, Long> firstNoticeHeights = new HashMap<>();
 
   public SimulatedAdministrator(World world, FaultModel model, BooleanSupplier networkHealthy) {
     this.world = world;
@@ -46,9 +51,24 @@ public final class SimulatedAdministrator implements SimulationObserver {
     }
     // A coalition's forged signature looks like a rollback to the node whose key it bears.
     if (message instanceof PeerMessage.WitnessLost notice
-        && (model.hasLostDisk(sender) || model.hasRollback(sender) || model.isByzantine(sender))) {
+        && (model.hasRollback(sender)
+            || model.isByzantine(sender)
+            || mayPrecedeDiskLoss(sender, notice))) {
       witnessesWithLostState.add(new Seat(notice.ledger(), notice.epoch(), sender));
     }
+  }
+
+  /** A disk loss explains no notice about an epoch that is newer than the first notice after it. */
+  private boolean mayPrecedeDiskLoss(int witness, PeerMessage.WitnessLost notice) {
+    if (!model.hasLostDisk(witness)) {
+      return false;
+    }
+    long firstNoticeHeight =
+        firstNoticeHeights.computeIfAbsent(
+            new DiskLoss(witness, model.getDiskLostUntilMicros(witness)),
+            _ -> world.getChain().getHeight());
+    return world.getChain().getEpoch(notice.ledger(), notice.epoch()).registeredAt()
+        <= firstNoticeHeight;
   }
 
   @Override
