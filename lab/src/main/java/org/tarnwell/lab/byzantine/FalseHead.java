@@ -11,5 +11,7 @@ public enum FalseHead {
   /** The parent of ECHOED. Only a hidden certificate of the omitted update could convict it. */
   TRUNCATED,
   /** ECHOED towards the members with an even id, and INVENTED towards the others. */
-  SPLIT
+  SPLIT,
+  /** The recipient's own head, after the highest proof, whether or not it descends from that. */
+  SPLICED
 }

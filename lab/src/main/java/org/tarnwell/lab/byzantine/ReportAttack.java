@@ -31,6 +31,7 @@ final class ReportAttack implements Attack {
   private record EpochKey(int ledger, int epoch) {}
 
   private final AttackContext context;
+  private final ReportSplicer splicer = new ReportSplicer();
   private final Map<EpochKey, SortedMap<Integer, SignedReport>> collectedReports = new HashMap<>();
 
   /** With their recipients. Two liars would otherwise answer each other without end. */
@@ -67,6 +68,9 @@ final class ReportAttack implements Attack {
 
   @Override
   public @Nullable PeerMessage filterInbound(int peer, PeerMessage message) {
+    if (context.isEnabled(Behavior.FALSE_REPORT)) {
+      splicer.onMessage(peer, message);
+    }
     if (message instanceof PeerMessage.Reports reports) {
       reports.reports().forEach(this::collectReport);
     } else if (message instanceof PeerMessage.Endorse endorse
@@ -193,6 +197,7 @@ final class ReportAttack implements Attack {
           case TRUNCATED ->
               firstSeen.hashes().subList(0, Math.max(0, firstSeen.hashes().size() - 1));
           case SPLIT -> recipient % 2 == 0 ? firstSeen.hashes() : invented;
+          case SPLICED -> splicer.listHashes(epoch, recipient);
         };
     boolean accusing = context.isEnabled(Behavior.FALSE_ACCUSATION);
     Report report =
@@ -200,7 +205,11 @@ final class ReportAttack implements Attack {
             epoch.ledger(),
             epoch.epoch(),
             context.getOperatorId(),
-            head == FalseHead.START ? null : firstSeen.proof(),
+            switch (head) {
+              case START -> null;
+              case SPLICED -> splicer.findProof(epoch);
+              default -> firstSeen.proof();
+            },
             hashes,
             head == FalseHead.ECHOED ? firstSeen.handover() : null,
             accusing ? Verdict.UNRESPONSIVE : Verdict.BLAMELESS,

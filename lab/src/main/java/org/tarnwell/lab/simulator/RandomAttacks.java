@@ -211,8 +211,12 @@ final class RandomAttacks {
   /** Slow links between the honest members keep them from comparing votes in time. */
   private void injectEquivocation(EpochRecord epoch) {
     List<Behavior> behaviors = new ArrayList<>(List.of(Behavior.DOUBLE_VOTE));
-    if (random.nextInt(4) != 0) {
+    int lieIndex = random.nextInt(4);
+    if (lieIndex > 0) {
       behaviors.add(Behavior.FALSE_REPORT);
+    }
+    if (lieIndex > 1) {
+      faults.setFalseHead(FalseHead.SPLICED);
     }
     corruptNode(epoch.operator(), List.of(Behavior.EQUIVOCATE), epoch);
     List<Integer> honestMembers = corruptMinority(epoch, behaviors);
