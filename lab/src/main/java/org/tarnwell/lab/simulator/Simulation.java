@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntPredicate;
@@ -266,13 +267,20 @@ public final class Simulation {
 
   /** Every honest participant, and so every newcomer, must hold its ledger's first payments. */
   private void checkHistories() {
+    // A repair takes time, in which a handover may replace the participants.
+    visitHonestParticipants(this::repairOldestEntry);
+    drainPendingWork();
+    visitHonestParticipants(wallets::checkOldestEntry);
+  }
+
+  /** Passes each one's node, and the first wallet of its ledger. */
+  private void visitHonestParticipants(BiConsumer<Integer, Address> visitor) {
     for (int ledger = 0; ledger < world.getLedgerCount(); ledger++) {
       for (int node : world.getChain().getCurrentEpoch(ledger).listParticipants()) {
         if (model.mustProgress(ledger)
             && !model.isByzantine(node)
             && world.getNode(node).isRunning()) {
-          repairOldestEntry(node, wallets.getAddress(ledger, 0));
-          wallets.checkOldestEntry(node, wallets.getAddress(ledger, 0));
+          visitor.accept(node, wallets.getAddress(ledger, 0));
         }
       }
     }
