@@ -32,6 +32,8 @@ It records the skipped ranges, and per ledger the parts that it has fetched sinc
 We first meant to treat old payouts like those of format 1, which are resubmitted in turns. That reads the whole log into memory whenever a withdrawal was pending at the checkpoint.
 
 A checkpoint cannot show that the node's tip is on the chain's branch. A node therefore asks for one only after the chain itself has extended that tip, so a fork still stops it.
+The chain may fork after that, and its extracts then describe the other branch. They first replaced the node's block hashes and left its own branch's vault events,
+so the node would have executed the other branch's updates with the wrong deposits. It now refuses a page that contradicts a hash that it holds.
 
 ## Costs
 

@@ -221,12 +221,21 @@ public final class ChainView implements ChainReader {
     rows.putRow(BlockHash.class, Table.BLOCK.createKey(BLOCK_HASH_ROWS, height), hash);
   }
 
-  /** Stores a page up to the tip. Returns false unless the chain signed it. */
+  /**
+   * Stores a page up to the tip. Returns false unless the chain signed it, and it agrees with every
+   * known block hash. After a fork, the chain serves the extracts of another branch.
+   */
   boolean applyExtracts(SignedExtractPage signed) {
     ExtractPage page = signed.page();
     long count = Math.min(page.extracts().size(), tip.height() - page.fromHeight() + 1);
     if (count < 1 || !isSignedByChain(Hashing.hashRecord(page), signed.signature())) {
       return false;
+    }
+    for (int index = 0; index < count; index++) {
+      Hash knownHash = findBlockHash(page.fromHeight() + index);
+      if (knownHash != null && !knownHash.equals(page.extracts().get(index).blockHash())) {
+        return false;
+      }
     }
     for (int index = 0; index < count; index++) {
       BlockExtract extract = page.extracts().get(index);

@@ -18,6 +18,7 @@ import org.tarnwell.protocol.chain.CapacityRecords;
 import org.tarnwell.protocol.chain.CapacitySettings;
 import org.tarnwell.protocol.chain.Checkpoint;
 import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.ExtractPage;
 import org.tarnwell.protocol.chain.LedgerCapacity;
 import org.tarnwell.protocol.chain.LedgerLoad;
 import org.tarnwell.protocol.chain.Load;
@@ -28,6 +29,7 @@ import org.tarnwell.protocol.chain.SignedCheckpoint;
 import org.tarnwell.protocol.chain.SignedExtractPage;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.replication.host.Store;
@@ -245,6 +247,32 @@ class CheckpointTest {
     assertThat(view.applyCheckpoint(first)).isFalse();
     SignedExtractPage page = Objects.requireNonNull(index.findExtracts(0, 1));
     assertThat(view.applyExtracts(new SignedExtractPage(page.page(), first.signature()))).isFalse();
+    assertThat(view.requestExtracts(0, 1, 1)).isFalse();
+  }
+
+  /**
+   * Otherwise the view would judge the other branch's updates by a mix of both branches' events.
+   */
+  @Test
+  void viewRefusesTheExtractsOfAnotherBranch() {
+    view.applyCheckpoint(getCheckpoint(1));
+    blocks.forEach(view::applyBlock);
+    long forkHeight = view.getHeight() - 2;
+    List<BlockExtract> extracts =
+        new ArrayList<>(Objects.requireNonNull(index.findExtracts(0, 1)).page().extracts());
+    // The chain has lost its last blocks, and has signed two others without a deposit.
+    extracts.subList((int) forkHeight - 1, extracts.size()).clear();
+    for (int count = 0; count < 2; count++) {
+      extracts.add(new BlockExtract(Hash.ZERO, Block.VERSION, List.of(), List.of()));
+    }
+    Hash ownHash = Objects.requireNonNull(view.findBlockHash(forkHeight + 1));
+    ExtractPage page = new ExtractPage(0, 1, extracts);
+
+    boolean isApplied =
+        view.applyExtracts(new SignedExtractPage(page, fixture.signers.getLast().signRecord(page)));
+
+    assertThat(view.findBlockHash(forkHeight + 1)).isEqualTo(ownHash);
+    assertThat(isApplied).isFalse();
     assertThat(view.requestExtracts(0, 1, 1)).isFalse();
   }
 
