@@ -154,3 +154,40 @@ The stored proof replaces the stored certificate of each source, so a delivery w
 - **A peer with a dishonest majority can use disk space.** It can state millions of lost credits and serve them. The spool stops at the first level of a filling disk.
 - **Until a peer answers**, its void payments are counted on both ledgers or on neither, and the audit fails.
 - **A channel that diverged before format 4** has reused its sequence numbers, so it stays closed.
+
+## Independent check
+
+A tester that wrote none of the repair found three bugs, which are fixed.
+
+| Bug | Fix | Test |
+| --- | --- | --- |
+| While a channel was held, a lost debit was proven `expired` or its id was cancelled, and the repair then debited it. A payer that paid again paid twice. A paid payment request read as `expired` too | An `Absence` names the held channels, and a `Cancel` waits | `HeldChannelAnswersTest`, and one in each SDK |
+| After a redraw, `declare-base` voided proven updates that only former members held | [The highest proven head of any participant](lower-base.md#which-update) | `LoweredBaseTest`, `DeclaredBaseTest` |
+| One member of the peer could store a frame-sized memo per lost message on every replica | The spool ignores an oversized memo | `DishonestRepairTest.oversizedMemoIsNotSpooled` |
+
+Refusing every absence during a hold was rejected: one stalled peer would stop all batches and chosen ids. A lower stated chain height cannot separate the proof of an expiry from the lookup before a signature.
+
+**Without a lost update**, by reading and by `RepairPenaltyTest`, no dishonest party gains money or deposes an operator:
+
+- Only the administrator's declaration holds a channel, and a repair entry for any other channel is invalid.
+- A repeated debit needs a certificate above the base. None exists, so the peer's majority can only keep its channel held, or ask for an approval. The guide said that `audit` checks such a head; it does not, and the guide now says what an approval risks.
+- Only an anchor at or above the anchored height gets pool payments back, and an honest `paidToPool` never falls.
+- The memo of a withdrawal is in its redacted form, so nobody can remove it to have it paid.
+- A second `DeclareBase` names a base that the ledger no longer awaits. Anyone can repeat an approval for 10 blocks, which only restores a head that the administrator has signed.
+
+| Left by design | Verdict | Test of what is guaranteed |
+| --- | --- | --- |
+| Liquidity advances a debit whose funding is lost | **Impossible to avoid.** The payee's ledger has spent the money, and no copy names the wallet that funded it. Debiting any other wallet would take from a bystander | `ChannelRepairTest.payerOwesWhatALostLocalPaymentFunded` |
+| No cancellation, and no proof of such an expiry, until the release | **Impossible to avoid.** Only the peer knows which ids were debited, and an id's date is its client's claim. A peer that never answers makes the wait permanent | `HeldChannelAnswersTest` |
+| Void keys and a peer's majority invent debits for 30 blocks | **Outside the brief.** It needs two quorums without an honest majority | `ChannelRepairTest.refusesACursorWithInventedDebits`, `lateVoidCertificateNeedsTheAdministratorsApproval` |
+| A channel that diverged before format 4 stays closed | **Outside the brief, but not impossible.** An earlier release did that damage, and this one cannot. Both logs survive, so a tool could settle the two versions, but formats 1 to 3 kept no proof of a delivery, so it would trust the peer. A later declaration holds that channel for good | `FreezeHistoryTest`, `DishonestRepairTest.majorityThatUnderstatesTheCursorAffectsOnlyItsChannel` |
+
+A void update also takes its guards with it. Until the repair, a wallet can use a lost id for a payment to another ledger, and a second payer can pay a request whose payment is lost. Both payments then stand, and no money is created or lost.
+That is outside the brief, because it takes the loss of every copy. Refusing all requests during a hold would avoid it, and let one stalled peer stop the ledger.
+
+| Other runs | Result |
+| --- | --- |
+| 72 seeds in which every node restores a backup, with quorums of 3, 5 and 7; three quarters with a second loss, from the same backups or from ones taken during the repair | No violation of safety. 5 waited for an approval, because the former members that held the void proof had deleted their copies; they pass with it |
+| 109 more with approvals, 51 of them with a liquidity of 1,500 | 108 pass. In the other `declare-base` refused members that were still copying |
+| A deficit beside two held channels; 21,520 lost messages; a returning holder whose snapshot is above the base | Repaired, and every invariant holds |
+| 12 real nodes with quorums of 5, which start from a checkpoint, with the current SDKs and those of 0.3.0 | A batch pays only its lost local row again, repeated ids pay nothing, statements verify, and the audit passes |

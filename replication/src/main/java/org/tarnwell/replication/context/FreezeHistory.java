@@ -30,7 +30,7 @@ public final class FreezeHistory {
   private final ChainView chain;
   private final Map<Integer, Cached> byLedger = new HashMap<>();
 
-  FreezeHistory(ChainView chain) {
+  public FreezeHistory(ChainView chain) {
     this.chain = chain;
   }
 
