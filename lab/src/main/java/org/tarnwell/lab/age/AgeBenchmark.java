@@ -179,9 +179,6 @@ public final class AgeBenchmark {
         () -> client.getHead(0).join().header().epoch() >= epoch.epoch());
     double elapsedS = (System.nanoTime() - startNs) / 1e9;
     cluster.startAll(FilledNetwork.TIMEOUT);
-    for (int node : epoch.listMembers()) {
-      FilledNetwork.waitUntil("the history of member=" + node, () -> network.hasHistory(node));
-    }
     boolean isFormerMember =
         epoch.listMembers().stream()
             .anyMatch(

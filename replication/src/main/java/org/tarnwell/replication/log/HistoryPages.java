@@ -22,6 +22,12 @@ public final class HistoryPages {
   /** A page delays the messages behind it on the link, and the sync that follows it. */
   public static final int MAX_PAGE_BYTES = 256 << 10;
 
+  /**
+   * A page that has begun an update continues it up to this size, because the parts of one update
+   * are fetched one after another.
+   */
+  public static final int MAX_PART_BYTES = 1 << 20;
+
   public static final int MAX_PAGE_UPDATES = 1024;
 
   private HistoryPages() {}
@@ -64,7 +70,7 @@ public final class HistoryPages {
     long remainingBytes = MAX_PAGE_BYTES;
     for (long height = through; height >= minHeight && remainingBytes > 0; height--) {
       int firstBlock = height == through ? fetch.firstBlock() : 0;
-      StoredUpdate update = readUpdate(view, fetch.ledger(), height, firstBlock, remainingBytes);
+      StoredUpdate update = readUpdate(view, fetch.ledger(), height, firstBlock);
       if (update == null) {
         break;
       }
@@ -81,9 +87,9 @@ public final class HistoryPages {
             log.listCertificates(through - updates.size() + 1, through, MAX_PAGE_UPDATES));
   }
 
-  /** Reads blocks until the last, or until they pass maxBytes. Returns null if a row is missing. */
+  /** Reads blocks until the last, or until they fill a part. Returns null if a row is missing. */
   private static @Nullable StoredUpdate readUpdate(
-      Store view, int ledger, long height, int firstBlock, long maxBytes) {
+      Store view, int ledger, long height, int firstBlock) {
     byte[] header = view.getValue(Table.HEADER.createKey(ledger, height));
     byte[] body =
         firstBlock == 0 ? view.getValue(Table.BODY.createKey(ledger, height)) : new byte[0];
@@ -93,7 +99,7 @@ public final class HistoryPages {
     List<Bytes> blocks = new ArrayList<>();
     long byteCount = (long) header.length + body.length;
     boolean hasResults = !decodeHeader(header).resultsRoot().equals(Hash.ZERO);
-    while (hasResults && (blocks.isEmpty() || byteCount < maxBytes)) {
+    while (hasResults && (blocks.isEmpty() || byteCount < MAX_PART_BYTES)) {
       int blockIndex = firstBlock + blocks.size();
       byte[] block = view.getValue(ResultStore.createBlockKey(ledger, height, blockIndex));
       if (block == null) {

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Header;
@@ -69,7 +70,10 @@ final class PageVerifier {
       return;
     }
     long byteCount = history.updates().stream().mapToLong(StoredUpdate::countBytes).sum();
-    pendingBytesByPeer.merge(sender, byteCount + PAGE_OVERHEAD_BYTES, Long::sum);
+    long signatureCount =
+        history.certificates().stream().mapToLong(each -> each.signatures().size()).sum();
+    long pendingBytes = PAGE_OVERHEAD_BYTES + byteCount + signatureCount * Signature.LENGTH;
+    pendingBytesByPeer.merge(sender, pendingBytes, Long::sum);
     Map<Integer, Signers> known = loadSigners();
     HistoryIndex index = log.getStorage().getIndex();
     Verifier verifier = context.settings().verifier();
@@ -85,7 +89,7 @@ final class PageVerifier {
                   byteCount);
             },
             page -> {
-              pendingBytesByPeer.merge(sender, -byteCount - PAGE_OVERHEAD_BYTES, Long::sum);
+              pendingBytesByPeer.merge(sender, -pendingBytes, Long::sum);
               if (!log.isClosed()) {
                 callback.accept(page);
               }

@@ -1,8 +1,6 @@
 package org.tarnwell.server.node;
 
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tarnwell.replication.host.Store;
@@ -22,16 +20,9 @@ final class BackgroundExecutor implements AutoCloseable {
   BackgroundExecutor(CoreLoop loop, RocksStore store, int coreCount) {
     this.loop = loop;
     this.store = store;
-    ThreadFactory threads = Thread.ofPlatform().daemon().name("background-", 0).factory();
     pool =
-        Executors.newFixedThreadPool(
-            Math.clamp(coreCount - 1, 1, MAX_THREADS),
-            worker ->
-                threads.newThread(
-                    () -> {
-                      ThreadPriority.lowerPriority();
-                      worker.run();
-                    }));
+        ThreadPriority.createLowPriorityPool(
+            "background-", Math.clamp(coreCount - 1, 1, MAX_THREADS));
   }
 
   <T> void runTask(Function<Store, T> task, Consumer<T> callback) {

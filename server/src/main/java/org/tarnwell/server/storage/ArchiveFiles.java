@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -19,7 +20,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.tarnwell.protocol.encoding.BinaryWriter;
@@ -49,6 +52,15 @@ final class ArchiveFiles implements AutoCloseable {
   /** The room that a group needs to take another update, so that few small ones are split. */
   private static final int SMALL_UPDATE_BYTES = 2048;
 
+  private static final int MAX_PENDING_GROUPS = 128;
+  private static final int MIN_CORES_FOR_COMPRESSOR_THREADS = 4;
+
+  /** Shared by all stores. The writing thread alone would limit a backfill. */
+  private static final Executor COMPRESSORS =
+      Runtime.getRuntime().availableProcessors() < MIN_CORES_FOR_COMPRESSOR_THREADS
+          ? Runnable::run
+          : ThreadPriority.createLowPriorityPool("store-compressor-", 2);
+
   private static final int UPDATE_KEY_BYTES = Table.PREFIX_BYTES + Long.BYTES;
   private static final int MAX_IDLE_READERS = 16;
   private static final int POINTER_BYTES = 5 * Integer.BYTES;
@@ -76,6 +88,19 @@ final class ArchiveFiles implements AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and the array is never modified.
   private record Member(byte[] key, int offset, int length) {}
 
+  /**
+   * A group that is being compressed.
+   *
+   * @param dictionaryGroupCount the number of groups right before it that are its dictionary
+   */
+  private record PendingGroup(
+      int ledger,
+      List<Member> members,
+      int contentLength,
+      int contentChecksum,
+      int dictionaryGroupCount,
+      CompletableFuture<byte[]> frame) {}
+
   private final Path directory;
 
   /** The target of the store's {@link ArchiveLink}, or else directory. It takes the new files. */
@@ -93,7 +118,12 @@ final class ArchiveFiles implements AutoCloseable {
   /** The content of the written groups that hold rows of the current update. */
   private final BinaryWriter dictionary = new BinaryWriter();
 
-  private int storedDictionaryBytes;
+  private int dictionaryGroupCount;
+  private final ArrayDeque<PendingGroup> pendingGroups = new ArrayDeque<>();
+
+  /** The stored lengths of the groups since the last sync. */
+  private final List<Integer> storedLengths = new ArrayList<>();
+
   private byte[] lastKey = {};
 
   /** By file number. A file that grows is ahead of its row in the database until the next batch. */
@@ -210,11 +240,9 @@ final class ArchiveFiles implements AutoCloseable {
     boolean isGroupFull = group.getLength() + value.length > maxBytes;
     // The results of an update repeat the keys, ids and memos of its body, and are read more often.
     boolean usesDictionary =
-        !isNewUpdate
-            && key[0] == Table.BODY.ordinal()
-            && (isGroupFull || storedDictionaryBytes > 0);
+        !isNewUpdate && key[0] == Table.BODY.ordinal() && (isGroupFull || dictionaryGroupCount > 0);
     if (ledger != groupLedger || isGroupFull || usesDictionary) {
-      writeGroup(pointerSink, false);
+      endGroup(pointerSink, false);
     }
     if (isNewUpdate) {
       clearDictionary();
@@ -226,7 +254,7 @@ final class ArchiveFiles implements AutoCloseable {
     members.add(new Member(key, group.getLength(), value.length));
     group.writeRaw(value);
     if (usesDictionary) {
-      writeGroup(pointerSink, true);
+      endGroup(pointerSink, true);
       clearDictionary();
     }
   }
@@ -241,10 +269,10 @@ final class ArchiveFiles implements AutoCloseable {
 
   private void clearDictionary() {
     dictionary.resetBuffer();
-    storedDictionaryBytes = 0;
+    dictionaryGroupCount = 0;
   }
 
-  private void writeGroup(BiConsumer<byte[], byte[]> pointerSink, boolean usesDictionary)
+  private void endGroup(BiConsumer<byte[], byte[]> pointerSink, boolean usesDictionary)
       throws IOException {
     if (members.isEmpty()) {
       return;
@@ -252,18 +280,47 @@ final class ArchiveFiles implements AutoCloseable {
     byte[] content = group.toByteArray();
     int checksum = LogSegment.computeChecksum(content);
     DerivedHashes.removeHashes(content);
+    byte[] usedDictionary = usesDictionary ? dictionary.toByteArray() : new byte[0];
+    pendingGroups.add(
+        new PendingGroup(
+            groupLedger,
+            List.copyOf(members),
+            content.length,
+            checksum,
+            usesDictionary ? dictionaryGroupCount : 0,
+            CompletableFuture.supplyAsync(
+                () -> ArchiveGroups.compressContent(content, usedDictionary), COMPRESSORS)));
+    dictionary.writeRaw(content);
+    dictionaryGroupCount++;
+    members.clear();
+    group.resetBuffer();
+    while (!pendingGroups.isEmpty()
+        && (pendingGroups.size() > MAX_PENDING_GROUPS
+            || pendingGroups.getFirst().frame().isDone())) {
+      appendGroup(pendingGroups.removeFirst(), pointerSink);
+    }
+  }
+
+  private void appendGroup(PendingGroup pending, BiConsumer<byte[], byte[]> pointerSink)
+      throws IOException {
+    int storedDictionaryBytes =
+        storedLengths.reversed().stream()
+            .limit(pending.dictionaryGroupCount())
+            .mapToInt(Integer::intValue)
+            .sum();
     ByteBuffer stored =
-        usesDictionary
-            ? ArchiveGroups.encodeGroup(
-                content, checksum, dictionary.toByteArray(), storedDictionaryBytes)
-            : ArchiveGroups.encodeGroup(content, checksum, new byte[0], 0);
-    int fileNumber = openWriter();
+        ArchiveGroups.encodeGroup(
+            pending.frame().join(),
+            pending.contentLength(),
+            pending.contentChecksum(),
+            storedDictionaryBytes);
+    int fileNumber = openWriter(pending.ledger());
     int fileBytes = Objects.requireNonNull(files.get(fileNumber)).size();
     FileChannel target = Objects.requireNonNull(writers.get(fileNumber));
     while (stored.hasRemaining()) {
       target.write(stored, (long) fileBytes + stored.position());
     }
-    for (Member member : members) {
+    for (Member member : pending.members()) {
       pointerSink.accept(
           member.key(),
           ByteBuffer.allocate(POINTER_BYTES)
@@ -274,24 +331,21 @@ final class ArchiveFiles implements AutoCloseable {
               .putInt(member.length())
               .array());
     }
-    files.put(fileNumber, new FileRow(groupLedger, Math.addExact(fileBytes, stored.limit())));
-    dictionary.writeRaw(content);
-    storedDictionaryBytes += stored.limit();
-    members.clear();
-    group.resetBuffer();
+    files.put(fileNumber, new FileRow(pending.ledger(), Math.addExact(fileBytes, stored.limit())));
+    storedLengths.add(stored.limit());
   }
 
-  /** Returns the number of the file for the current group, which writers then holds. */
-  private int openWriter() throws IOException {
-    Integer number = currentNumbers.get(groupLedger);
+  /** Returns the number of the file for ledger's next group, which writers then holds. */
+  private int openWriter(int ledger) throws IOException {
+    Integer number = currentNumbers.get(ledger);
     if (number == null) {
       number = files.isEmpty() ? 1 : files.lastKey() + 1;
       // A crash may have left one to which nothing points.
       Files.deleteIfExists(getPath(number));
       Files.createFile(getPath(number));
       DurableFiles.syncParent(getPath(number));
-      files.put(number, new FileRow(groupLedger, 0));
-      currentNumbers.put(groupLedger, number);
+      files.put(number, new FileRow(ledger, 0));
+      currentNumbers.put(ledger, number);
     }
     if (!writers.containsKey(number)) {
       writers.put(number, openExisting(number));
@@ -310,8 +364,12 @@ final class ArchiveFiles implements AutoCloseable {
 
   /** Makes the added values durable. Returns the rows of the files that grew, by their numbers. */
   Map<Integer, FileRow> syncValues(BiConsumer<byte[], byte[]> pointerSink) throws IOException {
-    writeGroup(pointerSink, false);
+    endGroup(pointerSink, false);
     clearDictionary();
+    while (!pendingGroups.isEmpty()) {
+      appendGroup(pendingGroups.removeFirst(), pointerSink);
+    }
+    storedLengths.clear();
     Map<Integer, FileRow> grown = new HashMap<>();
     for (int number : List.copyOf(writers.keySet())) {
       try (FileChannel writer = Objects.requireNonNull(writers.remove(number))) {
@@ -389,6 +447,7 @@ final class ArchiveFiles implements AutoCloseable {
         releaseReader(fileNumber, source);
       }
     } catch (NoSuchFileException | EOFException exception) {
+      ArchiveLink.requireMounted(newFileDirectory);
       throw new CorruptStoreException(
           getPath(fileNumber), "the file is missing or truncated", exception);
     }

@@ -34,12 +34,14 @@ final class ArchiveGroups {
 
   private static final int DICTIONARY_LEVEL = 3;
 
+  /** A new context costs as much as the decompression of a group. */
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSORS =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
   private ArchiveGroups() {}
 
-  /** content lacks its derived hashes, and contentChecksum covers them. */
-  static ByteBuffer encodeGroup(
-      byte[] content, int contentChecksum, byte[] dictionary, int storedDictionaryBytes) {
-    byte[] frame;
+  /** content lacks its derived hashes. Thread-safe. */
+  static byte[] compressContent(byte[] content, byte[] dictionary) {
     try (ZstdCompressCtx context = new ZstdCompressCtx()) {
       context
           .setLevel(dictionary.length > 0 ? DICTIONARY_LEVEL : GROUP_LEVEL)
@@ -47,12 +49,17 @@ final class ArchiveGroups {
       if (dictionary.length > 0) {
         context.loadDict(dictionary);
       }
-      frame = context.compress(content);
+      return context.compress(content);
     }
+  }
+
+  /** contentChecksum covers the derived hashes. */
+  static ByteBuffer encodeGroup(
+      byte[] frame, int contentLength, int contentChecksum, int storedDictionaryBytes) {
     ByteBuffer stored =
         ByteBuffer.allocate(HEADER_BYTES + frame.length)
             .putInt(0)
-            .putInt(~content.length)
+            .putInt(~contentLength)
             .putInt(HEADER_BYTES + frame.length)
             .putInt(storedDictionaryBytes)
             .putInt(contentChecksum)
@@ -110,19 +117,26 @@ final class ArchiveGroups {
           .decompress(stored.array(), LZ4_HEADER_BYTES, stored.limit() - LZ4_HEADER_BYTES, length);
     }
     byte[] content = new byte[~length];
-    try (ZstdDecompressCtx context = new ZstdDecompressCtx()) {
-      if (dictionary.length > 0) {
-        context.loadDict(dictionary);
+    if (dictionary.length == 0) {
+      decompressFrame(DECOMPRESSORS.get(), stored, content);
+    } else {
+      // A context keeps its copy of a dictionary, which may be large.
+      try (ZstdDecompressCtx context = new ZstdDecompressCtx()) {
+        decompressFrame(context.loadDict(dictionary), stored, content);
       }
-      context.decompressByteArray(
-          content,
-          0,
-          content.length,
-          stored.array(),
-          stored.arrayOffset() + HEADER_BYTES,
-          stored.limit() - HEADER_BYTES);
     }
     return content;
+  }
+
+  private static void decompressFrame(
+      ZstdDecompressCtx context, ByteBuffer stored, byte[] content) {
+    context.decompressByteArray(
+        content,
+        0,
+        content.length,
+        stored.array(),
+        stored.arrayOffset() + HEADER_BYTES,
+        stored.limit() - HEADER_BYTES);
   }
 
   private static int computeChecksum(ByteBuffer stored) {

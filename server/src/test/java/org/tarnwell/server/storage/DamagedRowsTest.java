@@ -66,6 +66,27 @@ class DamagedRowsTest {
   }
 
   @Test
+  void backgroundViewMeetsDamageThatTheCacheHidesAndEveryViewCountsIt() throws IOException {
+    byte[] key = Table.BODY.createKey(LEDGER + 1, 1);
+    try (StorageEngine engine = new StorageEngine(directory, ResourceLimits.DEFAULTS, _ -> {})) {
+      engine.writeBatch(Map.of(key, new byte[] {1}), true).join();
+      engine.createCheckpoint(root.resolve("second-copy")).join();
+    }
+    try (CoreLoop loop = new CoreLoop();
+        RocksStore store = new RocksStore(directory, ResourceLimits.DEFAULTS, loop)) {
+      assertThat(store.getValue(key)).containsExactly(1);
+      Path file = directory.resolve("000002.archive");
+      Files.write(file, new byte[(int) Files.size(file)]);
+      assertThat(store.getTolerantView().getValue(key)).isNotNull();
+
+      assertThat(store.createBackgroundView().getValue(key)).isNull();
+      assertThat(store.getTolerantView().getValue(key)).isNull();
+      assertThat(store.getDamageCount(LEDGER + 1)).isEqualTo(2);
+      assertThat(store.getDamageCount(LEDGER)).isZero();
+    }
+  }
+
+  @Test
   void storeThatARestoreReplacedStaysReadable() throws IOException {
     Files.move(directory, Files.createDirectory(root.resolve("before-restore-1")).resolve("store"));
     Path withoutStore = Files.createDirectory(root.resolve("before-restore-2"));
