@@ -8,11 +8,14 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tarnwell.lab.simulator.runtime.CpuCosts;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.crypto.PublicKey;
 
 class ReadFloodTest {
   @Test
@@ -38,6 +41,39 @@ class ReadFloodTest {
     scenario.simulation.runUntil("every read is answered", 1, () -> pages.size() > floodCount);
 
     assertThat(pages.subList(0, 3)).map(page -> page.entries().size()).contains(2);
+  }
+
+  /** Pages are built cheapest first, so the smaller one is second only if it left the thread. */
+  @ParameterizedTest
+  @CsvSource({"1,1", "4,2"})
+  void pageThatNeedsTheStoreIsReadOnASpareCore(int coreCount, int firstEntryCount) {
+    Scenario scenario = new Scenario(3, 1);
+    scenario.awaitOutcome(scenario.payLocally(), 2);
+    scenario.awaitOutcome(scenario.payLocally(), 2);
+    SimulatedNode member = scenario.world.getNode(1);
+    member.setCoreCount(coreCount);
+    List<Answer.WalletPage> pages = new ArrayList<>();
+    Consumer<Answer> reply = answer -> pages.add((Answer.WalletPage) answer);
+    PublicKey cachedWallet = scenario.getWallet(0).key();
+    member.receiveCall(
+        new LedgerCall(0, true, new Call.Read(cachedWallet, new UUID(1, 1), 0, 2)), reply);
+    scenario.simulation.runUntil("the first page", 1, () -> !pages.isEmpty());
+    scenario.simulation.runBlocks(0.1);
+    pages.clear();
+
+    Call.Read stored = new Call.Read(scenario.wallets.getAddress(0, 1).key(), new UUID(2, 2), 0, 1);
+    Call.Read cached = new Call.Read(cachedWallet, new UUID(2, 2), 0, 2);
+    member.postInput(
+        node -> {
+          node.onCall(new LedgerCall(0, true, stored), reply);
+          node.onCall(new LedgerCall(0, true, cached), reply);
+        });
+    scenario.simulation.runUntil("both pages", 1, () -> pages.size() == 2);
+
+    assertThat(pages)
+        .map(page -> page.entries().size())
+        .containsExactly(firstEntryCount, 3 - firstEntryCount);
+    assertThat(pages).allMatch(page -> page.entries().getFirst().wallet().equals(page.state().key()));
   }
 
   @Test

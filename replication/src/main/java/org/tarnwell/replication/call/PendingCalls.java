@@ -23,11 +23,11 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.WalletState;
+import org.tarnwell.replication.call.PageBuilder.CapturedRead;
 import org.tarnwell.replication.call.Waiters.Waiter;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.storage.HistoryIndex.CreditKey;
-import org.tarnwell.replication.storage.HistoryIndex.HistoryRow;
 import org.tarnwell.replication.storage.HistoryIndex.RequestKey;
 import org.tarnwell.replication.storage.Location;
 
@@ -53,27 +53,6 @@ public final class PendingCalls {
 
   private static final int PAGE_SLICE_COST = 1024;
 
-  /** A wallet's state, captured when an update was the head. */
-  private record CapturedRead(
-      Call.Read read, WalletState state, MerklePath statePath, @Nullable MerklePath noncePath) {
-    long getAfter() {
-      return read.after() == Call.Read.LATEST
-          ? Math.max(0, state.sequence() - read.limit())
-          : Math.min(read.after(), state.sequence());
-    }
-
-    long getEntryCount() {
-      return Math.min(read.limit(), state.sequence() - getAfter());
-    }
-  }
-
-  /** A read whose update at height is committed, and whose page is not built yet. */
-  private record DuePage(long height, Waiter<CapturedRead> waiter) {
-    long getCost() {
-      return PAGE_BASE_COST + waiter.value().getEntryCount();
-    }
-  }
-
   private final NodeContext context;
   private final LedgerHead log;
 
@@ -96,13 +75,17 @@ public final class PendingCalls {
   /** A flood of one wallet's pages delays neither another wallet's, nor its own balance. */
   private record Share(PublicKey wallet, boolean isBalance) {}
 
-  private final FairQueue<Share, DuePage> duePages = new FairQueue<>();
+  /** The reads whose update is committed, and whose page is not built yet. */
+  private final FairQueue<Share, Waiter<CapturedRead>> duePages = new FairQueue<>();
+
+  private final PageBuilder pages;
 
   private boolean sliceScheduled;
 
   public PendingCalls(NodeContext context, LedgerHead log) {
     this.context = context;
     this.log = log;
+    this.pages = new PageBuilder(context, log);
   }
 
   private <V> Waiter<V> createWaiter(V value, Consumer<Answer> reply) {
@@ -159,10 +142,10 @@ public final class PendingCalls {
   void readAtHead(
       Call.Read read, WalletState state, Consumer<Answer> reply, @Nullable MerklePath noncePath) {
     MerklePath statePath = Objects.requireNonNull(log.findLedger()).getWalletPath(read.wallet());
-    CapturedRead capture = new CapturedRead(read, state, statePath, noncePath);
     long height = log.getHeight();
+    CapturedRead capture = new CapturedRead(height, read, state, statePath, noncePath);
     if (height <= log.getCertifiedHeight()) {
-      reply.accept(createPage(height, capture));
+      reply.accept(pages.buildPage(capture));
     } else {
       captured.addWaiter(
           height,
@@ -213,18 +196,22 @@ public final class PendingCalls {
             .forEach(waiter -> waiter.reply().accept(createWalletNotFound()));
       }
     }
-    List<DuePage> released = new ArrayList<>();
+    List<Waiter<CapturedRead>> released = new ArrayList<>();
     for (long height : captured.listKeys()) {
       if (height <= log.getCertifiedHeight()) {
-        captured.takeWaiters(height).forEach(waiter -> released.add(new DuePage(height, waiter)));
+        released.addAll(captured.takeWaiters(height));
       }
     }
-    released.sort(Comparator.comparingLong(DuePage::getCost));
-    for (DuePage page : released) {
-      Call.Read read = page.waiter().value().read();
-      duePages.addValue(new Share(read.wallet(), read.limit() == 0), page, page.getCost());
+    released.sort(Comparator.comparingLong(PendingCalls::computeCost));
+    for (Waiter<CapturedRead> page : released) {
+      Call.Read read = page.value().read();
+      duePages.addValue(new Share(read.wallet(), read.limit() == 0), page, computeCost(page));
     }
     answerDuePages();
+  }
+
+  private static long computeCost(Waiter<CapturedRead> page) {
+    return PAGE_BASE_COST + (long) page.value().getEntryCount();
   }
 
   /**
@@ -233,10 +220,11 @@ public final class PendingCalls {
    */
   private void answerDuePages() {
     for (long cost = 0; cost < PAGE_SLICE_COST && duePages.getCount() > 0; ) {
-      DuePage page = duePages.removeNext();
-      cost += page.getCost();
-      page.waiter().reply().accept(createPage(page.height(), page.waiter().value()));
+      Waiter<CapturedRead> page = duePages.removeNext();
+      cost += computeCost(page);
+      pages.answerRead(page.value(), page.reply());
     }
+    pages.startLoads();
     if (duePages.getCount() > 0 && !sliceScheduled) {
       sliceScheduled = true;
       context
@@ -253,8 +241,8 @@ public final class PendingCalls {
   private void failCalls(long timeMicros, Answer.Problem problem) {
     tables.forEach(table -> table.failWaiters(timeMicros, problem));
     duePages
-        .removeMatching(page -> page.waiter().deadlineMicros() <= timeMicros)
-        .forEach(page -> page.waiter().reply().accept(problem));
+        .removeMatching(page -> page.deadlineMicros() <= timeMicros)
+        .forEach(page -> page.reply().accept(problem));
   }
 
   private void answerOutcomes(Execution execution) {
@@ -304,39 +292,6 @@ public final class PendingCalls {
             && entry.channelSequence() == 0;
     ResultProof credit = isLocalTransfer ? proofs.apply(proof.path().index() + 1) : null;
     return new Answer.Outcome(proof.redact(), credit == null ? null : credit.redact());
-  }
-
-  private Answer createPage(long height, CapturedRead capture) {
-    return log.getDamagedUpdates().readOrDefault(() -> readPage(height, capture), DAMAGED_UPDATE);
-  }
-
-  private Answer readPage(long height, CapturedRead capture) {
-    Call.Read read = capture.read();
-    long sequence = capture.state().sequence();
-    long after = capture.getAfter();
-    long through = after + capture.getEntryCount();
-    List<HistoryRow> rows =
-        through == after
-            ? List.of()
-            : log.getStorage().getIndex().listHistory(read.wallet(), after, through);
-    HeaderProof header = log.findHeaderProof(height);
-    boolean needsAnchor = !rows.isEmpty() && through < sequence;
-    ResultProof anchor =
-        needsAnchor
-            ? log.findProof(rows.getLast().location().height(), rows.getLast().location().index())
-            : null;
-    if (header == null || rows.size() != through - after || (needsAnchor && anchor == null)) {
-      return Answer.Problem.createProblem(
-          ProblemCode.UNAVAILABLE,
-          "this node is fetching the history of ledger=" + log.getLedgerId());
-    }
-    return new Answer.WalletPage(
-        capture.state(),
-        capture.statePath(),
-        header,
-        capture.noncePath(),
-        rows.stream().map(HistoryRow::entry).toList(),
-        anchor);
   }
 
   /** Answers the calls for a request that an update did not admit. */

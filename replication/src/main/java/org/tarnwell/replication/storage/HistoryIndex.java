@@ -193,10 +193,7 @@ public final class HistoryIndex {
    * Returns the entries with afterSequence < sequence <= throughSequence; none if any is absent.
    */
   public List<HistoryRow> listHistory(PublicKey wallet, long afterSequence, long throughSequence) {
-    // Longer pages belong to a scan, which does not return to the wallet.
-    if (throughSequence - afterSequence <= HistoryCache.WALLET_ROWS) {
-      cache.recordRead(wallet);
-    }
+    recordRead(wallet, throughSequence - afterSequence);
     List<HistoryRow> rows = new ArrayList<>();
     for (long sequence = afterSequence + 1; sequence <= throughSequence; sequence++) {
       HistoryRow cached = cache.findRow(wallet, sequence);
@@ -207,6 +204,53 @@ public final class HistoryIndex {
       rows.add(row);
     }
     return rows;
+  }
+
+  /** Finds the entries of {@link #listHistory} without reading a result from the store. */
+  public HistoryLoad locateHistory(PublicKey wallet, long afterSequence, long throughSequence) {
+    recordRead(wallet, throughSequence - afterSequence);
+    List<HistoryLoad.Item> items = new ArrayList<>();
+    for (long sequence = afterSequence + 1; sequence <= throughSequence; sequence++) {
+      HistoryRow cached = cache.findRow(wallet, sequence);
+      items.add(
+          cached == null ? locateRow(wallet, sequence) : new HistoryLoad.Item(cached, List.of()));
+    }
+    return new HistoryLoad(resultStore.getLedger(), wallet, afterSequence, items);
+  }
+
+  /** If the recent candidates are all stale, the load fails, and {@link #listHistory} succeeds. */
+  private HistoryLoad.Item locateRow(PublicKey wallet, long sequence) {
+    IndexKey key = createHistoryKey(wallet, sequence);
+    List<Location> candidates = new ArrayList<>(1);
+    IndexEntries.Visitor collector = (_, bits) -> candidates.add(Location.unpackBits(bits));
+    locations.visitRecentEntries(key, collector);
+    if (candidates.isEmpty()) {
+      locations.visitStoredEntries(key, collector);
+    }
+    for (Location location : candidates) {
+      if (resultStore.isCached(location.height())) {
+        HistoryRow row =
+            HistoryLoad.matchRow(location, resultStore.findResult(location), wallet, sequence);
+        if (row != null) {
+          return new HistoryLoad.Item(row, List.of());
+        }
+      }
+    }
+    return new HistoryLoad.Item(null, candidates);
+  }
+
+  /**
+   * Takes the rows of a {@link HistoryLoad}. No result may have been removed since its creation.
+   */
+  public void cacheRows(List<HistoryRow> rows) {
+    rows.forEach(row -> cache.addEntry(row.location(), row.entry()));
+  }
+
+  private void recordRead(PublicKey wallet, long entryCount) {
+    // Longer pages belong to a scan, which does not return to the wallet.
+    if (entryCount <= HistoryCache.WALLET_ROWS) {
+      cache.recordRead(wallet);
+    }
   }
 
   private @Nullable HistoryRow loadRow(PublicKey wallet, long sequence) {

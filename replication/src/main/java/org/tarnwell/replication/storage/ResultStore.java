@@ -82,6 +82,7 @@ public final class ResultStore {
   private final NavigableMap<Long, CommittedResults> committed = new TreeMap<>();
   private int committedResultCount;
   private long backlogUntilHeight;
+  private long removalCount;
 
   ResultStore(Rows rows, int ledger) {
     this.rows = rows;
@@ -131,7 +132,13 @@ public final class ResultStore {
     committedResultCount = 0;
   }
 
+  /** Returns the number of updates whose results this instance has deleted. */
+  public long getRemovalCount() {
+    return removalCount;
+  }
+
   void deleteResults(long height) {
+    removalCount++;
     blocks.clearEntries();
     trees.clearEntries();
     clearCommitted();
@@ -151,6 +158,15 @@ public final class ResultStore {
       results.addAll(block.results());
     } while (results.size() % BLOCK_RESULTS == 0);
     return results;
+  }
+
+  int getLedger() {
+    return ledger;
+  }
+
+  /** Returns whether {@link #findResult} needs no store read for the update at height. */
+  boolean isCached(long height) {
+    return committed.containsKey(height);
   }
 
   public @Nullable Result findResult(Location location) {

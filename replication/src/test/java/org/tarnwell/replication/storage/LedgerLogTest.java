@@ -149,6 +149,28 @@ final class LedgerLogTest {
   }
 
   @Test
+  void loadFindsTheRowsOfTheCurrentBranchOrNone() {
+    PublicKey wallet = createKey(0);
+    for (int step = 0; step < 12; step++) {
+      appendUpdate(createUpdate(300));
+      rollBack(updates.size() - 1);
+      appendUpdate(createUpdate(300));
+      List<HistoryRow> rows = histories.get(wallet);
+      int after = Math.max(0, rows.size() - 20);
+
+      HistoryLoad load = log.getIndex().locateHistory(wallet, after, rows.size());
+      assertThat(load.findKnownRows()).isNull();
+      assertThat(load.readRows(new MemoryStore())).isNull();
+      assertThat(load.readRows(store)).isEqualTo(rows.subList(after, rows.size()));
+
+      log.getIndex().cacheRows(load.readRows(store));
+      assertThat(log.getIndex().locateHistory(wallet, after, rows.size()).findKnownRows())
+          .isEqualTo(rows.subList(after, rows.size()));
+    }
+    assertThat(log.getResults().getRemovalCount()).isGreaterThanOrEqualTo(12);
+  }
+
+  @Test
   void historyCacheEvictsTheWalletThatWasReadLeastRecently() {
     HistoryCache cache = new HistoryCache();
     Result.WalletEntry entry = (Result.WalletEntry) createUpdate(1).results().getFirst();
