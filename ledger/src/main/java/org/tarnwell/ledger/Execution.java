@@ -13,7 +13,7 @@ import org.tarnwell.protocol.update.UpdateId;
  * An executed update, with the trees that prove its results and reads.
  *
  * @param redactedResults the {@link Result#redact} of each result
- * @param encodedBody the encoding of body, if the caller has one for the log to store
+ * @param encodedBody the encoding of the pruned body, if there is one for the log to store
  */
 public record Execution(
     Header header,

@@ -16,6 +16,7 @@ import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.EncodedBody;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.ReadNonce;
@@ -189,7 +190,7 @@ public final class UpdateBuilder {
     }
     Workers workers = state.workers;
     List<Channel> channels = context == null ? List.of() : context.listProvenChannels();
-    Hash bodyHash = hashChains(body, knownBodyHash, channels, workers);
+    EncodedBody encoded = hashChains(knownBodyHash == null ? body : null, channels, workers);
     for (Channel channel : channels) {
       log.appendResult(
           new Result.ChannelHead(
@@ -210,7 +211,7 @@ public final class UpdateBuilder {
             parent.height() + 1,
             parent.hash(),
             state.chainHeight,
-            bodyHash,
+            encoded == null ? Objects.requireNonNull(knownBodyHash) : encoded.hash(),
             resultsTree.getRoot(),
             knownStateRoot == null ? state.computeRoot() : knownStateRoot,
             knownReadsRoot == null ? readsTree.getRoot() : knownReadsRoot,
@@ -226,20 +227,20 @@ public final class UpdateBuilder {
         log.getRedactedResults(),
         resultsTree,
         readsTree,
-        null);
+        encoded == null ? null : encoded.prunedEncoding());
   }
 
   /**
-   * Extends the hash chains of the wallets, of channels and of the replay window, and returns the
-   * body's hash. Each of these is sequential, but independent of the others.
+   * Extends the hash chains of the wallets, of channels and of the replay window, and encodes body
+   * unless it is null. Each of these is sequential, but independent of the others.
    */
-  private Hash hashChains(
-      UpdateBody body, @Nullable Hash knownBodyHash, List<Channel> channels, Workers workers) {
+  private @Nullable EncodedBody hashChains(
+      @Nullable UpdateBody body, List<Channel> channels, Workers workers) {
     int partCount = workers.countParts(log.getResultCount());
-    @Nullable Hash[] bodyHash = {knownBodyHash};
+    @Nullable EncodedBody[] encoded = {null};
     List<Runnable> tasks = new ArrayList<>();
-    if (knownBodyHash == null) {
-      tasks.add(() -> bodyHash[0] = body.computeHash());
+    if (body != null) {
+      tasks.add(() -> encoded[0] = body.encodeBody());
     }
     tasks.add(state.replayWindow::computeDigest);
     for (int index = 0; index < partCount; index++) {
@@ -254,7 +255,7 @@ public final class UpdateBuilder {
     }
     (partCount == 1 ? Workers.INLINE : workers)
         .runTasks(tasks.size(), index -> tasks.get(index).run());
-    return Objects.requireNonNull(bodyHash[0]);
+    return encoded[0];
   }
 
   private Admission applyEntry(UpdateContext context, Entry entry) {

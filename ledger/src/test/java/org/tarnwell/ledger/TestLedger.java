@@ -14,7 +14,10 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.EncodedBody;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof;
@@ -23,6 +26,7 @@ import org.tarnwell.protocol.update.RepairStep;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Request;
@@ -154,8 +158,29 @@ final class TestLedger {
         builder.finishUpdate(List.of(new ReadNonce(new UUID(0, requestCount))), 0);
     Update update = new Update(execution.header(), NO_SIGNATURE, execution.body());
     assertThat(member.executeUpdate(update, chain).results()).isEqualTo(execution.results());
+    assertEncodedBody(execution);
     recordExecution(update, execution);
     return execution;
+  }
+
+  /** Compares the single pass over the body with the definitions of its hash and pruned form. */
+  private static void assertEncodedBody(Execution execution) {
+    UpdateBody body = execution.body();
+    UpdateBody pruned = body.pruneEvidence();
+    UpdateBody core =
+        new UpdateBody(
+            pruned.entries(), List.of(), body.salt(), body.upgradeFormat(), body.blockHash(), null);
+    Hash expectedHash =
+        body.blockHash() == null
+            ? Hashing.hashRecord(body)
+            : Hashing.combineHashes(
+                Hashing.hashRecord(core), Hashing.hashRecord(body.getEvidence()));
+    Bytes expectedEncoding = Bytes.wrapArray(Encoding.encodeValue(UpdateBody.class, pruned));
+    assertThat(execution.encodedBody()).isEqualTo(expectedEncoding);
+    for (EncodedBody encoded : List.of(body.encodeBody(), pruned.encodeBody())) {
+      assertThat(encoded.hash()).isEqualTo(expectedHash);
+      assertThat(encoded.prunedEncoding()).isEqualTo(expectedEncoding);
+    }
   }
 
   /** Voids the updates above height. */

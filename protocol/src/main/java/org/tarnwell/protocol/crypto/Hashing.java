@@ -65,6 +65,13 @@ public final class Hashing {
     }
   }
 
+  /** Returns {@link #hashRecord} of the record that has this type and encoding. */
+  public static Hash hashEncoding(Class<? extends Record> type, byte[] encoding) {
+    MessageDigest digest = INSTANCE.get().digest;
+    digest.update(DOMAINS.get(type).byteValue());
+    return Hash.wrapArray(digest.digest(encoding));
+  }
+
   /** Returns the first 128 bits of {@link #hashRecord}. */
   public static UUID computeFingerprint(Record value) {
     ByteBuffer words = ByteBuffer.wrap(hashRecord(value).getArray());

@@ -1,12 +1,15 @@
 package org.tarnwell.protocol.update;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.Since;
 
 /**
@@ -43,17 +46,40 @@ public record UpdateBody(
 
   /** Returns the header's bodyHash, which {@link #pruneEvidence} does not change. */
   public Hash computeHash() {
+    return encodeBody().hash();
+  }
+
+  /** Encodes each entry once, for both the hash and the log. */
+  public EncodedBody encodeBody() {
     if (blockHash == null) {
-      return Hashing.hashRecord(this);
+      byte[] encoding = Encoding.encodeValue(UpdateBody.class, this);
+      Hash hash = Hashing.hashEncoding(UpdateBody.class, encoding);
+      return new EncodedBody(hash, Bytes.wrapArray(encoding), encoding.length);
     }
-    return evidenceHash == null
-        ? Hashing.combineHashes(
-            Hashing.hashRecord(createCore(null)), Hashing.hashRecord(getEvidence()))
-        : Hashing.combineHashes(
-            // Evidence that was added to a pruned body must change the hash.
-            Hashing.hashRecord(
-                new UpdateBody(entries, nonces, salt, upgradeFormat, blockHash, null)),
-            evidenceHash);
+    if (evidenceHash != null) {
+      // Evidence that was added to a pruned body must change the hash.
+      UpdateBody core = new UpdateBody(entries, nonces, salt, upgradeFormat, blockHash, null);
+      return encodeCore(core, evidenceHash, true, 0);
+    }
+    UpdateEvidence evidence = getEvidence();
+    byte[] encoding = Encoding.encodeValue(UpdateEvidence.class, evidence);
+    Hash hash = Hashing.hashEncoding(UpdateEvidence.class, encoding);
+    return encodeCore(createCore(null), hash, !evidence.isEmpty(), encoding.length);
+  }
+
+  private static EncodedBody encodeCore(
+      UpdateBody core, Hash evidenceHash, boolean storesEvidenceHash, int evidenceBytes) {
+    byte[] encoding = Encoding.encodeValue(UpdateBody.class, core);
+    int length = encoding.length;
+    Hash hash =
+        Hashing.combineHashes(Hashing.hashEncoding(UpdateBody.class, encoding), evidenceHash);
+    if (storesEvidenceHash) {
+      // The last byte is the presence flag of the last component, evidenceHash.
+      encoding = Arrays.copyOf(encoding, length + Hash.LENGTH);
+      encoding[length - 1] = 1;
+      System.arraycopy(evidenceHash.getArray(), 0, encoding, length, Hash.LENGTH);
+    }
+    return new EncodedBody(hash, Bytes.wrapArray(encoding), length + evidenceBytes);
   }
 
   /** Returns this body if it predates format 4, is pruned or has no evidence. */

@@ -151,7 +151,7 @@ public final class LedgerLog {
     appendUpdate(executed, resultsTree, null);
   }
 
-  /** encodedBody is the encoding of the update's body, if the caller has it. */
+  /** encodedBody is the encoding of the update's pruned body, if the caller has it. */
   public void appendUpdate(
       ExecutedUpdate executed, MerkleTree resultsTree, @Nullable Bytes encodedBody) {
     long height = executed.update().header().height();
@@ -452,7 +452,7 @@ public final class LedgerLog {
         new SignedHeader(update.header(), trimmed.signature()));
     store.putValue(
         Table.BODY.createKey(ledger, height),
-        encodedBody == null || trimmed.body().isPruned()
+        encodedBody == null
             ? Encoding.encodeValue(UpdateBody.class, trimmed.body())
             : encodedBody.getArray());
     results.putResults(height, executed.results(), resultsTree);

@@ -21,13 +21,12 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.protocol.encoding.Bytes;
-import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.update.EncodedBody;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
-import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.call.HistoryGap;
@@ -76,12 +75,16 @@ public final class UpdateIngest {
     final Update update;
     final SignedAttestation proposal;
     final Bytes tags;
-    final Bytes encodedBody;
+    final EncodedBody encodedBody;
     Stage stage;
     List<SignedRequest> deferredRequests = List.of();
 
     Candidate(
-        Update update, Bytes encodedBody, SignedAttestation proposal, Bytes tags, Stage stage) {
+        Update update,
+        EncodedBody encodedBody,
+        SignedAttestation proposal,
+        Bytes tags,
+        Stage stage) {
       this.encodedBody = encodedBody;
       this.update = update;
       this.proposal = proposal;
@@ -176,22 +179,21 @@ public final class UpdateIngest {
     if (log.getEpochs().isVoid(id) || id.equals(log.findId(id.height()))) {
       return false;
     }
-    SignedAttestation proposal = verifyUpdate(update, epoch, proposer, isCommitted);
+    SignedAttestation proposal = verifyProposal(update, epoch, proposer, isCommitted);
     if (proposal == null) {
       return false;
     }
-    byte[] encodedBody = Encoding.encodeValue(UpdateBody.class, update.body());
+    EncodedBody encodedBody = update.body().encodeBody();
+    if (!encodedBody.hash().equals(header.bodyHash())) {
+      return false;
+    }
     if (!update.isTrimmed()) {
       lastProposer = proposal.signer();
       validator.onProposal(proposal, sibling == null ? null : sibling.proposal);
     }
     Candidate candidate =
         new Candidate(
-            update,
-            Bytes.wrapArray(encodedBody),
-            proposal,
-            tags,
-            isCommitted ? Stage.COMMITTED : Stage.UNCHECKED);
+            update, encodedBody, proposal, tags, isCommitted ? Stage.COMMITTED : Stage.UNCHECKED);
 
     if (header.height() <= log.getHeight()
         || getPermission(candidate) == UpdateValidator.Permission.DROP
@@ -207,19 +209,19 @@ public final class UpdateIngest {
   }
 
   /**
-   * Returns null unless update's body matches its header, and a participant signed it or it is
+   * Returns null unless a participant signed update and its body has the evidence, or it is
    * committed and trimmed. The proposal of a trimmed update names no signer.
    */
-  private @Nullable SignedAttestation verifyUpdate(
+  private @Nullable SignedAttestation verifyProposal(
       Update update, EpochRecord epoch, int proposer, boolean isCommitted) {
     if (update.isTrimmed()) {
-      return isCommitted && update.hasMatchingCore()
+      return isCommitted
           ? SignedAttestation.createProposal(update.header().computeId(), -1, update.signature())
           : null;
     }
     SignedAttestation proposal =
         context.findProposal(update.header(), update.signature(), listProposers(epoch, proposer));
-    return proposal != null && update.hasMatchingBody() ? proposal : null;
+    return proposal != null && !update.body().isPruned() ? proposal : null;
   }
 
   private List<Integer> listProposers(EpochRecord epoch, int proposer) {
@@ -267,7 +269,7 @@ public final class UpdateIngest {
 
   private void holdCandidate(Candidate candidate) {
     if (byParent.size() >= 2 * LedgerHead.WINDOW
-        || byParent.values().stream().mapToLong(held -> held.encodedBody.getLength()).sum()
+        || byParent.values().stream().mapToLong(held -> held.encodedBody.byteCount()).sum()
             > MAX_HELD_BYTES) {
       byParent.clear();
     }
@@ -335,7 +337,7 @@ public final class UpdateIngest {
     }
     candidate.stage = Stage.VERIFYING;
     verifyingCount++;
-    verifyingBytes += candidate.encodedBody.getLength();
+    verifyingBytes += candidate.encodedBody.byteCount();
     context
         .host()
         .verifySignatures(
@@ -343,7 +345,7 @@ public final class UpdateIngest {
             passed -> {
               boolean wasFull = isVerifierFull();
               verifyingCount--;
-              verifyingBytes -= candidate.encodedBody.getLength();
+              verifyingBytes -= candidate.encodedBody.byteCount();
               int firstFailed = passed.nextClearBit(0);
               if (candidate.stage == Stage.VERIFYING) {
                 Stage failure =
@@ -492,7 +494,7 @@ public final class UpdateIngest {
       log.getUncheckedSignatures().addChecks(candidate.update, candidate.deferredRequests);
     }
     writer.appendUpdate(
-        execution.withEncodedBody(candidate.encodedBody),
+        execution.withEncodedBody(candidate.encodedBody.prunedEncoding()),
         candidate.proposal,
         context.getTimeMicros() - startMicros);
     return true;
