@@ -8,7 +8,7 @@ import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 
 /**
- * An open-addressing index from keys, which its owner stores, to non-negative references, at five
+ * An open-addressing index from keys, which its owner stores, to non-negative references, at eight
  * bytes per slot. Its shards resize separately, so that no insertion rehashes the whole index.
  *
  * <p>A key is stored within PROBE_COUNT slots of its hash, or else in a balanced tree. Keys chosen
@@ -37,35 +37,44 @@ final class KeyIndex<K extends Comparable<K>> {
     long hash = hashFunction.applyAsLong(key);
     Shard shard = getShard(hash);
     int slot = shard.findSlot(key, hash);
-    return slot == ABSENT ? shard.overflow.getOrDefault(key, ABSENT) : shard.references[slot];
+    return slot == ABSENT
+        ? shard.overflow.getOrDefault(key, ABSENT)
+        : getReference(shard.slots[slot]);
   }
 
-  /** The key must be absent. */
+  /** The key must be absent, and its owner must already store it. */
   void insertKey(K key, int reference) {
     long hash = hashFunction.applyAsLong(key);
     Shard shard = getShard(hash);
-    if (shard.isOverloaded(++shard.keyCount, shard.tags.length)) {
-      shard.resizeTable(2 * shard.tags.length);
+    if (shard.isOverloaded(++shard.keyCount, shard.slots.length)) {
+      shard.resizeTable(2 * shard.slots.length);
     }
-    shard.storeKey(key, hash, reference);
+    shard.storeSlot(createSlot(hash, reference));
   }
 
   private Shard getShard(long hash) {
     return shards.get((int) (hash >>> 48) & (SHARD_COUNT - 1));
   }
 
-  private static byte getTag(long hash) {
-    return (byte) (hash >>> 56 | 1);
+  private static long createSlot(long hash, int reference) {
+    return (hash << 32) | (reference + 1);
+  }
+
+  private static int getHash(long slot) {
+    return (int) (slot >>> 32);
+  }
+
+  private static int getReference(long slot) {
+    return (int) slot - 1;
   }
 
   private final class Shard {
     final int maxLoadPercent;
     Map<K, Integer> overflow = new TreeMap<>();
 
-    /** Seven hash bits and a set low bit for each occupied slot; 0 for an empty one. */
-    byte[] tags = new byte[MIN_SLOT_COUNT];
+    /** The low half of a hash above its reference plus 1, or 0 if the slot is free. */
+    long[] slots = new long[MIN_SLOT_COUNT];
 
-    int[] references = new int[MIN_SLOT_COUNT];
     int keyCount;
 
     Shard(int maxLoadPercent) {
@@ -77,59 +86,46 @@ final class KeyIndex<K extends Comparable<K>> {
     }
 
     void resizeTable(int slotCount) {
-      byte[] oldTags = tags;
-      int[] oldReferences = references;
+      long[] oldSlots = slots;
       Map<K, Integer> oldOverflow = overflow;
-      tags = new byte[slotCount];
-      references = new int[slotCount];
+      slots = new long[slotCount];
       overflow = new TreeMap<>();
-      for (int slot = 0; slot < oldTags.length; slot++) {
-        if (oldTags[slot] != 0) {
-          K key = keyReader.apply(oldReferences[slot]);
-          storeKey(key, hashFunction.applyAsLong(key), oldReferences[slot]);
+      for (long slot : oldSlots) {
+        if (slot != 0) {
+          storeSlot(slot);
         }
       }
       oldOverflow.forEach(
-          (key, reference) -> storeKey(key, hashFunction.applyAsLong(key), reference));
+          (key, reference) -> storeSlot(createSlot(hashFunction.applyAsLong(key), reference)));
     }
 
-    void storeKey(K key, long hash, int reference) {
-      int slot = findFreeSlot(hash);
-      if (slot == ABSENT) {
-        overflow.put(key, reference);
-      } else {
-        tags[slot] = getTag(hash);
-        references[slot] = reference;
-      }
-    }
-
-    int findFreeSlot(long hash) {
+    void storeSlot(long slot) {
       for (int probe = 0; probe < PROBE_COUNT; probe++) {
-        int slot = getSlot(hash, probe);
-        if (tags[slot] == 0) {
-          return slot;
+        int index = getIndex(getHash(slot), probe);
+        if (slots[index] == 0) {
+          slots[index] = slot;
+          return;
         }
       }
-      return ABSENT;
+      overflow.put(keyReader.apply(getReference(slot)), getReference(slot));
     }
 
     int findSlot(K key, long hash) {
-      byte tag = getTag(hash);
-      int probeCount = Math.min(PROBE_COUNT, tags.length);
-      for (int probe = 0; probe < probeCount; probe++) {
-        int slot = getSlot(hash, probe);
-        if (tags[slot] == tag && keyReader.apply(references[slot]).equals(key)) {
-          return slot;
-        }
-        if (tags[slot] == 0) {
+      for (int probe = 0; probe < PROBE_COUNT; probe++) {
+        int index = getIndex((int) hash, probe);
+        long slot = slots[index];
+        if (slot == 0) {
           break;
+        }
+        if (getHash(slot) == (int) hash && keyReader.apply(getReference(slot)).equals(key)) {
+          return index;
         }
       }
       return ABSENT;
     }
 
-    private int getSlot(long hash, int probe) {
-      return ((int) hash + probe) & (tags.length - 1);
+    private int getIndex(int hash, int probe) {
+      return (hash + probe) & (slots.length - 1);
     }
   }
 }
