@@ -86,11 +86,15 @@ public final class BinaryWriter {
   private int reserveBytes(int count) {
     int offset = length;
     if (count > array.length - offset) {
-      int doubledLength = (int) Math.min(2L * array.length, MAX_ARRAY_LENGTH);
-      array = Arrays.copyOf(array, Math.max(Math.addExact(offset, count), doubledLength));
+      growArray(count);
     }
     length = offset + count;
     return offset;
+  }
+
+  private void growArray(int count) {
+    int doubledLength = (int) Math.min(2L * array.length, MAX_ARRAY_LENGTH);
+    array = Arrays.copyOf(array, Math.max(Math.addExact(length, count), doubledLength));
   }
 
   /** Starts a record that has {@link Since} components. Returns the offset of its prefix. */

@@ -1,10 +1,7 @@
 package org.tarnwell.protocol.encoding;
 
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.tarnwell.protocol.encoding.Shape.EnumShape;
 import org.tarnwell.protocol.encoding.Shape.Field;
 import org.tarnwell.protocol.encoding.Shape.ListShape;
@@ -106,8 +103,9 @@ final class Codecs {
 
     @Override
     public void writeValue(BinaryWriter writer, Object value) {
-      List<?> items = (List<?>) value;
-      writer.writeInt(items.size());
+      // One interface call, where an iterator takes two per item.
+      Object[] items = ((List<?>) value).toArray();
+      writer.writeInt(items.length);
       for (Object item : items) {
         itemCodec[0].writeValue(writer, item);
       }
@@ -158,7 +156,7 @@ final class Codecs {
   private static final class UnionCodec extends Codec {
     private final Class<?> type;
     private final Codec[] codecsByTag = new Codec[TAG_COUNT];
-    private final Map<Class<?>, Integer> tagsByType = new HashMap<>();
+    private final Class<?>[] typesByTag = new Class<?>[TAG_COUNT];
 
     UnionCodec(UnionShape union) {
       type = union.type();
@@ -175,13 +173,16 @@ final class Codecs {
                   + type.getName());
         }
         codecsByTag[tag.value()] = createChildCodec(variant, codecsByTag, tag.value());
-        tagsByType.put(variant.getType(), tag.value());
+        typesByTag[tag.value()] = variant.getType();
       }
     }
 
     @Override
     public void writeValue(BinaryWriter writer, Object value) {
-      int tag = Objects.requireNonNull(tagsByType.get(value.getClass()));
+      int tag = 0;
+      while (typesByTag[tag] != value.getClass()) {
+        tag++;
+      }
       writer.writeByte(tag);
       codecsByTag[tag].writeValue(writer, value);
     }

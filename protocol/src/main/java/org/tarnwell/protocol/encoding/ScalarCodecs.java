@@ -63,8 +63,12 @@ final class ScalarCodecs {
           new Codec() {
             @Override
             public void writeValue(BinaryWriter writer, Object value) {
-              writeWithLength(
-                  writer, requireUnicode((String) value).getBytes(StandardCharsets.UTF_8));
+              String text = (String) value;
+              if (text.isEmpty()) {
+                writer.writeInt(0);
+              } else {
+                writeWithLength(writer, requireUnicode(text).getBytes(StandardCharsets.UTF_8));
+              }
             }
 
             @Override
