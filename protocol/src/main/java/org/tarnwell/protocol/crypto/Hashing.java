@@ -7,7 +7,6 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Objects;
 import java.util.UUID;
 import org.tarnwell.protocol.encoding.BinaryWriter;
-import org.tarnwell.protocol.encoding.Codec;
 import org.tarnwell.protocol.encoding.Encoding;
 
 /** Domain-separated SHA-256. Thread-safe. */
@@ -23,18 +22,16 @@ public final class Hashing {
 
   private static final ThreadLocal<Hashing> INSTANCE = ThreadLocal.withInitial(Hashing::new);
 
-  private record HashedType(int domain, Codec codec) {}
-
-  private static final ClassValue<HashedType> TYPES =
+  private static final ClassValue<Integer> DOMAINS =
       new ClassValue<>() {
         @Override
-        protected HashedType computeValue(Class<?> type) {
+        protected Integer computeValue(Class<?> type) {
           Domain domain = type.getAnnotation(Domain.class);
           if (domain == null || domain.value() < 1 || domain.value() > 255) {
             throw new IllegalStateException(
                 "type=" + type.getName() + " needs a @Domain from 1 to 255");
           }
-          return new HashedType(domain.value(), Encoding.getCodec(type));
+          return domain.value();
         }
       };
 
@@ -59,9 +56,8 @@ public final class Hashing {
     Hashing state = INSTANCE.get();
     BinaryWriter writer = state.writer;
     try {
-      HashedType type = TYPES.get(value.getClass());
-      writer.writeByte(type.domain());
-      type.codec().writeValue(writer, value);
+      writer.writeByte(DOMAINS.get(value.getClass()));
+      Encoding.encodeValue(value.getClass(), value, writer);
       state.digest.update(writer.getArray(), 0, writer.getLength());
       return Hash.wrapArray(state.digest.digest());
     } finally {
@@ -72,7 +68,7 @@ public final class Hashing {
   /** Returns {@link #hashRecord} of the record that has this type and encoding. */
   public static Hash hashEncoding(Class<? extends Record> type, byte[] encoding) {
     MessageDigest digest = INSTANCE.get().digest;
-    digest.update((byte) TYPES.get(type).domain());
+    digest.update(DOMAINS.get(type).byteValue());
     return Hash.wrapArray(digest.digest(encoding));
   }
 

@@ -86,15 +86,11 @@ public final class BinaryWriter {
   private int reserveBytes(int count) {
     int offset = length;
     if (count > array.length - offset) {
-      growArray(count);
+      int doubledLength = (int) Math.min(2L * array.length, MAX_ARRAY_LENGTH);
+      array = Arrays.copyOf(array, Math.max(Math.addExact(offset, count), doubledLength));
     }
     length = offset + count;
     return offset;
-  }
-
-  private void growArray(int count) {
-    int doubledLength = (int) Math.min(2L * array.length, MAX_ARRAY_LENGTH);
-    array = Arrays.copyOf(array, Math.max(Math.addExact(length, count), doubledLength));
   }
 
   /** Starts a record that has {@link Since} components. Returns the offset of its prefix. */

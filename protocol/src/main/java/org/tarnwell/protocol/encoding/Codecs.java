@@ -1,7 +1,10 @@
 package org.tarnwell.protocol.encoding;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.tarnwell.protocol.encoding.Shape.EnumShape;
 import org.tarnwell.protocol.encoding.Shape.Field;
 import org.tarnwell.protocol.encoding.Shape.ListShape;
@@ -103,9 +106,8 @@ final class Codecs {
 
     @Override
     public void writeValue(BinaryWriter writer, Object value) {
-      // One interface call, where an iterator takes two per item.
-      Object[] items = ((List<?>) value).toArray();
-      writer.writeInt(items.length);
+      List<?> items = (List<?>) value;
+      writer.writeInt(items.size());
       for (Object item : items) {
         itemCodec[0].writeValue(writer, item);
       }
@@ -156,7 +158,7 @@ final class Codecs {
   private static final class UnionCodec extends Codec {
     private final Class<?> type;
     private final Codec[] codecsByTag = new Codec[TAG_COUNT];
-    private final Class<?>[] typesByTag = new Class<?>[TAG_COUNT];
+    private final Map<Class<?>, Integer> tagsByType = new HashMap<>();
 
     UnionCodec(UnionShape union) {
       type = union.type();
@@ -173,16 +175,13 @@ final class Codecs {
                   + type.getName());
         }
         codecsByTag[tag.value()] = createChildCodec(variant, codecsByTag, tag.value());
-        typesByTag[tag.value()] = variant.getType();
+        tagsByType.put(variant.getType(), tag.value());
       }
     }
 
     @Override
     public void writeValue(BinaryWriter writer, Object value) {
-      int tag = 0;
-      while (typesByTag[tag] != value.getClass()) {
-        tag++;
-      }
+      int tag = Objects.requireNonNull(tagsByType.get(value.getClass()));
       writer.writeByte(tag);
       codecsByTag[tag].writeValue(writer, value);
     }

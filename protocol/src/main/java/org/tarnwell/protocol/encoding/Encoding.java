@@ -24,11 +24,6 @@ public final class Encoding {
     Codecs.CACHE.get(type);
   }
 
-  /** Returns the codec of type, for a caller that saves its lookup. */
-  public static Codec getCodec(Class<?> type) {
-    return Codecs.CACHE.get(type);
-  }
-
   public static <T> byte[] encodeValue(Class<T> type, T value) {
     BinaryWriter writer = WRITER.get();
     try {

@@ -63,12 +63,8 @@ final class ScalarCodecs {
           new Codec() {
             @Override
             public void writeValue(BinaryWriter writer, Object value) {
-              String text = (String) value;
-              if (text.isEmpty()) {
-                writer.writeInt(0);
-              } else {
-                writeWithLength(writer, requireUnicode(text).getBytes(StandardCharsets.UTF_8));
-              }
+              writeWithLength(
+                  writer, requireUnicode((String) value).getBytes(StandardCharsets.UTF_8));
             }
 
             @Override
