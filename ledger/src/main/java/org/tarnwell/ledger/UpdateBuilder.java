@@ -211,7 +211,7 @@ public final class UpdateBuilder {
             parent.height() + 1,
             parent.hash(),
             state.chainHeight,
-            encoded == null ? Objects.requireNonNull(knownBodyHash) : encoded.hash(),
+            encoded == null ? Objects.requireNonNull(knownBodyHash) : encoded.getHash(),
             resultsTree.getRoot(),
             knownStateRoot == null ? state.computeRoot() : knownStateRoot,
             knownReadsRoot == null ? readsTree.getRoot() : knownReadsRoot,
@@ -227,7 +227,7 @@ public final class UpdateBuilder {
         log.getRedactedResults(),
         resultsTree,
         readsTree,
-        encoded == null ? null : encoded.prunedEncoding());
+        encoded == null ? null : encoded.getPrunedEncoding());
   }
 
   /**

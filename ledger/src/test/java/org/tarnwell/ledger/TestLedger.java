@@ -178,8 +178,8 @@ final class TestLedger {
     Bytes expectedEncoding = Bytes.wrapArray(Encoding.encodeValue(UpdateBody.class, pruned));
     assertThat(execution.encodedBody()).isEqualTo(expectedEncoding);
     for (EncodedBody encoded : List.of(body.encodeBody(), pruned.encodeBody())) {
-      assertThat(encoded.hash()).isEqualTo(expectedHash);
-      assertThat(encoded.prunedEncoding()).isEqualTo(expectedEncoding);
+      assertThat(encoded.getHash()).isEqualTo(expectedHash);
+      assertThat(encoded.getPrunedEncoding()).isEqualTo(expectedEncoding);
     }
   }
 

@@ -46,7 +46,7 @@ public record UpdateBody(
 
   /** Returns the header's bodyHash, which {@link #pruneEvidence} does not change. */
   public Hash computeHash() {
-    return encodeBody().hash();
+    return encodeBody().getHash();
   }
 
   /** Encodes each entry once, for both the hash and the log. */

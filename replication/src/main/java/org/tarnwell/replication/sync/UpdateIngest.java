@@ -184,7 +184,7 @@ public final class UpdateIngest {
       return false;
     }
     EncodedBody encodedBody = update.body().encodeBody();
-    if (!encodedBody.hash().equals(header.bodyHash())) {
+    if (!encodedBody.getHash().equals(header.bodyHash())) {
       return false;
     }
     if (!update.isTrimmed()) {
@@ -269,7 +269,7 @@ public final class UpdateIngest {
 
   private void holdCandidate(Candidate candidate) {
     if (byParent.size() >= 2 * LedgerHead.WINDOW
-        || byParent.values().stream().mapToLong(held -> held.encodedBody.byteCount()).sum()
+        || byParent.values().stream().mapToLong(held -> held.encodedBody.getByteCount()).sum()
             > MAX_HELD_BYTES) {
       byParent.clear();
     }
@@ -337,7 +337,7 @@ public final class UpdateIngest {
     }
     candidate.stage = Stage.VERIFYING;
     verifyingCount++;
-    verifyingBytes += candidate.encodedBody.byteCount();
+    verifyingBytes += candidate.encodedBody.getByteCount();
     context
         .host()
         .verifySignatures(
@@ -345,7 +345,7 @@ public final class UpdateIngest {
             passed -> {
               boolean wasFull = isVerifierFull();
               verifyingCount--;
-              verifyingBytes -= candidate.encodedBody.byteCount();
+              verifyingBytes -= candidate.encodedBody.getByteCount();
               int firstFailed = passed.nextClearBit(0);
               if (candidate.stage == Stage.VERIFYING) {
                 Stage failure =
@@ -494,7 +494,7 @@ public final class UpdateIngest {
       log.getUncheckedSignatures().addChecks(candidate.update, candidate.deferredRequests);
     }
     writer.appendUpdate(
-        execution.withEncodedBody(candidate.encodedBody.prunedEncoding()),
+        execution.withEncodedBody(candidate.encodedBody.getPrunedEncoding()),
         candidate.proposal,
         context.getTimeMicros() - startMicros);
     return true;
