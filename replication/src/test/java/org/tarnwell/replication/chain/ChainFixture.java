@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.tarnwell.protocol.Workers;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.Block;
@@ -111,6 +112,9 @@ public final class ChainFixture {
                 (_, method, arguments) -> {
                   if (method.getName().equals("getTimeMicros")) {
                     return 0L;
+                  }
+                  if (method.getName().equals("getWorkers")) {
+                    return Workers.INLINE;
                   }
                   if (method.getName().equals("syncStore")) {
                     ((Runnable) arguments[0]).run();
