@@ -49,3 +49,4 @@ wallets alone and 137 to 266 ms with the fingerprints; restoring took 0.8 to 1.1
   check therefore sits on the debit and counts both in advance, which is why the state holds a draw limit.
 
 The pauses of snapshots and of index growth were removed later: [snapshots.md](snapshots.md).
+The replay window has since got [its own index](replay-window.md), and the tree [stores its leaves](parallel-hashing.md).
