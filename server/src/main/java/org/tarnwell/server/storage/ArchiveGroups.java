@@ -114,7 +114,11 @@ final class ArchiveGroups {
     if (!isFormatFour(stored)) {
       return LZ4Factory.nativeInstance()
           .safeDecompressor()
-          .decompress(stored.array(), LZ4_HEADER_BYTES, stored.limit() - LZ4_HEADER_BYTES, length);
+          .decompress(
+              stored.array(),
+              stored.arrayOffset() + LZ4_HEADER_BYTES,
+              stored.limit() - LZ4_HEADER_BYTES,
+              length);
     }
     byte[] content = new byte[~length];
     if (dictionary.length == 0) {
