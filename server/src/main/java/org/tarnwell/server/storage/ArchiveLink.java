@@ -2,6 +2,7 @@ package org.tarnwell.server.storage;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -23,6 +24,11 @@ public final class ArchiveLink {
     if (!Files.isDirectory(archiveDirectory)) {
       throw new StoreRefusedException(
           "archive_directory=" + archiveDirectory + " does not exist; mount or create it");
+    }
+    if (isCopied(store)) {
+      throw new StoreRefusedException(
+          "%s is a directory, not a link; move its files to %s, and delete it"
+              .formatted(store.resolve(NAME), store));
     }
     Path previous = findTarget(store);
     Path parent = archiveDirectory.toAbsolutePath();
@@ -51,7 +57,15 @@ public final class ArchiveLink {
   /** Returns the linked directory, which may not exist, or null if store has no link. */
   public static @Nullable Path findTarget(Path store) throws IOException {
     Path link = store.resolve(NAME);
+    if (isCopied(store)) {
+      return link;
+    }
     return Files.isSymbolicLink(link) ? store.resolve(Files.readSymbolicLink(link)) : null;
+  }
+
+  /** Returns whether a directory has replaced the link, as in a copy by scp -r or cp -rL. */
+  private static boolean isCopied(Path store) {
+    return Files.isDirectory(store.resolve(NAME), LinkOption.NOFOLLOW_LINKS);
   }
 
   /** A volume that is not mounted is no damage, for which the node would give up its store. */
@@ -63,10 +77,10 @@ public final class ArchiveLink {
     }
   }
 
-  /** Returns the archive files in the linked directory of store, if it has one. */
+  /** Returns the archive files of store that are outside its directory tree. */
   public static List<Path> listLinkedFiles(Path store) throws IOException {
     Path target = findTarget(store);
-    return target == null ? List.of() : listFiles(target);
+    return target == null || isCopied(store) ? List.of() : listFiles(target);
   }
 
   static List<Path> listFiles(Path directory) throws IOException {
