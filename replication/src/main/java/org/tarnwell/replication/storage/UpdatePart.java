@@ -54,7 +54,7 @@ public final class UpdatePart {
         // A log holds only the trimmed form.
         if (!update.equals(update.trimEvidence())
             || !update.hasMatchingCore()
-            || !(header.epoch() == 0 || update.isTrimmed() || isProposed.test(update))) {
+            || !hasValidSignature(update, isProposed)) {
           return null;
         }
         rows.add(
@@ -84,6 +84,13 @@ public final class UpdatePart {
     } catch (MalformedException _) {
       return null;
     }
+  }
+
+  /** No hash covers the signature. */
+  private static boolean hasValidSignature(Update update, Predicate<Update> isProposed) {
+    return update.header().epoch() == 0
+        ? update.signature().equals(Update.NO_SIGNATURE)
+        : update.isTrimmed() || isProposed.test(update);
   }
 
   private static <T> T decodeRow(Class<T> type, Bytes row) {
