@@ -78,3 +78,13 @@ Charging the opening fee for it was rejected, because an outsider's traffic woul
 ## The simulator
 400 seeds, all with classes, broke no invariant. The first version of `SeatsFitTheirLedgers` missed the mutant that keeps an outgrown quorum: it excused every ledger
 while any was marked as relocating, and that mutant set the mark. It now also requires a pending epoch.
+
+## Independent review
+`RelocationTest` now restarts every process, freezes the ledger beside false reports, and renews the pending epoch during a relocation. None loses a commit, a seat of the draw or the history.
+`CapacityIT` runs three `set-class` commands at once: one applies per block, and the others fail with the advice to repeat them.
+
+**One newcomer can end the wait.** Any participant of the pending epoch may request a renewal, as does an honest one that lost its disk. Ten blocks after its start the relocation then completes without the history,
+and [payments with undated ids wait](bug-payments-wait-for-backfilling-majority.md) for the copy. Ignoring a newcomer's renewal is no fix by itself: each registers another pending epoch, which stays open until the handover.
+
+By reading, false load reports and narrowed draws give a coalition nothing beyond the numbers above. `SeatRetention` excuses one whole redraw per rise of the seat class, and a member below that class.
+It takes the class from the chain, and would accept a rise that replaced only the small members; `CapacityTest.outgrownQuorumIsRedrawnWhollyAndOnlyOncePerClass` covers that.

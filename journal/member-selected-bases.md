@@ -98,3 +98,21 @@ Counting the operator as a survivor would need each failover on the chain, or ac
 
 `BaseSelectorTest` checks the selection against random forks and lies. `SilentMinorityTest`, `SelectionFetchTest` and `ReportSuppressionTest` script the freezes. In random seeds,
 liars send truncated and double reports and a different endorsement to each member, and `Durability` checks every honest endorsement, not only the one that the chain takes.
+
+## Independent review
+
+| Claim | Verdict, by reading |
+| --- | --- |
+| A header suffices | Holds. A report supports an update only along the selected path, so a majority includes an honest report whose hashes are linked and checked. |
+| An intact operator does not replace `--force` | Holds. The operator stores nothing of a failover. |
+| Voting during a backfill is safe | Holds. A certificate of prevotes counts no vote, and a vote waits for every check. A false claim to backfill forces the locked path, as any member's vote can. |
+| The endorser's test of the whole selection has no sibling | None was found. The fetcher drops an update only for a selected one whose parent is in the log, and skips checks only at or below the proven update. The chain's own selection extends a proof only by what an honest report lists. An endorsement of a later epoch's update finds no header. |
+
+Random liars now report the recipient's own head after the highest proof. Each row ran one attack alone, on random topologies with 5 or 7 members:
+
+| Attack | Failed runs with the earlier test of the head alone | With the fix |
+| --- | --- | --- |
+| An equivocation, with spliced reports in half of the runs | 1 of 410 | Not run alone |
+| `RandomAttacks.spliceFork`, which also hides the certificate and cuts the operator off from the first co-signer | 38 of 410 | 0 of 815 |
+
+Few random seeds draw that attack, so `RandomSeedsTest.splicedForkIsNeverEndorsed` runs it alone.

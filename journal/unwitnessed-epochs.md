@@ -55,3 +55,25 @@ Renewing an epoch at the first notice, and not from an age of 100 blocks, would 
 The simulated administrator dropped a ledger's deadlines whenever the chain demanded `--force`, even if that ledger had an intact majority and another one was at risk. Now only a ledger
 whose Byzantine, terminated and diskless members are a majority is exempt, and the summary counts those seeds. Its safety is still checked.
 There a declaration [can void a commit](bug-withheld-report-after-disk-loss.md), and without one no rule can decide.
+
+## Independent review
+
+| Claim | Verdict |
+| --- | --- |
+| Safety needs nothing new | Holds, by reading. The two thresholds share 3 members of 5 or 4 of 7, a recovered report does not count, and a declaration never relied on witnesses. |
+| A minority cannot cause an unwitnessed epoch | **Was false at any size**, and is fixed; see below. It is still false for a coalition with more witnesses than a write tolerates. |
+| What remains | Holds, by reading. |
+| The wait for witnesses that lost their state is necessary | Holds, by reading: the answers that remain are those of a commit that three liars hide. |
+| The exemption for unsafe declarations | Stricter than before. |
+| The simulated administrator | Believing a Byzantine node's notice is sound. But it also believed every later notice of a node that had once lost a disk, which the earlier rule did not, and which would hide a witness that never serves again. It now believes only those about epochs older than the first notice after the loss. |
+
+**Fenced witnesses looked unavailable.** Two members of 5 send one honest member stall accusations that expire before its relay arrives. With its own suspicion it freezes alone, and its report and theirs fence all 15 witnesses.
+The two other honest members then write in vain and name the frozen one, and so do the liars. That cost them nothing, and they could have held the next freeze until a declaration.
+A fenced witness now answers a write as it does a read, and a member names nobody if a write quorum has answered either way: `UnwitnessedEpochTest.minorityCannotRemoveWitnessesByFencingThem`.
+Naming nobody after a single such answer would let one dishonest witness disable the rule. Answering to some members only is the selective acknowledgement of [What remains](#what-remains).
+
+**Small networks.** Among 8 operators, two members are also two witnesses, and a write tolerates one. They can cause an unwitnessed epoch, and then hold its freeze until a declaration, which a read would have ended.
+They lose their stakes and no commit is lost, whereas before they could stall the ledger without a penalty: `minorityThatRemovesTheWitnessesOfASmallNetworkLosesItsStakesAndNoCommit`.
+
+Two gaps were only read. No invariant checks that an unwitnessed epoch had a cause, so random seeds would not find another way to force one.
+And the chain renews no epoch while one is pending, so a long [relocation](capacity-classes.md) keeps an epoch unwitnessed beyond 100 blocks.

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,6 +21,7 @@ import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.api.CapacityStatus;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorClass;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -60,6 +65,7 @@ class CapacityIT {
           .isSubsetOf(LARGE_CANDIDATES);
       assertThat(payee.getBalance().join().getBalance()).isEqualTo(paymentCount);
       checkAdministration(cluster, client);
+      checkConcurrentChanges(cluster, client);
       cluster.processes.getNode(killed).startProcess();
       TestCluster.waitUntil(() -> cluster.runChain("status"), run -> run.exitCode() == 0);
       cluster.requireCleanAudit();
@@ -79,6 +85,30 @@ class CapacityIT {
     cluster.runChain("set-class", "--class", 2, 0).requireFailure("must be within 0..1");
     cluster.runChain("set-class", "--class", 1, 9).requireFailure("operator=9 is not registered");
     cluster.runChain("set-class", "--class", 1, "0,4,5,6,7,8").requireSuccess();
+  }
+
+  /** Of several changes in one block, each either applies or fails with the advice to repeat it. */
+  private static void checkConcurrentChanges(TestCluster cluster, NetworkClient client)
+      throws Exception {
+    List<Integer> operators = List.of(1, 2, 3);
+    List<Future<CommandRun>> runs;
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      runs =
+          operators.stream()
+              .map(id -> executor.submit(() -> cluster.runChain("set-class", "--class", 1, id)))
+              .toList();
+    }
+    CapacityStatus status = client.getChain().getCapacity().join();
+    List<Integer> classes = new ArrayList<>();
+    for (int index = 0; index < operators.size(); index++) {
+      classes.add(status.operators().get(operators.get(index)).capacityClass());
+      if (classes.getLast() == 1) {
+        runs.get(index).get().requireSuccess();
+      } else {
+        runs.get(index).get().requireFailure("repeat this one");
+      }
+    }
+    assertThat(classes).contains(1);
   }
 
   private static void checkAdministration(TestCluster cluster, NetworkClient client)

@@ -212,10 +212,14 @@ final class RandomAttacks {
   private void injectEquivocation(EpochRecord epoch) {
     List<Behavior> behaviors = new ArrayList<>(List.of(Behavior.DOUBLE_VOTE));
     int lieIndex = random.nextInt(4);
+    if (lieIndex == 3) {
+      spliceFork(epoch);
+      return;
+    }
     if (lieIndex > 0) {
       behaviors.add(Behavior.FALSE_REPORT);
     }
-    if (lieIndex > 1) {
+    if (lieIndex == 2) {
       faults.setFalseHead(FalseHead.SPLICED);
     }
     corruptNode(epoch.operator(), List.of(Behavior.EQUIVOCATE), epoch);
@@ -229,6 +233,39 @@ final class RandomAttacks {
             1);
       }
     }
+  }
+
+  /**
+   * The operator commits one fork by a lock and hides the certificate, while an honest member gets
+   * a longer fork. The liars then report that member's head as a descendant of the lock.
+   */
+  void spliceFork(EpochRecord epoch) {
+    faults.setEvidenceHidden(true);
+    faults.setFalseHead(FalseHead.SPLICED);
+    corruptNode(epoch.operator(), List.of(Behavior.EQUIVOCATE), epoch);
+    List<Integer> honestMembers =
+        corruptMinority(epoch, List.of(Behavior.DOUBLE_VOTE, Behavior.FALSE_REPORT));
+    for (int sender : honestMembers) {
+      for (int recipient : honestMembers) {
+        if (sender < recipient && random.nextInt(3) != 0) {
+          long delayMicros = 250_000L << random.nextInt(4);
+          faults.delayLinks(List.of(sender), List.of(recipient), delayMicros, 1);
+          faults.delayLinks(List.of(recipient), List.of(sender), delayMicros, 1);
+        }
+      }
+    }
+    simulation
+        .getTriggers()
+        .runAfterMessage(
+            (sender, _, message) ->
+                honestMembers.contains(sender)
+                    && message.ledger() == epoch.ledger()
+                    && message instanceof PeerMessage.Attest attest
+                    && attest.attestation().attestation().kind() == Attestation.Kind.COSIGN,
+            cosigner -> {
+              faults.blockLinks(List.of(epoch.operator()), List.of(cosigner), 1);
+              simulation.getTraffic().scheduleBurst(epoch.ledger());
+            });
   }
 
   /**

@@ -7,6 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.protocol.chain.TakeoverOutcome;
 
 class RandomSeedsTest {
   private static final int SEED_COUNT = 300;
@@ -26,6 +28,22 @@ class RandomSeedsTest {
   @ValueSource(longs = {1, 2, 3})
   void seedReplaysIdentically(long seed) {
     assertThat(createFingerprint(seed)).isEqualTo(createFingerprint(seed));
+  }
+
+  /** The seeds above draw this attack too rarely to find an endorsement of a spliced fork. */
+  @Test
+  void splicedForkIsNeverEndorsed() {
+    for (long seed = 1; seed <= 30; seed++) {
+      Scenario scenario = new Scenario(Topology.createTopology(10, 5).withEncoding(false), seed);
+      new RandomAttacks(scenario.simulation).spliceFork(scenario.getEpoch());
+      scenario.simulation.getTraffic().scheduleBurst(0);
+
+      TakeoverOutcome outcome = scenario.awaitOutcome();
+
+      assertThat(scenario.simulation.getInvariants().getDurability().isCommitted(outcome.base()))
+          .as("seed=%d", seed)
+          .isTrue();
+    }
   }
 
   /** A takeover removes a leader and cancels its pending epoch, while its timer is still set. */

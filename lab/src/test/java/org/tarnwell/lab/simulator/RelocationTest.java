@@ -6,12 +6,16 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.simulator.runtime.SimulatedChain;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.protocol.chain.CapacityPolicy;
 import org.tarnwell.protocol.chain.CapacitySettings;
+import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.Load;
 import org.tarnwell.protocol.chain.OperatorClass;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.settlement.Chain;
 
@@ -90,6 +94,69 @@ class RelocationTest {
         "the new members", 10, () -> scenario.getEpoch().findSeat(1) == null);
 
     assertThat(scenario.listMembers()).allMatch(member -> member > memberCount);
+    scenario.finishScenario();
+  }
+
+  private static List<Integer> listNewcomers(Scenario scenario) {
+    SimulatedChain chain = scenario.world.getChain();
+    return chain.getEpoch(0, chain.getLedger(0).pendingEpoch()).listMembers();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void restartOfEveryProcessKeepsTheWait(int memberCount) {
+    Scenario scenario = startRelocation(memberCount);
+    List<Integer> newcomers = listNewcomers(scenario);
+    scenario.simulation.runBlocks(12);
+
+    scenario.faults.crashChain(1);
+    scenario.world.getNodes().forEach(node -> scenario.faults.crashNode(node.getId(), 0.5));
+    scenario.simulation.runBlocks(12);
+
+    completePayment(scenario);
+    assertThat(scenario.getEpoch().epoch()).isOne();
+    scenario.finishScenario();
+    scenario.simulation.runUntil("a handover", 5, () -> scenario.listMembers().equals(newcomers));
+  }
+
+  /** Only the old participants hold the history, for longer than they would otherwise keep it. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void freezeBesideFalseReportsMovesTheLedgerAndKeepsItsHistory(int memberCount) {
+    Scenario scenario = startRelocation(memberCount);
+    List<Integer> newcomers = listNewcomers(scenario);
+    scenario.corruptNodes(
+        scenario.listMembers().subList(0, memberCount / 2), Behavior.FALSE_REPORT);
+
+    scenario.freezeLedger(0);
+    scenario.awaitOutcome();
+
+    assertThat(scenario.listMembers()).isEqualTo(newcomers);
+    scenario.simulation.runBlocks(45);
+    assertThat(newcomers).anyMatch(member -> scenario.getReplica(member).backfillHeight() > 0);
+    scenario.finishScenario();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void renewalByOneNewcomerEndsTheWaitAndRedrawsNoSeat(int memberCount) {
+    Scenario scenario = startRelocation(memberCount);
+    List<Integer> newcomers = listNewcomers(scenario);
+    int signer = newcomers.getFirst();
+    EpochRequest request =
+        new EpochRequest(
+            0,
+            scenario.world.getChain().getLedger(0).pendingEpoch(),
+            signer,
+            EpochRequest.Kind.RENEW);
+    Transaction renewal =
+        new Transaction.RequestEpoch(
+            request, scenario.world.getNode(signer).getSigner().signRecord(request));
+
+    assertThat(scenario.world.getChain().getState().submitTransaction(renewal)).isNull();
+
+    scenario.simulation.runUntil("a handover", 14, () -> scenario.getEpoch().epoch() > 1);
+    assertThat(scenario.listMembers()).isEqualTo(newcomers);
     scenario.finishScenario();
   }
 }

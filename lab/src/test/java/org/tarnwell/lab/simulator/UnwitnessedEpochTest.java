@@ -18,6 +18,7 @@ import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.SignedAccusation;
 import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.update.UpdateId;
@@ -238,5 +239,31 @@ class UnwitnessedEpochTest {
         .filter(signed -> signed.report().member() == member)
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Among 8 operators, two members are more witnesses than a write tolerates. */
+  @Test
+  void minorityThatRemovesTheWitnessesOfASmallNetworkLosesItsStakesAndNoCommit() {
+    Scenario scenario = createScenario(8, 5);
+    List<StakeEvent> seizures = scenario.recordStakeEvents(StakeEvent.Kind.SEIZED);
+    scenario.dropMessages(
+        (sender, recipient, message) ->
+            sender == 5
+                || ((sender == 4 || recipient == 4) && message instanceof PeerMessage.LockWritten));
+    assertPaymentCompletes(scenario, 7);
+    assertThat(getWitnessSet(scenario).isUnwitnessed()).isTrue();
+    assertThat(scenario.listMembers()).contains(4, 5);
+
+    scenario.corruptNodes(List.of(4, 5), Behavior.WITHHOLD_VOTES, Behavior.WITHHOLD_REVEAL);
+    SimulatedRequest payment = scenario.payLocally();
+    scenario.simulation.runUntil(
+        "two seizures", Topology.DEFAULT_SILENCE_BLOCKS + 6, () -> seizures.size() >= 2);
+
+    assertThat(seizures).map(StakeEvent::operator).containsOnly(4, 5);
+    assertThat(scenario.listOutcomes()).hasSize(1);
+    scenario.world.getChain().declareLost(true, false, 4, 5);
+    scenario.simulation.runUntil("the second outcome", 8, () -> scenario.listOutcomes().size() > 1);
+    scenario.finishScenario();
+    assertThat(payment.isFinal()).isTrue();
   }
 }
