@@ -49,7 +49,7 @@ final class LockAcknowledgements {
   }
 
   /** Returns the height that a write quorum of witnesses has acknowledged. */
-  long computeWitnessedHeight() {
+  private long computeWitnessedHeight() {
     if (witnessSet == null) {
       return 0;
     }

@@ -320,11 +320,6 @@ public final class SigningRules {
     return acknowledgements.getWitnessHeight(witness);
   }
 
-  /** Returns the height of the highest lock that a write quorum of witnesses has acknowledged. */
-  public long computeWitnessedHeight() {
-    return acknowledgements.computeWitnessedHeight();
-  }
-
   /** Applies the completed sync of a state that {@link #getState} returned. */
   public void onSynced(EpochState synced) {
     UpdateId proof = findProofId(synced);

@@ -66,8 +66,7 @@ public final class WitnessWriter {
    */
   public List<Integer> listBlockingMembers() {
     boolean isOverdue =
-        pendingHeight > rules.getCertifiedHeight()
-            && lacksAnswers()
+        isWritePending()
             && context.getTimeMicros() - pendingSinceMicros
                 >= context.getTimeouts().getRetryMicros();
     return rules.getRecord().listMembers().stream()
@@ -93,7 +92,7 @@ public final class WitnessWriter {
   }
 
   private boolean isWritePending() {
-    return pendingHeight > Math.max(rules.getCertifiedHeight(), rules.computeWitnessedHeight());
+    return pendingHeight > rules.getCertifiedHeight() && lacksAnswers();
   }
 
   private void writeLock() {
