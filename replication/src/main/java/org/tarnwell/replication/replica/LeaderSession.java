@@ -154,7 +154,7 @@ final class LeaderSession implements Role {
 
   @Override
   public void onPoll(boolean isReady) {
-    linger.setLoadPercent(getMaxLoadPercent());
+    updateLingerLoads();
     // A leader whose disk hangs must look as silent as its proposals are.
     boolean isDiskSlow =
         !unsent.isEmpty()
@@ -171,15 +171,15 @@ final class LeaderSession implements Role {
     hasProposedSincePoll = false;
   }
 
-  private int getMaxLoadPercent() {
-    int loadPercent = context.host().getLoadPercent();
+  private void updateLingerLoads() {
+    linger.clearLoads();
+    linger.addLoad(context.host().getLoadPercent(), context.host().getCoreCount());
     for (int member : members) {
       PeerMessage.Status status = peers.findLiveStatus(member);
       if (status != null) {
-        loadPercent = Math.max(loadPercent, status.capacity().otherLoadPercent());
+        linger.addLoad(status.capacity().otherLoadPercent(), status.capacity().coreCount());
       }
     }
-    return loadPercent;
   }
 
   @Override
