@@ -154,7 +154,7 @@ final class LeaderSession implements Role {
 
   @Override
   public void onPoll(boolean isReady) {
-    updateLingerLoads();
+    linger.setLoadPercent(getMaxLoadPercent());
     // A leader whose disk hangs must look as silent as its proposals are.
     boolean isDiskSlow =
         !unsent.isEmpty()
@@ -171,15 +171,15 @@ final class LeaderSession implements Role {
     hasProposedSincePoll = false;
   }
 
-  private void updateLingerLoads() {
-    linger.clearLoads();
-    linger.addLoad(context.host().getLoadPercent(), context.host().getCoreCount());
+  private int getMaxLoadPercent() {
+    int loadPercent = context.host().getLoadPercent();
     for (int member : members) {
       PeerMessage.Status status = peers.findLiveStatus(member);
       if (status != null) {
-        linger.addLoad(status.capacity().otherLoadPercent(), status.capacity().coreCount());
+        loadPercent = Math.max(loadPercent, status.capacity().otherLoadPercent());
       }
     }
+    return loadPercent;
   }
 
   @Override
