@@ -21,7 +21,6 @@ import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.log.LedgerHead;
-import org.tarnwell.replication.message.Capacity;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.witness.WitnessWriter;
 
@@ -59,7 +58,6 @@ final class LeaderSession implements Role {
   private final FallbackHold lockHold;
   private final WitnessPolicy witnessPolicy;
   private final Linger linger = new Linger();
-  private final SmallMachineInterval smallMachineInterval = new SmallMachineInterval();
   private final CommitWindow window = new CommitWindow();
 
   /** A proposal that waits for its sync, and the members' tags for it. */
@@ -156,7 +154,7 @@ final class LeaderSession implements Role {
 
   @Override
   public void onPoll(boolean isReady) {
-    updateLoads();
+    linger.setLoadPercent(getMaxLoadPercent());
     // A leader whose disk hangs must look as silent as its proposals are.
     boolean isDiskSlow =
         !unsent.isEmpty()
@@ -173,19 +171,15 @@ final class LeaderSession implements Role {
     hasProposedSincePoll = false;
   }
 
-  private void updateLoads() {
+  private int getMaxLoadPercent() {
     int loadPercent = context.host().getLoadPercent();
-    smallMachineInterval.clearLoads();
-    smallMachineInterval.addLoad(loadPercent, context.host().getCoreCount());
     for (int member : members) {
       PeerMessage.Status status = peers.findLiveStatus(member);
       if (status != null) {
-        Capacity capacity = status.capacity();
-        loadPercent = Math.max(loadPercent, capacity.otherLoadPercent());
-        smallMachineInterval.addLoad(capacity.otherLoadPercent(), capacity.coreCount());
+        loadPercent = Math.max(loadPercent, status.capacity().otherLoadPercent());
       }
     }
-    linger.setLoadPercent(loadPercent);
+    return loadPercent;
   }
 
   @Override
@@ -222,11 +216,9 @@ final class LeaderSession implements Role {
     long now = context.getTimeMicros();
     int entryCount = parts.queue.getRequestCount() + parts.inbound.getMessageCount();
     boolean isFirstEntry = entryCount > 0 && !linger.hasEntry();
-    long minIntervalMicros =
-        smallMachineInterval.computeMicros(entryCount, pacer.getUnloadedLatencyMicros());
     long delayMicros =
         Math.max(
-            pacer.getDelayMicros(entryCount, isLocking, minIntervalMicros),
+            pacer.getDelayMicros(entryCount, isLocking),
             linger.updateDueMicros(now, entryCount, getLingerUnitMicros()) - now);
     // A growing queue shortens the delay; the timer is replaced only when that halves it.
     if (scheduledAtMicros > now + (isFirstEntry ? 1 : 2) * delayMicros + 1000) {

@@ -46,12 +46,8 @@ final class Pacer {
     lastProposedAtMicros = context.getTimeMicros() - context.getBlockMicros();
   }
 
-  /**
-   * Returns how much longer the next update, of queueLength entries so far, should wait.
-   *
-   * @param minIntervalMicros a lower bound on the interval, unless the node has an update period
-   */
-  long getDelayMicros(int queueLength, boolean isLocking, long minIntervalMicros) {
+  /** Returns how much longer the next update, of queueLength entries so far, should wait. */
+  long getDelayMicros(int queueLength, boolean isLocking) {
     if (hasPeriod()) {
       return periodMicros - Math.floorMod(context.getTimeMicros(), periodMicros);
     }
@@ -69,7 +65,6 @@ final class Pacer {
         intervalMicros
             * HALVING_QUEUE_LENGTH
             / (HALVING_QUEUE_LENGTH + Math.min(queueLength, MAX_COUNTED_QUEUE_LENGTH));
-    intervalMicros = Math.max(intervalMicros, minIntervalMicros);
     return Math.max(0, lastProposedAtMicros + intervalMicros - context.getTimeMicros());
   }
 
