@@ -1,0 +1,56 @@
+# The CPU cost of tiny updates
+
+**Status: the target is missed, and the pacing is unchanged.** The target is 0.75 times the server CPU per transfer of `0d0bfe35`. `f17e1c7e` takes 1.08 times.
+A longer interval reached 0.83, but below saturation each saving raised the p99, which matters more.
+
+## Six one-core nodes at a third of their capacity
+
+`benchmarks/measure tiny-updates --phases 300:12 300:15`, four settings side by side on 32 cores, which rotated between rounds. The settings were patches on `f17e1c7e`.
+All promise checks passed. Intervals and lingers are percentages of the unloaded commit latency, which is 62 ms with echoes and 42 ms without.
+In a run marked *, the machine's cores waited 118 to 378 s for their host, against at most 23 s. Compare only the others' latencies.
+
+| Setting | Server µs per transfer | Median over `0d0bfe35`'s | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| `0d0bfe35`; a sixth run gave no result | 6,747; 6,682; 6,669; 6,715*; 6,665* | 1 | 189; 183; 185; 231*; 215* | 220; 207; 210; 297*; 265* |
+| Interval 37, as long as before the echoes | 7,709; 7,699; 7,707* | 1.15 | 234; 230; 260* | 272; 263; 308* |
+| **Interval 55, the default** | 6,666*; 7,242; 7,425* | 1.08 | 350*; 234; 287* | 773*; 271; 379* |
+| Linger 70 from 14% load | 6,885; 6,765; 7,262* | 1.03 | 242; 238; 269* | 288; 279; 330* |
+| Linger 100 | 6,234*; 6,150; 7,035* | 0.93 | 414*; 245; 291* | 782*; 300; 390* |
+| Linger 130 | 5,911; 5,754; 6,323* | 0.88 | 256; 254; 279* | 322; 319; 357* |
+| Interval 110 | 5,575*; 5,535; 5,973* | 0.83 | 444*; 259; 307* | 775*; 326; 403* |
+
+- The interval follows the commit latency, so the echoes already lengthened it by half. At the old interval, format 4 costs 15% more. We did not separate the echoes' share of that from its other changes.
+- At equal latency, an interval is about 5% cheaper than a linger, which starts only with the first entry.
+- The core thread's load was 3 to 5% when idle, and 32 to 38% at the default. So the existing linger was active, with about 20 ms.
+- By extrapolation, 0.75 needs an interval of 130 to 150, and a p99 near 360 ms.
+
+## The same nodes on two shared cores
+
+Here a core thread runs or waits for 50 to 70% of the time at 300/s, like a one-core machine at the brief's peak. 900/s is close to saturation. Other work shared the machine.
+The candidate raised the least interval from 0 at 5% load per core to 150% of the commit latency at 20%, at most 100 ms, and lowered it to 0 at 64 waiting entries.
+
+| Offered/s | Build | Completed/s | Server µs | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 300 | `0d0bfe35`, one run | 299 | 5,085 | 259 | 334 |
+| 300 | `f17e1c7e` | 297; 299 | 5,554; 5,344 | 291; 284 | 403; 357 |
+| 300 | Candidate | 300; 299 | 4,602; 4,419 | 309; 302 | 486; 448 |
+| 900 | `f17e1c7e`, one run | 827 | 2,297 | 411 | 1,460 |
+| 900 | Candidate, one run | 880 | 2,058 | 371 | 740 |
+
+The candidate's base was a few commits later than `f17e1c7e`. It saves 17% of the CPU at 300/s, and adds over 80 ms to the p99. The national target of 500 ms has no such margin.
+Near saturation it may gain, because 8 entries halve a linger, but not this interval.
+
+Both designs are commits that the next one reverts: "Let small machines linger from a lower load" and "Space small updates further apart on loaded small machines". The second has unit and simulator tests.
+
+## No needless work was found
+
+A profile of one node at 300/s, in percent of its process: signature checks 16.5, of which 4.3 are of attestations; system calls 14; flushes with TLS 8; the store's writer 9, of which 5 are its two syncs;
+execution as a member 6; hashing 6; encoding 5; C1's dispatch stubs and subtype checks 6; the lab's delay timers, with the writes that they run, 5.
+
+An update of 5 members takes 5 proposals, 10 echoes and 5 prevotes. The leader checks each prevote once, a member only every twelfth certificate and one per tick, and tags replace a member's checks of deliveries.
+[The model](echoes-and-witnesses.md) needs every echo. The second sync is the marker's, about 2% of the process, without which [a bug](bug-j11-unsynced-marker.md) returns.
+
+## Next steps
+
+1. Measure the candidate with its range at 65 to 85% load, on real one-core machines near saturation. It then changes nothing at 300/s.
+2. The remaining cost is per packet and per wake-up. The only known large saving is [the optimizing compiler's code](linger.md#what-failed): a quarter of the core thread, if it need not be compiled under load.
