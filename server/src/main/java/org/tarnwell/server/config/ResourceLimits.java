@@ -47,11 +47,8 @@ public record ResourceLimits(
     return Objects.requireNonNullElse(callsPerSecondPerAddress, 50_000);
   }
 
-  /** One gateway gets a third for its submissions, which must cover a commit at the peak rate. */
   public int getMaxPendingCalls() {
-    return Objects.requireNonNullElse(
-        maxPendingCalls,
-        Math.clamp(4096L * Runtime.getRuntime().availableProcessors(), 32_768, 131_072));
+    return Objects.requireNonNullElse(maxPendingCalls, 32_768);
   }
 
   public int getIdleTimeoutMs() {
