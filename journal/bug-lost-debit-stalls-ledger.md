@@ -182,8 +182,15 @@ Refusing every absence during a hold was rejected: one stalled peer would stop a
 | Void keys and a peer's majority invent debits for 30 blocks | **Outside the brief.** It needs two quorums without an honest majority | `ChannelRepairTest.refusesACursorWithInventedDebits`, `lateVoidCertificateNeedsTheAdministratorsApproval` |
 | A channel that diverged before format 4 stays closed | **Outside the brief, but not impossible.** An earlier release did that damage, and this one cannot. Both logs survive, so a tool could settle the two versions, but formats 1 to 3 kept no proof of a delivery, so it would trust the peer. A later declaration holds that channel for good | `FreezeHistoryTest`, `DishonestRepairTest.majorityThatUnderstatesTheCursorAffectsOnlyItsChannel` |
 
-A void update also takes its guards with it. Until the repair, a wallet can use a lost id for a payment to another ledger, and a second payer can pay a request whose payment is lost. Both payments then stand, and no money is created or lost.
-That is outside the brief, because it takes the loss of every copy. Refusing all requests during a hold would avoid it, and let one stalled peer stop the ledger.
+A void update also loses the record of its ids and of its paid payment requests. The first verdict was that both may be used a second time until the repair, because refusing all requests would let one stalled peer stop the ledger.
+A second review, by a model that wrote neither the repair nor that verdict, found:
+
+| Claim | Verdict |
+| --- | --- |
+| A second payer can pay a request whose payment is lost | **Avoidable, and fixed.** Only payments with `terms` need to be refused. While any channel is held, a local one is deferred, and another ledger's is refunded as `LEDGER_FULL`, a reason that released SDKs know. A credit that waited would block its channel. `ChannelRepairTest.requestWhosePaymentIsLostTakesNoSecondPayment` failed without the rule. **Cost:** a peer that never answers stops this ledger's payment requests, as it stops its cancellations. Plain payments continue |
+| A wallet can use a lost id again | **Holds, and is narrower than stated.** A repeat of the same payment, batch row or refund names the held channel, and waits. It takes the wallet's signature on a different payment under that id, which normally gets a conflict. Any id may be a lost one, so an exact rule stops every request until the last peer answers |
+| A stalled peer delays cancellations and proofs of expiry | **Holds.** The ledger has the same state whether or not the peer processed a debit under the id, and a `Cancel` names no recipient. Proofs of expiry wait only for the recipient's channel. The administrator cannot yet release the channel of a peer that never answers; that is possible, and not built |
+| `longRepairOutlastsItsLeaderAndARestartOfEveryNode` now drops the proposals of later parts | **As strict.** It keeps its workload, seed and assertions, and still restarts the leader between two parts |
 
 | Other runs | Result |
 | --- | --- |

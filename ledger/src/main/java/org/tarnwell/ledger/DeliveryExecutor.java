@@ -86,6 +86,10 @@ final class DeliveryExecutor {
   private void applyCredit(Channel channel, long sequence, ChannelMessage.Credit credit) {
     int recipientIndex = state.wallets.findIndex(credit.recipient());
     Reason reason = checkCredit(channel.peer, recipientIndex, credit);
+    if (reason == null && credit.terms() != null && !state.heldChannels.isEmpty()) {
+      // A repair may still credit this request. Waiting for it would block the channel.
+      reason = Reason.LEDGER_FULL;
+    }
     if (reason != null) {
       if (reason == Reason.NO_HEADROOM) {
         state.accounting.recordRefusedCredit(credit.amount(), state.chainHeight);

@@ -101,6 +101,40 @@ final class ChannelRepairTest {
   }
 
   @Test
+  void requestWhosePaymentIsLostTakesNoSecondPayment() {
+    TestLedger third = new TestLedger(2, chain, 2, BALANCE, LIQUIDITY);
+    third.applyEntries();
+    RequestTerms terms = new RequestTerms(ledger.clockMillis / 1000 + 6000, new UUID(1, 1));
+    Action payRequest = new Action.Transfer(neighbor, 5, FEE, "", terms);
+    peer.applyEntries(peer.createRequest(payee, payRequest));
+    deliverMessages(peer, ledger);
+    ledger.applyEntries(new Entry.Acknowledge(peer.id));
+    deliverMessages(ledger, peer);
+    resumeAtBase();
+    repairChannel(ledger, third);
+    chain.advanceBlocks(HeldChannels.SPENDING_DELAY_BLOCKS);
+    third.applyEntries(third.createRequest(third.getAddress(0), payRequest));
+    third.applyEntries(third.createTransfer(1, neighbor, 20));
+
+    deliverMessages(third, ledger);
+    assertThat(ledger.results).contains(new Result.Refusal(third.id, 1, Reason.LEDGER_FULL));
+    deliverMessages(ledger, third);
+    assertThat(third.getBalance(third.getAddress(0))).isEqualTo(BALANCE);
+    Entry.Submission localPayment = ledger.createRequest(payer, payRequest);
+    assertThat(ledger.offerEntry(localPayment)).isEqualTo(Admission.DESTINATION_UNAVAILABLE);
+
+    repairChannel(ledger, peer);
+    assertRejected(localPayment, Reason.ALREADY_PAID);
+    assertThat(ledger.getBalance(neighbor)).isEqualTo(BALANCE + 5 + 20);
+    RequestTerms otherTerms = new RequestTerms(ledger.clockMillis / 1000 + 6000, new UUID(1, 2));
+    third.applyEntries(
+        third.createRequest(
+            third.getAddress(0), new Action.Transfer(neighbor, 7, FEE, "", otherTerms)));
+    deliverMessages(third, ledger);
+    assertThat(ledger.getBalance(neighbor)).isEqualTo(BALANCE + 5 + 20 + 7);
+  }
+
+  @Test
   void heldChannelProcessesAndQueuesNoMessage() {
     peer.applyEntries(peer.createTransfer(0, payer, 5));
     deliverMessages(peer, ledger);

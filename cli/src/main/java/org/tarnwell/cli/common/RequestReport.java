@@ -92,7 +92,7 @@ public record RequestReport(
           case NOT_PERMITTED -> "this key may not do that";
           case EXPIRED -> "the request expired and its id was cancelled; use a new id";
           case LEDGER_FULL ->
-              "the ledger holds its maximum of wallets or of paid requests; retry later or choose another ledger";
+              "the ledger holds its maximum of wallets or of paid requests, or awaits a repair; retry later or choose another ledger";
           case REQUEST_EXPIRED ->
               "the payment request has expired; ask its recipient for a new one";
           case ALREADY_PAID -> "another payment has paid this payment request";
