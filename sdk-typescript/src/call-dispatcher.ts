@@ -1,7 +1,6 @@
 import { BatchSender } from "./batch-sender.js";
 import type { ChainClient } from "./chain-client.js";
 import type { HttpTransport } from "./http.js";
-import type { Instant } from "./instant.js";
 import { LedgerRouter } from "./ledger-router.js";
 import { type PollSpecification, pollMembers } from "./member-poll.js";
 import { isAllowedNodeUrl } from "./node-urls.js";
@@ -10,8 +9,6 @@ import type { Answer, ChainFact_Route } from "./schema.generated.js";
 
 /** Sends calls to ledgers. It has one router per ledger and one sender per node. */
 export class CallDispatcher {
-  /** By ledger, when a submission last got the outcome of a new update. */
-  readonly lastCommits = new Map<number, Instant>();
   readonly #routers = new Map<number, LedgerRouter>();
   readonly #senders = new Map<string, BatchSender>();
 

@@ -29,7 +29,6 @@ export interface CallSpecification<Kind extends Answer["kind"]> {
   getCredential?(node: number): Credential;
   /** The problems that end the call once a majority of the current members answers with one. */
   finalCodes?: ProblemCode[];
-  onAttempt?(): void;
   onFailure?(error: unknown): void;
 }
 
@@ -184,7 +183,6 @@ export class PendingCall<Kind extends Answer["kind"]> {
     };
     const sender = router.nodes.get(participant);
     if (!sender) return;
-    specification.onAttempt?.();
     const credential = specification.getCredential?.(participant);
     attempts.set(
       participant,

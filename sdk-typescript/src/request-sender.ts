@@ -1,7 +1,6 @@
 // Applies each id at most once (docs/client.md, "Paying").
 import { parseAddress } from "./address.js";
 import { ConflictError, hasProblemCode } from "./errors.js";
-import { getAgeMs, Instant } from "./instant.js";
 import { normalizeRecord } from "./json.js";
 import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
@@ -16,13 +15,11 @@ import type {
   SignedRequest,
 } from "./schema.generated.js";
 import { runWithTimeout } from "./timeouts.js";
-import { checkContent, getProvenHeader } from "./verification.js";
+import { checkContent } from "./verification.js";
 
 const EXPIRY_BLOCKS = 30n;
 /** The members remember an id for at least this long after it is saved. */
 export const MAX_EXPIRY_BLOCKS = 60n;
-/** After a longer silence the ledger may be frozen, and then answers only a lookup. */
-const MAX_COMMIT_AGE_MS = 500;
 
 function listRecipients(action: Action): string[] {
   if (action.kind === "multi_transfer") return action.rows.map((row) => row.recipient);
@@ -34,8 +31,6 @@ export interface Submission {
   action: Action;
   /** Whether the SDK has just created the id, so that it cannot have been signed before. */
   isNewId: boolean;
-  /** Whether the caller needs the id's lookup only for isRepeat. The ledger applies any id once. */
-  mayOmitLookup?: boolean;
   /** Called only if the id is unused, before the request leaves. If it throws, nothing is sent. */
   onSigned?(signed: SignedRequest): unknown;
   /** Called before the signature, once the id is proven unused. If it throws, nothing is signed. */
@@ -44,26 +39,6 @@ export interface Submission {
   mayStayUnsent?: boolean;
   /** Ends the call with the status unknown when a node answers with one of these. */
   endingCodes?: ProblemCode[];
-}
-
-/** Decides isRepeat for a request that is sent without a lookup (journal/typescript-chosen-ids.md). */
-class RepeatDetector {
-  /** The attempts that can have applied the request. */
-  attemptCount = 0;
-  #wasRefused = false;
-
-  /** The client had verified knownHeight before the call. */
-  constructor(readonly knownHeight: bigint) {}
-
-  recordFailure(error: unknown): void {
-    if (hasProblemCode(error, "conflict", "overloaded", "destination_unavailable"))
-      this.attemptCount--;
-    this.#wasRefused ||= hasProblemCode(error, "conflict") && this.attemptCount === 0;
-  }
-
-  isRepeat({ proof }: Answer_Outcome): boolean {
-    return this.#wasRefused || getProvenHeader(proof.header).height <= this.knownHeight;
-  }
 }
 
 export class RequestSender {
@@ -136,17 +111,9 @@ export class RequestSender {
   /** Throws only if nothing was sent under the id by this call, or on a conflict. */
   async submitOnce(submission: Submission, signal: AbortSignal): Promise<RequestResult> {
     const { id, action } = submission;
-    const commitAgeMs = getAgeMs(this.client.dispatcher.lastCommits.get(this.#ledger));
-    const detector =
-      submission.mayOmitLookup && commitAgeMs < MAX_COMMIT_AGE_MS
-        ? new RepeatDetector(this.#getKnownHeight())
-        : undefined;
     let signedOrSaved: SignedRequest | Answer_Outcome;
     try {
-      signedOrSaved = await this.signIfUnused(
-        detector ? { id, action, isNewId: true } : submission,
-        signal,
-      );
+      signedOrSaved = await this.signIfUnused(submission, signal);
     } catch (cause) {
       // An earlier call may have sent the id.
       if (!submission.isNewId && signal.aborted) return { id, status: "unknown", cause };
@@ -154,11 +121,7 @@ export class RequestSender {
     }
     if ("proof" in signedOrSaved) return this.resumeRequest({ id, action }, signedOrSaved, signal);
     await submission.onSigned?.(signedOrSaved);
-    return this.#sendUntilFinal(signedOrSaved, signal, submission.endingCodes, detector);
-  }
-
-  #getKnownHeight(): bigint {
-    return this.client.chain.findNewestHeader(this.#ledger)?.height ?? 0n;
+    return this.#sendUntilFinal(signedOrSaved, signal, submission.endingCodes);
   }
 
   /** Signs the action until the id has an outcome, and returns that, whatever its content. */
@@ -204,20 +167,14 @@ export class RequestSender {
     signed: SignedRequest,
     signal: AbortSignal,
     endingCodes: ProblemCode[] = [],
-    detector?: RepeatDetector,
   ): Promise<RequestResult> {
     const { id, action } = signed.request;
     try {
-      const knownHeight = this.#getKnownHeight();
-      let outcome = await this.#submitUntilExpired(signed, signal, endingCodes, detector);
-      if (outcome && getProvenHeader(outcome.proof.header).height > knownHeight)
-        this.client.dispatcher.lastCommits.set(this.#ledger, new Instant());
+      let outcome = await this.#submitUntilExpired(signed, signal, endingCodes);
       if (!outcome && (!this.#canCancel || action.kind === "open"))
         return { id, status: "expired" };
       // A saved cancellation makes expired final, also for a repeat from another machine.
       outcome ??= await this.commitAction(id, { kind: "cancel" }, [], signal);
-      if (detector?.isRepeat(outcome))
-        return await this.resumeRequest(signed.request, outcome, signal);
       checkContent(signed.request, outcome);
       return await this.outcomes.completeOutcome(id, outcome, signal);
     } catch (cause) {
@@ -234,7 +191,6 @@ export class RequestSender {
     signed: SignedRequest,
     parent: AbortSignal,
     endingCodes: ProblemCode[],
-    detector?: RepeatDetector,
   ): Promise<Answer_Outcome | undefined> {
     const { id, expiry, action } = signed.request;
     const { chain, dispatcher, lagDetector } = this.client;
@@ -244,9 +200,7 @@ export class RequestSender {
       this.outcomes.findOutcome(id, { minChainHeight: expiry + 1n, isCounterparty }, signal);
     await dispatcher.waitForRoute(this.#ledger, parent);
     if (lagDetector.getLedgerHeight(this.#ledger) > expiry) return waitForExpiry(parent);
-    const call = { kind: "submit" as const, request: signed, refusesRepeat: detector && true };
-    const onAttempt = detector && (() => detector.attemptCount++);
-    const specification = { ...this.outcomes.specifyOutcomeCall(call, id), onAttempt };
+    const specification = this.outcomes.specifyOutcomeCall({ kind: "submit", request: signed }, id);
     return runWithTimeout(Number.POSITIVE_INFINITY, parent, (signal) => {
       return new Promise((resolve, reject) => {
         let isCheckStarted = false;
@@ -255,9 +209,6 @@ export class RequestSender {
           isCheckStarted = true;
         };
         const onFailure = (error: unknown) => {
-          detector?.recordFailure(error);
-          // The next attempt gets the saved outcome.
-          if (hasProblemCode(error, "conflict")) call.refusesRepeat = undefined;
           if (hasProblemCode(error, ...endingCodes)) reject(error);
           if (hasProblemCode(error, "expired") || chain.clock.getHeight(this.#ledger) > expiry)
             startExpiryCheck();

@@ -102,7 +102,6 @@ export interface Call_Read {
 }
 export interface Call_Submit {
   request: SignedRequest;
-  refusesRepeat?: boolean;
 }
 export interface Call_Watch {
   wallet: string;
@@ -1458,7 +1457,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Call.GetTotals": {"fields":[]},
   "Call.GetUpdates": {"fields":[["fromHeight","from_height","long"]]},
   "Call.Read": {"fields":[["wallet","wallet","public_key"],["nonce","nonce","uuid?"],["after","after","long"],["limit","limit","int"]]},
-  "Call.Submit": {"fields":[["request","request","SignedRequest"],["refusesRepeat","refuses_repeat","boolean"]],"plainFieldCount":1,"formats":[1,4]},
+  "Call.Submit": {"fields":[["request","request","SignedRequest"]]},
   "Call.Watch": {"fields":[["wallet","wallet","public_key"],["after","after","long"]]},
   "CapacityStatus": {"fields":[["chainHeight","chain_height","long"],["policy","policy","CapacityPolicy?"],["operators","operators","CapacityStatus.OperatorUsage[]"],["ledgers","ledgers","CapacityStatus.LedgerDemand[]"]]},
   "CapacityStatus.LedgerDemand": {"fields":[["id","id","int"],["peakLoad","peak_load","Load"],["requiredClass","required_class","int"],["availableClass","available_class","int"],["relocating","relocating","boolean"],["operator","operator","int"],["undersizedParticipants","undersized_participants","int[]"]]},

@@ -21,13 +21,7 @@ import {
   TimeoutError,
   UnexpectedRecoveryKeyError,
 } from "./errors.js";
-import {
-  computeRecoveryId,
-  computeViewKeyChangeId,
-  createRequestId,
-  hasRecoveryPrefix,
-  parseId,
-} from "./ids.js";
+import { computeRecoveryId, computeViewKeyChangeId, createRequestId, parseId } from "./ids.js";
 import { normalizeRecord } from "./json.js";
 import {
   createReplacedKeyError,
@@ -506,11 +500,7 @@ export class Wallet extends WalletReader {
                 await refuseReservedId(this, this.outcomes, selectedId.id, signal);
               await checkUnsent?.(signal);
             };
-      // No version 7 id is reserved, except one with the recovery key's prefix.
-      const mayOmitLookup =
-        id?.[14] === "7" && !hasRecoveryPrefix(selectedId.id) && !onSigned && !checkUnsent;
-      const submission = { ...selectedId, action, mayOmitLookup, onSigned, onUnused };
-      return this.#sender.submitOnce(submission, signal);
+      return this.#sender.submitOnce({ ...selectedId, action, onSigned, onUnused }, signal);
     });
   }
 

@@ -231,19 +231,25 @@ test("the repeat of a withdrawal to the default account completes after each key
   assert.equal(await wallet.getBalance(), balance);
 });
 
-test("a busy client sends chosen version 7 ids without a lookup, and reports another client's payment as a repeat", async () => {
-  const { wallet: other, key } = await createFundedWallet(0, 10_000n);
-  const lookupBodies: string[] = [];
-  const recordingClient = cluster.createClient({
-    fetch(url, init) {
-      if (`${init?.body}`.includes("get_absence")) lookupBodies.push(`${init?.body}`);
-      return fetch(url, init);
+/** Saves each new submission, and fails as if its answer were lost. */
+function createLossyClient(answeredBodies = new Set<string>()): NetworkClient {
+  return cluster.createClient({
+    async fetch(url, init) {
+      const body = `${init?.body}`;
+      const response = await fetch(url, init);
+      if (!body.includes('"submit"') || answeredBodies.has(body)) return response;
+      await response.text();
+      answeredBodies.add(body);
+      throw new TypeError("connection reset");
     },
   });
-  const wallet = new Wallet(recordingClient, key);
-  const isLookedUp = (id: string) => lookupBodies.some((body) => body.includes(id));
-  let directCount = 0;
-  for (let index = 0; index < 20; index++) {
+}
+
+/** The other client pays in an update that is newer than any that client has seen. */
+async function checkRepeatsOfBusyClient(client: NetworkClient): Promise<void> {
+  const { wallet: other, key } = await createFundedWallet(0, 10_000n);
+  const wallet = new Wallet(client, key);
+  for (let index = 0; index < 10; index++) {
     const [own, foreign] = [0, 1].map(() => ({
       id: createRequestId(),
       to: wallet.address,
@@ -251,37 +257,34 @@ test("a busy client sends chosen version 7 ids without a lookup, and reports ano
     }));
     assert.ok(own && foreign);
     assert.equal(formatResult(await wallet.sendPayment(own)), "completed");
-    // This update is newer than any that recordingClient has seen.
     assert.equal(formatResult(await other.sendPayment(foreign)), "completed");
     for (const payment of [foreign, own])
       assert.equal(formatResult(await wallet.sendPayment(payment)), "completed repeat");
     await assert.rejects(wallet.sendPayment({ ...own, amount: 2n }), ConflictError);
-    directCount += Number(!isLookedUp(own.id) && !isLookedUp(foreign.id));
   }
-  assert.ok(directCount > 0);
-  assert.equal(await wallet.getBalance(), 10_000n - 40n * (await wallet.getFee()));
+  assert.equal(await wallet.getBalance(), 10_000n - 20n * (await wallet.getFee()));
+}
+
+test("a busy client reports only an earlier payment as a repeat", () =>
+  checkRepeatsOfBusyClient(cluster.createClient()));
+
+test("a lost answer neither hides a repeat nor makes one", async () => {
+  const answeredBodies = new Set<string>();
+  await checkRepeatsOfBusyClient(createLossyClient(answeredBodies));
+  assert.ok(answeredBodies.size > 0);
 });
 
-test("a payment whose answer is lost is no repeat of itself", async () => {
-  const { key } = await createFundedWallet(0);
-  const answeredBodies = new Set<string>();
-  const lossyClient = cluster.createClient({
+test("a new payment is no repeat, although the leader saves it and answers as to a second submission", async () => {
+  let submissionCount = 0;
+  const deceivedClient = cluster.createClient({
     async fetch(url, init) {
-      const body = `${init?.body}`;
-      const response = await fetch(url, init);
-      if (!body.includes("refuses_repeat") || answeredBodies.has(body)) return response;
-      const text = await response.text();
-      if (!text.includes('"outcome"')) return new Response(text, response);
-      answeredBodies.add(body);
-      throw new TypeError("connection reset");
+      if (`${init?.body}`.includes('"submit"') && ++submissionCount)
+        await (await fetch(url, init)).text();
+      return fetch(url, init);
     },
   });
-  const wallet = new Wallet(lossyClient, key);
-  for (let index = 0; index < 10; index++) {
-    const payment = { id: createRequestId(), to: wallet.address, amount: 1n };
-    assert.equal(formatResult(await wallet.sendPayment(payment)), "completed");
-  }
-  assert.ok(answeredBodies.size > 0);
+  await checkRepeatsOfBusyClient(deceivedClient);
+  assert.ok(submissionCount > 0);
 });
 
 test("a batch row whose id has the form of a request's has a status", async () => {

@@ -5,7 +5,6 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.PublicKey;
-import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
@@ -15,15 +14,9 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 public sealed interface Call {
   /**
    * Answered with the saved {@link Answer.Outcome} of (wallet, id), which may be an earlier one.
-   *
-   * @param refusesRepeat asks for CONFLICT in place of an outcome that precedes this call
    */
   @Tag(1)
-  record Submit(SignedRequest request, @Since(4) boolean refusesRepeat) implements Call {
-    public Submit(SignedRequest request) {
-      this(request, false);
-    }
-  }
+  record Submit(SignedRequest request) implements Call {}
 
   /** Answered with the saved {@link Answer.Outcome}, or with NOT_FOUND, which proves nothing. */
   @Tag(2)

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Admission;
@@ -33,11 +32,7 @@ final class SubmissionHandler {
   }
 
   private record Submission(
-      Object client,
-      SignedRequest request,
-      boolean refusesRepeat,
-      boolean escalate,
-      Consumer<Answer> reply) {}
+      Object client, SignedRequest request, boolean escalate, Consumer<Answer> reply) {}
 
   private record Lookup(@Nullable Location location, @Nullable Answer outcome) {}
 
@@ -75,8 +70,7 @@ final class SubmissionHandler {
 
   /** Collects the submissions of the queued events into one batch of signature checks. */
   void startSubmission(Object client, Call.Submit call, boolean escalate, Consumer<Answer> reply) {
-    Submission submission =
-        new Submission(client, call.request(), call.refusesRepeat(), escalate, reply);
+    Submission submission = new Submission(client, call.request(), escalate, reply);
     if (submission.request().request().wallet().ledger() != log.getLedgerId()) {
       submission
           .reply()
@@ -146,10 +140,6 @@ final class SubmissionHandler {
 
   private void answerSubmission(Submission submission, boolean hasSlot) {
     Answer answer = submitRequest(submission, hasSlot);
-    if (answer instanceof Answer.Outcome && submission.refusesRepeat()) {
-      UUID id = submission.request().request().id();
-      answer = Answer.Problem.createProblem(ProblemCode.CONFLICT, "id=" + id + " has an outcome");
-    }
     if (answer != null) {
       submission.reply().accept(answer);
     }
