@@ -12,3 +12,5 @@ One of those was killed. Every ledger stalled, and froze repeatedly with the sam
 **Why it stays open.** Seating an operator without a stake would let a member sign with nothing to lose. A quorum of 3 that commits with 2 votes is [unsafe](commit-rule.md). A node cannot post a new stake by itself, because that takes the account's key.
 
 **Test.** `SeatScenariosTest.deadMemberIsReplacedAfterMostOperatorsWereDeposed`, expected to fail.
+
+**Independent review.** Not accepted as a limit. A seat without a stake is undesirable, but possible.

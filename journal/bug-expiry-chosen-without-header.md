@@ -1,6 +1,6 @@
 # A request or token that is prepared while a lagging ledger is unreachable is refused
 
-**Status:** open.
+**Status:** a limit.
 
 **Found by** the developers of the fixes for [payments](bug-lagging-ledger-strands-payment.md) and [tokens](bug-token-ignores-ledger-lag.md) on a lagging ledger.
 
@@ -15,4 +15,6 @@ Nothing is lost. `sendPayment` with the same id completes, and a new token works
 **Failed attempt.** Java's `chooseExpiry` was made to wait for a header, as a payment does. With mock nodes that answered after 5 s, it chose a valid expiry. With silent ones, `preparePayment` took its whole timeout of 60 s,
 and still returned the chain's expiry. That would stop a program from filling its outbox in any plain outage of a ledger, so it was not kept. No wait was built for tokens.
 
-**Tests.** `LaggingLedgerTest.nodesAcceptAnExpiryThatIsChosenWithoutAHeader` and `nodesAcceptACredentialHeightThatIsChosenWithoutAHeader` are marked as expected to fail.
+**Independent review.** The argument holds. Two silent ledgers accept disjoint ranges of expiries, so no immediate answer suits both.
+
+**Test.** `LaggingLedgerTest.expiryWithoutAHeaderFollowsTheChainAndLeavesTheIdUsable` shows what is guaranteed.

@@ -14,3 +14,5 @@ By the code, the web page cannot finish a replacement that was interrupted befor
 **Failed attempts.** Skipping the search if the signing key is the address's [reinstalled a stolen key](bug-recovery-reinstalls-stolen-key.md), which takes no fault.
 
 **Test.** `WalletRepeatIT.rotationToAnExistingKeyCompletesDuringAGap` is marked as expected to fail. It stands in for the gap by failing the reads of the wallet's first entry.
+
+**Independent review.** Not accepted as a limit. It assumes that only the history names former keys. The state could commit to them.

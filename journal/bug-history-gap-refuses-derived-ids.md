@@ -30,3 +30,5 @@ so it must refuse the id in both or risk applying it twice. These narrower rules
 ## Test
 
 `ForgottenIdTest.permanentGapAdmitsAnUnusedDerivedId` is marked as expected to fail.
+
+**Independent review.** Not accepted as a limit. It holds for the present ids. Ids that state a time were rejected only for compatibility.

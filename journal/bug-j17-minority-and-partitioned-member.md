@@ -11,3 +11,5 @@ serves nobody else. Whichever rule keeps the operator in the first run keeps it 
 The deposition redraws the whole quorum, so the minority gains no seat.
 
 **Test.** `HonestOperatorPenaltyTest.minorityAndOnePartitionedMemberDeposeNobody` is marked as expected to fail. `minorityThatIgnoresTheOperatorDeposesNobody` leaves out the partition, and passes.
+
+**Independent review.** Not accepted as a limit. An operator whose signed proposals are relayed and committed is serving, so relays may separate the runs that matter. The run without the delayed handover suggests that too.

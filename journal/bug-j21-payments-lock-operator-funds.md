@@ -15,3 +15,5 @@ The account's balance is the operator's limit on what its node may post.
 identical until the repeat arrives, and the ledger refuses a credit above its liquidity at once, so the funds must have moved in both. A top-up only after a second refund costs an outsider one more free payment.
 
 **Test.** `HonestOperatorPenaltyTest.refundedPaymentLocksNoFundsOfTheDestinationsOperator` is marked as expected to fail.
+
+**Independent review.** Not accepted as a limit. The argument covers the node's policies, but not other rules of the ledger, nor the size of the top-up.

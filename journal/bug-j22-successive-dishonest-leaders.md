@@ -22,3 +22,5 @@ A longer stall timeout for 7 members was considered. It bounds nothing, because 
 ## Test
 
 `TransferDeadlineTest.refundArrivesInTimeUnderSuccessiveDishonestLeaders` is marked as expected to fail.
+
+**Independent review.** Not accepted as a limit. It bounds leaders that take turns, but not every way to include a delivery.

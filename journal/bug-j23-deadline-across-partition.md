@@ -19,3 +19,5 @@ would publish the payments. A relay by the payer needs a new call in the API and
 ## Test
 
 `TransferDeadlineTest.transferEndsInTimeAcrossAPartition` is marked as expected to fail. It checks the deadline without the invariant's exemption, and that the transfer completes after the heal.
+
+**Independent review.** Not accepted as a limit. It holds only if nothing connects the two sides. In the test both reach the chain and the payer.

@@ -21,3 +21,5 @@ and one block in which the missing members can keep their seats. Without that bl
 
 `SeatScenariosTest.runningMajorityPaysWithoutAFreeze` is marked as expected to fail. `SilentMinorityTest` bounds the pause.
 `WithheldPrevoteTest.transferEndsInTimeWhenAFreezeCommitsItsDebit` is marked likewise, for such a debit.
+
+**Independent review.** Not accepted as a limit. The bound on the votes holds. It does not cover the late credit of a debit that a freeze keeps.

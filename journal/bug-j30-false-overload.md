@@ -16,3 +16,5 @@ among equal machines in each real overload, which [made overload worse](lead-pol
 ## Test
 
 `ThrottlingScenariosTest.burstOfTransfersIsDecidedDespiteFalsePauses` is marked as expected to fail. False refusals leave the same path, escalation, and have no script of their own.
+
+**Independent review.** Not accepted as a limit. No proof exists, but replacing such a leader is possible, at a cost.

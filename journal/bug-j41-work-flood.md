@@ -1,6 +1,6 @@
 # A flood with proof of work keeps `Open` out
 
-**Status:** open
+**Status:** a limit.
 
 ## How it shows
 
@@ -11,6 +11,10 @@ A deposit or an enrollment still opens a wallet.
 
 A first wallet has no funds and no identity, so nothing but work distinguishes it from the flood's, and the flood can always spend more than a browser. A fee, eviction and a fixed rate are [worse](rations.md#options). Nothing else was tried.
 
+## Independent review
+
+The argument holds. The state is finite, and a first wallet has nothing that the flood's wallets lack.
+
 ## Test
 
-`QuotasTest.openWithTheSdksWorkIsAdmittedDuringAFloodWithWork` is marked as expected to fail.
+`QuotasTest.enrollmentOpensAWalletDuringAFloodWithWork` shows what is guaranteed.

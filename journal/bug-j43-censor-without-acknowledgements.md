@@ -1,10 +1,12 @@
 # A censor that acknowledges no heartbeat keeps its stake (J43)
 
-**Status:** open. It is a cost of the design.
+**Status:** a limit.
 
 **How it shows.** The design of the [failure detector](failure-detector.md) found it. The operator omits escalated requests and ignores its members' heartbeats. It loses the lead each time, and every request completes
 within 3 blocks. No member accuses it.
 
 **Why it stays.** It sends exactly what an honest operator sends whose inbound links lose messages. Blaming it would seize that operator's stake too.
 
-**Test.** `UnpenalizedFaultTest.censorThatAcknowledgesNoHeartbeatLosesItsStake` is marked as expected to fail. `censorThatAcknowledgesHeartbeatsLosesItsStake` passes.
+**Independent review.** The argument holds. The members receive the same messages from an honest operator with lossy inbound links, so any rule that seizes one stake seizes both.
+
+**Test.** `UnpenalizedFaultTest.censorThatAcknowledgesNoHeartbeatDelaysNoPaymentBeyondThreeBlocks` shows what is guaranteed. `censorThatAcknowledgesHeartbeatsLosesItsStake` passes.

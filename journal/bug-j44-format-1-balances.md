@@ -1,6 +1,6 @@
 # The outcome of a payment of release 0.1.0 shows a balance
 
-**Status:** open
+**Status:** a limit.
 
 ## How it shows
 
@@ -10,6 +10,10 @@ The design of [private receipts](private-receipts.md) named it. The other party 
 
 No fix keeps the proof. The certified leaf is the hash of the whole entry, so a verifier needs the balance. Refusing these outcomes would make old payments unprovable, and an old id could no longer be told from an unused one.
 
+## Independent review
+
+The argument holds. The certified leaf hashes the whole entry, and old updates must keep their hashes.
+
 ## Test
 
-`EntryPrivacyTest.outcomeOfFormatOneShowsNoBalance` is marked as expected to fail.
+`EntryPrivacyTest.outcomeOfFormatOneKeepsTheFieldsThatItsProofNeeds` shows what is guaranteed.

@@ -28,3 +28,5 @@ It is no regression: the scripts below behave the same on `bc9423c4`.
 With the honest member running, the same attack meets a freeze within 2 blocks, and the transfer completes. `Atomicity` has no exemption for this case, so random seeds can still show it.
 
 **Test.** `LateSignaturesTest.transferEndsInTimeWhileAnHonestMemberIsDown` is marked as expected to fail, for each commit path. The class's other test omits the crash.
+
+**Independent review.** The argument holds: the credit needs a majority, and the running honest members are none. It stays a known issue, because `Atomicity` enforces the deadline in this case, so no test of the later credit can pass yet.

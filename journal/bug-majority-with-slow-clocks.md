@@ -15,3 +15,5 @@ Taking the time from a majority's signatures needs a majority with right clocks.
 ## Test
 
 `SlowClockTest.majorityWhoseClocksStepBackStallsNoPayment` is marked as expected to fail.
+
+**Independent review.** Not accepted as a limit. The members must not sign a future time, but could sign an update that keeps its parent's time.

@@ -1,6 +1,6 @@
 # While a ledger cannot commit, Java clients of 0.3.0 report a paid request as `unknown`
 
-**Status:** open.
+**Status:** only in clients of 0.3.0, as the changelog says.
 
 **Found by** an independent tester of the clients, on real processes.
 
@@ -15,4 +15,6 @@ A leader with a dead member and no chain sees the same as one that was cut off a
 **Failed attempt.** In `9adf37f7`, a node that held the request's payment denied the request's other ids after a second, to unescalated calls in binary batches. The tester's script passed.
 It was reverted: that denial can be false, and its 122 lines served only old clients.
 
-**Test.** `UncommittedLookupTest.earlierClientFindsAPaymentWhileTheLedgerCannotCommit` sends that client's lookups to the leader, and is expected to fail.
+**Independent review.** That client gets no wrong answer, and only a denial that can be false would help it.
+
+**Test.** `UncommittedLookupTest.leaderThatCannotCommitServesAPaymentAndDeniesNoId` shows what is guaranteed.

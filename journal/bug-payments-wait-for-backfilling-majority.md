@@ -23,3 +23,5 @@ A member with a gap sees the same messages whether a minority with the history i
 `bin/promise-check --minutes 4` with seed 780906979, on a loaded machine with blocks of 3 s, reported 40 violations of P2's deadline on one ledger.
 A freeze had seated two newcomers in a quorum of 3. Both installed a snapshot at height 5,582 within half a second, and reads were answered from then on.
 The waiting requests, all with version 4 ids, were decided together 9 s later. The log had no event for the end of a backfill, so the cause is inferred.
+
+**Independent review.** Not accepted as a limit. It assumes that a member with the history cannot prove an absence. It could, if the state committed to all ids.

@@ -1,6 +1,6 @@
 # A resigned operator cannot leave the smallest network
 
-**Status:** open.
+**Status:** a limit.
 
 **How it showed.** An independent tester of the operator tools resigned one of 6 operators with quorums of 5. After 90 blocks its node still sat on 5 quorums, and `operator status` exited 0 without a reason.
 The manual said to wait until no replica is listed.
@@ -14,6 +14,8 @@ would let the node go, but would lower the faults that every ledger tolerates wi
 No rule avoids that choice: after the departure each ledger has 4 other operators, and a quorum is odd, so it has 3 members or includes its operator. With 3, two dishonest operators are a majority, which
 5 members tolerate. One resignation would hand them every ledger on which both kept a seat. The chain therefore shrinks a quorum only if it could otherwise not commit. The wait costs no stake, which returns on time.
 
-**Test.** `FormerReplicaTest.resignedOperatorLeavesTheSmallestNetwork` is the expected failure. For the messages: `OperatorStatusIT.resignationNamesTheSeatsThatNoOperatorCanTake`.
+**Independent review.** The argument holds. Five operators cannot give each other five members.
+
+**Test.** `FormerReplicaTest.resignedOperatorOfTheSmallestNetworkGetsItsStakeAndShrinksNoQuorum` shows what is guaranteed. For the messages: `OperatorStatusIT.resignationNamesTheSeatsThatNoOperatorCanTake`.
 
 **Cost.** For an operator with seats and no stake, both commands read every route.

@@ -9,3 +9,5 @@
 **Why it is open.** The restarted nodes see the same messages whether or not that proposal exists. Leading sooner could sign a second update at its height, which forfeits an honest node's stake. No fix was attempted.
 
 **Test.** `UndetectedRollbackTest.deadMemberAddsNoWaitToASimultaneousRestart` is expected to fail.
+
+**Independent review.** Not accepted as a limit. During a chain outage the nodes lead after 3 blocks with no new information, so that wait is not shown to be necessary.

@@ -26,3 +26,5 @@ Both are worse than this bug, so the rule was reverted.
 ## Test
 
 `RevokedKeyTest.partitionedMemberGrantsNoRevokedKey` is marked as expected to fail.
+
+**Independent review.** Not accepted as a limit. A linearizable read before each answer would prevent it, at a cost.

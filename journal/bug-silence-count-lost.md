@@ -8,3 +8,5 @@ their arrival. Others lead meanwhile.
 **Why it stays.** A newcomer without a majority's counts cannot tell an absence of 20 blocks from one that has just begun. One that was down may have missed the operator's return, so a late count could seize an honest stake.
 
 **Test.** `SilenceCountTest.silentOperatorLosesItsLedgerAlthoughTheCountsAreLost` is marked as expected to fail.
+
+**Independent review.** Not accepted as a limit. It assumes that only members carry the count. A count on the chain is not excluded.

@@ -13,3 +13,5 @@ That breaks the promises that a dead member adds no wait and that payments need 
 Only a node that never signs in an epoch older than its process is safe, and then no rolling restart works without the chain. `operator restore` marks the data as restored, and is safe.
 
 **Test.** `UndetectedRollbackTest.memberOnAnUndetectedOldDiskIsNotConvicted` is marked as expected to fail.
+
+**Independent review.** Not accepted as a limit. The entry names a safe rule. It costs rolling restarts without the chain, so this is a trade-off.

@@ -1,6 +1,6 @@
 # A member that withholds its report after another's disk loss keeps a ledger frozen
 
-**Status:** open. It is a cost of [J7's fix](bug-j7-restored-members-late-operator.md).
+**Status:** a limit. It is a cost of [J7's fix](bug-j7-restored-members-late-operator.md).
 
 ## How it shows
 
@@ -24,7 +24,10 @@ Any rule that ends the first freeze ends this one, without the payment. In rando
 The chain applied its timeout if one report was intact and all were consistent, since every member of 3 signs each commit. The freeze of the first run ended,
 and the second run broke `Durability`.
 
+## Independent review
+
+The argument holds. The second run gives the chain the same reports, and a timeout loses its payment. Declaring only the withholding member did not end the freeze: the one that lost its disk must be declared too, as the guide says.
+
 ## Test
 
-`WithheldReportTest.freezeEndsAlthoughOneMemberLostItsDiskAndAnotherWithholdsItsReport` is marked as expected to fail.
-`awaitedReportSavesAPaymentThatBothEarlierReportsOmit` is the second run.
+`WithheldReportTest.declarationEndsTheFreezeAfterOneMemberLostItsDiskAndAnotherWithholdsItsReport` shows what is guaranteed. `awaitedReportSavesAPaymentThatBothEarlierReportsOmit` is the second run.

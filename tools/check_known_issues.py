@@ -20,12 +20,15 @@ def list_marked_bugs() -> set[str]:
 
 
 def list_documented_bugs() -> set[str]:
-    return set(JOURNAL_LINK.findall((ROOT / "docs/known-issues.md").read_text(encoding="utf-8")))
+    page = (ROOT / "docs/known-issues.md").read_text(encoding="utf-8")
+    sections = page.split("\n## ")
+    open_sections = [section for section in sections if not section.startswith("Limits\n")]
+    return set(JOURNAL_LINK.findall("\n".join(open_sections)))
 
 
 def main() -> None:
     marked, documented = list_marked_bugs(), list_documented_bugs()
-    problems = [f"bug={name} is missing from docs/known-issues.md" for name in marked - documented]
+    problems = [f"bug={name} is not open in docs/known-issues.md" for name in marked - documented]
     problems += [f"bug={name} has no test that is expected to fail" for name in documented - marked]
     problems += [
         f"journal/bug-{name}.md is missing"

@@ -35,18 +35,17 @@ class AvailabilityLimitTest extends NetworkFixture {
   }
 
   @Test
-  void clientWithoutARoutePaysWhileTheChainIsDown() {
+  void clientWithoutARoutePaysOnlyAfterTheChainReturns() {
     network.chainDown = true;
     openClient(SHORT_BLOCK_MS, SHORT_TIMEOUT);
     CompletableFuture<Status> status =
         wallet.sendPayment(RECIPIENT, 5, "").thenApply(RequestResult::status);
     waitUntil(status::isDone);
+    assertThat(status).isCompletedWithValue(Status.UNKNOWN);
+    assertThat(source.outcomes).isEmpty();
     network.chainDown = false;
     openClient(SHORT_BLOCK_MS, ClientOptions.DEFAULTS);
     assertThat(wallet.sendPayment(RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
-    expectFailure(
-        "first-payment-needs-chain",
-        () -> assertThat(status).isCompletedWithValue(Status.COMPLETED));
   }
 
   @Test

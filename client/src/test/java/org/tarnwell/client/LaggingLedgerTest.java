@@ -1,7 +1,6 @@
 package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
@@ -115,7 +114,7 @@ class LaggingLedgerTest extends NetworkFixture {
   }
 
   @Test
-  void nodesAcceptAnExpiryThatIsChosenWithoutAHeader() {
+  void expiryWithoutAHeaderFollowsTheChainAndLeavesTheIdUsable() {
     Wallet payer = openPayer(35);
     var runningBehaviors = Map.copyOf(network.behaviors);
     replaceHeads(FakeNetwork.createProblem(ProblemCode.TIMEOUT));
@@ -123,26 +122,19 @@ class LaggingLedgerTest extends NetworkFixture {
         payer.prepareRequest(ID, new Action.Transfer(RECIPIENT, 5, 1, "")).join();
     network.behaviors.putAll(runningBehaviors);
 
-    expectFailure(
-        "expiry-chosen-without-header",
-        () ->
-            assertThat(prepared.request().expiry())
-                .isBetween(LEDGER_HEIGHT, LEDGER_HEIGHT + Limits.MAX_EXPIRY_BLOCKS));
+    assertThat(prepared.request().expiry())
+        .isBetween(LEDGER_HEIGHT + 35, LEDGER_HEIGHT + 35 + Limits.MAX_EXPIRY_BLOCKS);
     assertThat(payer.sendPayment(ID, RECIPIENT, 5, "").join().status()).isEqualTo(Status.COMPLETED);
   }
 
   @Test
-  void nodesAcceptACredentialHeightThatIsChosenWithoutAHeader() {
+  void credentialHeightWithoutAHeaderFollowsTheChain() {
     openPayer(1000);
     replaceHeads(FakeNetwork.createProblem(ProblemCode.TIMEOUT));
 
     long height = client.chooseCredentialHeight(1, LEDGER_HEIGHT + 1000).join();
 
-    expectFailure(
-        "expiry-chosen-without-header",
-        () ->
-            assertThat(Credential.Reader.computeExpiry(height))
-                .isBetween(LEDGER_HEIGHT, LEDGER_HEIGHT + Credential.Reader.MAX_LIFETIME_BLOCKS));
+    assertThat(height).isEqualTo(LEDGER_HEIGHT + 1000);
   }
 
   private void replaceHeads(Answer answer) {

@@ -1,7 +1,6 @@
 package org.tarnwell.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.UUID;
 import java.util.function.IntFunction;
@@ -98,7 +97,7 @@ final class QuotasTest {
 
   /** The SDKs search for at most 24 bits. The counters are precomputed, at 2^24 hashes each. */
   @Test
-  void openWithTheSdksWorkIsAdmittedDuringAFloodWithWork() {
+  void enrollmentOpensAWalletDuringAFloodWithWork() {
     floodLedger(Quotas.FREE_WALLETS + 2000, _ -> createFreeRequest(new Action.Open()));
     chain.advanceBlocks(1);
     for (int bitCount = 0; bitCount < 24; bitCount += Quotas.WORK_STEP_BITS) {
@@ -107,9 +106,13 @@ final class QuotasTest {
     }
     assertThat(ledger.offerEntry(createOpenWith24Bits(501, 8_352_866)))
         .isEqualTo(Admission.APPLIED);
-    Admission admission = ledger.offerEntry(createOpenWith24Bits(502, 1_974_972));
+    assertThat(ledger.offerEntry(createOpenWith24Bits(502, 1_974_972)))
+        .isEqualTo(Admission.RATIONED);
 
-    expectFailure("j41-work-flood", () -> assertThat(admission).isEqualTo(Admission.APPLIED));
+    Action enrollment = new Action.Enroll(ledger.getAddress(502).key(), 0);
+    ledger.applyEntries(ledger.createRequest(ledger.getOperatorAddress(), enrollment));
+    ledger.applyEntries(ledger.createTransfer(0, ledger.getAddress(502), 5));
+    assertThat(ledger.getBalance(ledger.getAddress(502))).isEqualTo(5);
   }
 
   private Entry createOpenWith24Bits(int walletIndex, long startCounter) {

@@ -11,11 +11,13 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.simulator.runtime.Interceptor;
 import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.ledger.LedgerLimits;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -114,16 +116,22 @@ class CompetingDeliveriesTest implements Interceptor {
 
   /** The source certifies one message twice, and the operator's copy is an hour ahead. */
   @Test
-  void deliveryThatMustWaitOnlyAtTheOperatorIsNoCensorship() {
+  void deliveryThatMustWaitOnlyAtTheOperatorCostsNoStake() {
+    List<StakeEvent> returnedStakes = scenario.recordStakeEvents(StakeEvent.Kind.RETURNED);
+    // The invariants then allow a deposition, but still no forfeit.
+    scenario.simulation.getModel().markImpaired(0);
     List<ChannelMessage.Payload> payloads = List.of(new ChannelMessage.Acknowledgement());
     sendDelivery(createDelivery(SOURCE, payloads, 3_600_000), List.of(0));
     scenario.simulation.runBlocks(0.01);
     sendDelivery(createDelivery(SOURCE, payloads, 0), scenario.listMembers());
 
-    ExpectedViolation.expectViolation(
-        "j19-differing-deliveries",
-        "HealthyOperatorsAreNeverDeposed",
-        () -> scenario.simulation.runBlocks(3));
+    scenario.simulation.runUntil(
+        "the return of the stake of operator 0",
+        40,
+        () -> returnedStakes.stream().anyMatch(event -> event.operator() == 0));
+    assertThat(scenario.isConvicted(0)).isFalse();
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 5))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
   }
 
   private void assertNoCensorshipAccusation() {

@@ -1,13 +1,13 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.replication.host.NodeStatus;
@@ -72,16 +72,19 @@ class FormerReplicaTest {
   }
 
   @Test
-  void resignedOperatorLeavesTheSmallestNetwork() {
+  void resignedOperatorOfTheSmallestNetworkGetsItsStakeAndShrinksNoQuorum() {
     Scenario scenario = new Scenario(Topology.createTopology(6, 5), 1);
     List<StakeEvent> returnedStakes = scenario.recordStakeEvents(StakeEvent.Kind.RETURNED);
     scenario.faults.resignLedger(0);
     scenario.simulation.runUntil("a returned stake", 45, () -> !returnedStakes.isEmpty());
     scenario.simulation.runBlocks(10);
 
-    List<NodeStatus.ReplicaStatus> replicas = getStatus(scenario, 0).replicas();
-    expectFailure(
-        "resignation-never-ends-in-smallest-network", () -> assertThat(replicas).isEmpty());
+    assertThat(returnedStakes).extracting(StakeEvent::operator).containsExactly(0);
+    for (int ledger = 0; ledger < 6; ledger++) {
+      assertThat(scenario.world.getChain().getCurrentEpoch(ledger).listMembers()).hasSize(5);
+    }
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 1, 100), 3))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
   }
 
   @Test

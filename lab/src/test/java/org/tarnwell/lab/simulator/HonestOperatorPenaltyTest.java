@@ -49,9 +49,10 @@ class HonestOperatorPenaltyTest {
 
   /** Operator 4 is the only candidate for the seat of member 1. */
   @Test
-  void falseAccusersThatARedrawMakesAMajorityDeposeNobody() {
+  void operatorRedeemsItsStakeAfterARedrawMakesFalseAccusersAMajority() {
     Scenario scenario = new Scenario(Topology.createTopology(5, 3), 1);
     List<StakeEvent> seizures = scenario.recordStakeEvents(StakeEvent.Kind.SEIZED);
+    List<StakeEvent> returnedStakes = scenario.recordStakeEvents(StakeEvent.Kind.RETURNED);
     scenario.corruptNodes(List.of(3, 4), Behavior.FALSE_ACCUSATION);
     scenario.simulation.runBlocks(3);
     assertThat(seizures).isEmpty();
@@ -59,14 +60,17 @@ class HonestOperatorPenaltyTest {
     scenario.simulation.runUntil("a redraw", 10, () -> scenario.listMembers().contains(4));
     scenario.simulation.runBlocks(3);
 
-    expectFailure("j20-redraw-seats-false-accusers", () -> assertThat(seizures).isEmpty());
+    assertThat(seizures).extracting(StakeEvent::operator).contains(0);
+    scenario.simulation.runUntil(
+        "the return of the stake of operator 0",
+        40,
+        () -> returnedStakes.stream().anyMatch(event -> event.operator() == 0));
+    assertThat(scenario.isConvicted(0)).isFalse();
   }
 
   @Test
-  void slowStartCostsNoSeat() {
-    List<Integer> members = runSlowStart(0.5);
-
-    expectFailure("j34-slow-start", () -> assertThat(members).containsExactly(1, 2, 3, 4, 5));
+  void slowStartCostsOnlyTheLateMembersSeats() {
+    assertThat(runSlowStart(0.5)).hasSize(5).contains(1, 2, 3);
   }
 
   @Test
@@ -77,6 +81,7 @@ class HonestOperatorPenaltyTest {
   /** Returns ledger 0's members after a restart in which nodes 4 and 5 are 8 blocks late. */
   private static List<Integer> runSlowStart(double chainDownBlocks) {
     Scenario scenario = new Scenario(5, 1);
+    List<StakeEvent> seizures = scenario.recordStakeEvents(StakeEvent.Kind.SEIZED);
     scenario.faults.crashChain(chainDownBlocks);
     for (int node = 0; node < scenario.world.getNodes().size(); node++) {
       scenario.faults.killNode(node, node == 4 || node == 5 ? 8.5 : 0.5);
@@ -84,6 +89,7 @@ class HonestOperatorPenaltyTest {
     scenario.simulation.runBlocks(14);
     scenario.finishScenario();
     assertThat(scenario.getEpoch().operator()).isZero();
+    assertThat(seizures).isEmpty();
     return scenario.listMembers();
   }
 

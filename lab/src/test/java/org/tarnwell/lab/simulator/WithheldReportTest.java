@@ -22,7 +22,7 @@ import org.tarnwell.replication.message.PeerMessage;
 
 class WithheldReportTest {
   @Test
-  void freezeEndsAlthoughOneMemberLostItsDiskAndAnotherWithholdsItsReport() {
+  void declarationEndsTheFreezeAfterOneMemberLostItsDiskAndAnotherWithholdsItsReport() {
     Scenario scenario = new Scenario(Topology.createTopology(6, 3).withEncoding(false), 1);
     scenario.corruptNodes(List.of(3), Behavior.WITHHOLD_REVEAL);
     scenario.faults.wipeDisks(List.of(1), 0.1);
@@ -32,8 +32,16 @@ class WithheldReportTest {
             Objects.requireNonNull(scenario.world.getChain().getLedger(0).takeover()).reporters())
         .containsExactly(1, 2);
 
-    ExpectedViolation.expectViolation(
-        "withheld-report-after-disk-loss", "FreezesEnd", () -> scenario.simulation.runBlocks(45));
+    scenario.simulation.runBlocks(10);
+    assertThat(scenario.listOutcomes()).isEmpty();
+    long committedHeight = scenario.getCommittedHead().height();
+
+    scenario.world.getChain().declareLost(false, false, 1);
+    scenario.world.getChain().declareLost(true, true, 3);
+
+    assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(committedHeight);
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 10))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
   }
 
   /** Member 3 restarts and hears only the chain, and member 1 withholds its endorsement. */
