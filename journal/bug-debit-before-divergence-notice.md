@@ -8,7 +8,7 @@
 
 **Cause.** Only the destination knew of the voided message, and a channel counted as intact until it said otherwise.
 
-**Fix.** The default is reversed. After a freeze of either ledger that outlasted its first block, a replica defers debits until a majority of the other ledger's members has [compared the channel's heads](../docs/protocol.md#diverged-channels).
+**Fix.** The default is reversed. After a freeze of either ledger that outlasted its first block, a replica defers debits until a majority of the other ledger's members has [compared the channel's heads](../docs/protocol-channels.md#diverged-channels).
 
 - Both directions are compared, because a refund needs the reverse one, and because a destination that loses acknowledged messages leaves a gap.
 - The freezes come from the chain's epoch records and the heads from the ledgers' states, so a restart or a snapshot loses nothing, and no stored format changed.

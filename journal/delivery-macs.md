@@ -2,7 +2,7 @@
 
 With 400 ledgers nearly every cross-ledger transfer is a delivery of its own. Its unanimous certificate cost 5 signature
 checks at the destination's operator and 15 at its members. The protocol is in
-[docs/protocol.md](../docs/protocol.md#delivery-tags).
+[docs/protocol-channels.md](../docs/protocol-channels.md#delivery-tags).
 
 ## Options
 
