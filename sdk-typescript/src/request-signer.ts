@@ -1,14 +1,14 @@
 import { parseAddress } from "./address.js";
 import { buildMerkleTree, computeRoot, hashRecord } from "./hashing.js";
 import type { Request, SignedRequest } from "./schema.generated.js";
-import { derivePublicKey, isValidSignature, signHash } from "./signatures.js";
+import { createHashSigner, derivePublicKey, isValidSignature } from "./signatures.js";
 
 /** Each doubling adds 32 bytes to every request of the batch. */
 const MAX_SIGNED_BATCH = 256;
 
 interface QueuedRequest {
   request: Request;
-  resolve(signed: SignedRequest): void;
+  resolve(signed: Promise<SignedRequest>): void;
 }
 
 /** Whether the signature is by the key that the request names. The ledger checks that key's rights. */
@@ -23,15 +23,12 @@ export async function isSigned(signed: SignedRequest, networkId: string): Promis
 
 /** Signs concurrent requests with one signature over their Merkle root. */
 export class RequestSigner {
-  readonly #seed: Uint8Array;
+  readonly #signHash: (recordHash: string) => Promise<string>;
   readonly #publicKey: string;
   readonly #queue: QueuedRequest[] = [];
 
-  constructor(
-    seed: Uint8Array,
-    private readonly networkId: string,
-  ) {
-    this.#seed = Uint8Array.from(seed);
+  constructor(seed: Uint8Array, networkId: string) {
+    this.#signHash = createHashSigner(Uint8Array.from(seed), networkId);
     this.#publicKey = derivePublicKey(seed);
   }
 
@@ -59,14 +56,16 @@ export class RequestSigner {
     );
     const isSingle = batch.length === 1;
     const signedHash = isSingle ? root : hashRecord("RequestBatch", { root });
-    const signature = signHash(this.#seed, this.networkId, signedHash);
+    const signing = this.#signHash(signedHash);
     batch.forEach(({ request, resolve }, index) => {
-      resolve({
-        request,
-        signature,
-        ...(parseAddress(request.wallet).key !== this.#publicKey && { signer: this.#publicKey }),
-        ...(!isSingle && { batchPath: paths[index] }),
-      });
+      resolve(
+        signing.then((signature) => ({
+          request,
+          signature,
+          ...(parseAddress(request.wallet).key !== this.#publicKey && { signer: this.#publicKey }),
+          ...(!isSingle && { batchPath: paths[index] }),
+        })),
+      );
     });
   }
 }

@@ -6,6 +6,8 @@ import { BoundedCache } from "./bounded-cache.js";
 
 const { Point } = ed25519;
 const SIGNATURE_CONTEXT = utf8.decode("tarnwell/1");
+/** The DER header of RFC 8410, which WebCrypto requires in front of a seed. */
+const PKCS8_HEADER = hex.decode("302e020100300506032b657004220420");
 
 /** Returns undefined unless `key` is the canonical encoding of a point of large order. */
 export function findKeyPoint(key: Uint8Array): InstanceType<typeof Point> | undefined {
@@ -78,6 +80,27 @@ export function derivePublicKey(seed: Uint8Array): string {
 
 export function signHash(seed: Uint8Array, networkId: string, recordHash: string): string {
   return hex.encode(ed25519.sign(createMessage(networkId, recordHash), seed));
+}
+
+/**
+ * Returns a function like signHash. WebCrypto is over 10 times faster and runs on another thread, but
+ * is absent on a page served over HTTP, and in a browser without Ed25519.
+ */
+export function createHashSigner(
+  seed: Uint8Array,
+  networkId: string,
+): (recordHash: string) => Promise<string> {
+  let nativeKey: Promise<CryptoKey | undefined> | undefined;
+  return async (recordHash) => {
+    const { subtle } = globalThis.crypto;
+    nativeKey ??= subtle
+      ?.importKey("pkcs8", Uint8Array.of(...PKCS8_HEADER, ...seed), "Ed25519", false, ["sign"])
+      .catch(() => undefined);
+    const key = await nativeKey;
+    if (!key) return signHash(seed, networkId, recordHash);
+    const message = Uint8Array.from(createMessage(networkId, recordHash));
+    return hex.encode(new Uint8Array(await subtle.sign("Ed25519", key, message)));
+  };
 }
 
 /** Many answers carry the same certificate, and many requests the same batch signature. */

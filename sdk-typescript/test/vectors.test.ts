@@ -22,6 +22,7 @@ import {
 import { getAttemptId, getLookupId, getRequestTerms } from "../src/payment-request.js";
 import { RequestSigner } from "../src/request-signer.js";
 import {
+  createHashSigner,
   derivePublicKey,
   isValidEd25519,
   isValidEd25519Async,
@@ -71,6 +72,17 @@ test("encoding.json", () => {
   for (const index of [path.index ^ 1, path.index + 4, path.index - 4]) {
     assert.ok(!isValidPath(leaf, { ...path, index }, vector.merkle_root));
   }
+});
+
+test("signatures with and without WebCrypto are the vector's", async (context) => {
+  const vector = readVectors("encoding");
+  const signVector = () =>
+    createHashSigner(hex.decode(vector.seed), vector.network_id)(vector.hash);
+  const nativeSign = context.mock.method(crypto.subtle, "sign");
+  assert.equal(await signVector(), vector.signature);
+  context.mock.method(crypto.subtle, "importKey", () => Promise.reject(new Error("unsupported")));
+  assert.equal(await signVector(), vector.signature);
+  assert.equal(nativeSign.mock.callCount(), 1);
 });
 
 for (const { description, key, message, signature, valid } of readVectors("signatures").vectors) {
