@@ -39,6 +39,21 @@ the nodes, and the flush had kept a superseded snapshot of each ledger. With oth
 An idle update took 71 bytes in the archive and 28 in RocksDB, over 3,191 updates with quorums of 3 and blocks of 500 ms.
 The other changes were not measured one by one.
 
+## What compression costs
+
+Zstandard was the largest cause of format 4's [lower throughput](capacity-benchmarks.md). These are shares of the CPU time of eight saturated nodes on three
+shared cores, from one profile each of `efficiency-mixed.json`.
+
+| Code | Archive | RocksDB's flushes | Busy bytes | Quiet bytes |
+| --- | --- | --- | --- | --- |
+| Format 3 | 0.8% | none in the sample | 683 | 2,427 |
+| Format 4 as above | 3.6% | 2.0% | 409 | 965 |
+| Level 1 for plain groups, one context per thread, and uncompressed flushes: rejected | not profiled | not profiled | 423 | 1,200, above the target of 1,100 |
+| The same with LZ4 flushes: chosen | 3.4% | 0.4% | 414 | 1,043 |
+
+Compactions still write Zstandard. New contexts had taken 0.4%. A quarter of the archive's remaining time indexes each body's dictionary, which is used once;
+`Zstd.compressUsingDict` may do that more cheaply, and was not tried.
+
 ## Options that were not built
 
 | Option | Reason |

@@ -38,11 +38,15 @@ final class ArchiveGroups {
   private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSORS =
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
+  private static final ThreadLocal<ZstdCompressCtx> COMPRESSORS =
+      ThreadLocal.withInitial(ZstdCompressCtx::new);
+
   private ArchiveGroups() {}
 
   /** content lacks its derived hashes. Thread-safe. */
   static byte[] compressContent(byte[] content, byte[] dictionary) {
-    try (ZstdCompressCtx context = new ZstdCompressCtx()) {
+    ZstdCompressCtx context = COMPRESSORS.get();
+    try {
       context
           .setLevel(dictionary.length > 0 ? DICTIONARY_LEVEL : GROUP_LEVEL)
           .setContentSize(false);
@@ -50,6 +54,9 @@ final class ArchiveGroups {
         context.loadDict(dictionary);
       }
       return context.compress(content);
+    } finally {
+      // Drops the dictionary, and keeps the tables' memory.
+      context.reset();
     }
   }
 

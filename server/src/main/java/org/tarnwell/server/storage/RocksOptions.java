@@ -1,6 +1,7 @@
 package org.tarnwell.server.storage;
 
 import com.github.luben.zstd.util.Native;
+import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
@@ -76,7 +77,10 @@ final class RocksOptions implements AutoCloseable {
     return new ColumnFamilyOptions()
         .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(3)
-        .setCompressionType(CompressionType.ZSTD_COMPRESSION)
+        // Flushes compete with the commit path, and a compaction soon rewrites their files. The
+        // last type applies to all deeper levels.
+        .setCompressionPerLevel(
+            List.of(CompressionType.LZ4_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
         .setCompactionStyle(CompactionStyle.LEVEL)
         .setTargetFileSizeBase(4 * memtableBytes)
         .setMaxBytesForLevelBase(8 * memtableBytes)
