@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times `wallet pay` and `wallet pay-batch` (3 of 20,000 rows, their repeats, then 3 of 10 rows) on a new local cluster of 8 operators,
-# and then the Java SDK with chosen ids.
+# and then the Java SDK with sequential payments and with chosen ids.
 # Usage: benchmarks/commands.sh [TARNWELL]. With an older build's launcher it skips the batch.
 set -euo pipefail
 root=$(dirname "$(dirname "$(readlink -f "$0")")")
@@ -55,6 +55,8 @@ if "$tarnwell" wallet pay-batch --help 2>&1 | grep -e --allow-similar >/dev/null
 fi
 source "$root/bin/lib/jdk.sh"
 find_jdk java
-"$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED -cp "${tarnwell%/bin/*}/build/lib/*" \
-  "$root/benchmarks/ChosenIds.java" net/network.json payer.key "$(sed -n 2p addresses)"
+for program in SequentialPayments ChosenIds; do
+  "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED -cp "${tarnwell%/bin/*}/build/lib/*" \
+    "$root/benchmarks/$program.java" net/network.json payer.key "$(sed -n 2p addresses)"
+done
 echo "median_pay_ms=$(sed -n "$((PAYMENT_COUNT / 2 + 1))p" pay_ms)"

@@ -21,3 +21,63 @@ node's process, and with 400 nodes a client sends most of them only a few calls 
 
 These machines fault pages in slowly, which we take to be ZGC's loss; we did not count the faults. **This gain is the benchmark's, not the servers'.**
 Load shards on their own machines keep ZGC, because their pauses would count as latency.
+
+## One thread signed a whole backlog
+
+In a saturated `one-ledger.json` the generator's arrival threads took 0.5 to 0.66 cores whether 13,000 or 43,000 transfers a second completed, so they
+were not signing. After its first `OVERLOADED` a ledger's `CallWindow` stays full, and its one grant task signed and sent every request. At an estimated
+20 µs each, that allows about 50,000 a second. No thread looked busy, because each task ran on a random timer thread.
+
+A task now takes 64 permits, and another starts for each 64 that wait. `CallWindowTest` shows the concurrent tasks. This commit's servers
+saturate first, so the gain was not measured when it was made, and the generator has not been seen above 44,000 a second on one ledger.
+
+## The answers of one update
+
+`ClientBenchmark 20000 20000`, a test class of the client, pays through the SDK against a ledger in memory, with updates of about 450 results.
+
+| Share of the SDK's CPU time | Before | After | Change |
+| --- | --- | --- | --- |
+| Signing | 32% | 34% | None: it is 13 to 15 µs in the provider |
+| Merkle paths | 8.7% | about 3% | A thread remembers its last inner node per level |
+| Hashing a cached certificate again | 3.4% | under 1% | The cache compares the certificate and its epoch's record |
+| Allocation | 12.5 KB | 11.0 KB | |
+
+One profiled run each, on shared cores, whose rounds ranged from 35 to 48 µs before and from 28 to 43 µs after. Stopping at the first known node of a path would
+save the comparisons too, but a receipt could then hold wrong upper siblings, and fail at the next verifier.
+
+Against 0.3.0 with its fixes, the whole generator went from 97, 89 and 80 µs to 87, 85 and 79 µs on a saturated `efficiency.json`, although it completed fewer transfers.
+That difference is within the range. Its profile there is flat:
+
+| Work | Share |
+| --- | --- |
+| Signing | 14% |
+| Sleeping and waking: arrival threads 7, event loops 6, timers 5 | 18% |
+| Drawing and recording arrivals, of which 70% are never sent | 8% |
+| Collector and compiler | 6% |
+| Verifying proofs | 7% |
+| Writing requests | 4% |
+| `Scheduler.trackFuture` | 4% |
+| Decoding | 4% |
+| `CoarseTimers`, whose keys share their low bits and so one bin of its map | 2% |
+
+Next: fewer arrival threads, a list in place of the set of pending futures, and mixed timer keys. Together they are under 2% of the machine.
+
+## A payment through each client
+
+Eight operators and the client on three shared cores, with `benchmarks/SequentialPayments.java` and `sdk-typescript/scripts/time-payments.ts`.
+
+| Client | First payment of a process | Later ones, median |
+| --- | --- | --- |
+| Java SDK, without an AOT cache | 885 ms | 27 ms |
+| TypeScript SDK, after its modules have loaded | 179 to 203 ms | 24 to 27 ms |
+| `wallet pay`, the whole process | 0.48 to 0.59 s; 0.3.0 with its fixes, alternating: 0.47 to 0.60 s | |
+
+Later payments wait for the ledgers, not for the client. The worst gap was CPU time: TypeScript signed in JavaScript, which shows when wallets cannot share a signature.
+With 128 wallets that each pay one at a time, in the last round of three alternating runs:
+
+| Signer | CPU µs per payment | Median ms |
+| --- | --- | --- |
+| noble | 1,786; 1,953; 1,451 | 220; 258; 178 |
+| WebCrypto, and noble where that is absent | 989; 893; 899 | 140; 117; 117 |
+
+The rest is flat: hashing 13%, WebCrypto's calls 12%, JSON 10%, `fetch` 8%. The Java SDK's first payment was not profiled.
