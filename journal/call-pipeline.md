@@ -46,8 +46,17 @@ Ledger 0 sent 4,000 transfers/s. Updates are small at that rate, so all costs ar
 The run in parentheses was draining a backlog in large updates, at 5,100/s. So the core thread saves an eighth, and the total is unchanged within the noise:
 three signature checks are most of a transfer's variable cost. Allocation was not measured.
 
-**History pages in the background.** One profile each, with a read per transfer. Pages fell from 21% to 13% of the leader's core thread, but cost a third more in total,
-because a task shares no block cache with the next. That is under 1% of the servers' CPU, and the reason why small machines do not do it.
+**History pages in the background.** Four nodes on the same cores, with 2,500 transfers and reads a second, in alternating runs.
+
+| | before | after |
+| --- | --- | --- |
+| Pages' share of the leader's core thread | 14.8%; 11.3%; 12.1% | 6.8%; 6.5%; 6.2% |
+| Their CPU in ms, background included | 357; 333; 363 | 387; 408; 397 |
+| Leader's core thread, µs per transfer | 119; 138; 142 | 126; 137; 138 |
+| p99 in ms | 353; 141; 172 | 133; 127; 130 |
+
+The thread's total did not fall measurably, probably because a free thread proposes more and smaller updates. Pages cost an eighth more in total, and a third more in one overloaded run,
+probably because a task shares no block cache with the next. So small machines do not do it. Its effect on a saturated rate was not measured.
 
 ## What failed
 
