@@ -31,6 +31,7 @@ therefore below those of a machine that is half idle, and only their ratios coun
   Signature checks take 181 of the servers' 387 µs, core threads 98, and the store's flusher 38.
 - **The network lost 8 and 15% of its rate.** Profiles of both commits put 5 points of server CPU on [compression](stored-records.md#what-compression-costs), and 1.4 on `EchoTracker`, without the echoes' messages.
   The rest of the 15 and 20% is untraced. The flusher's growth was first taken for index merges, which was wrong.
+- **Not measured:** `efficiency-ramp`, and the two efficiency cases after RocksDB's flushes went back to LZ4. [Tiny updates](tiny-updates.md) have their own entry.
 
 ## Limits of the method
 
