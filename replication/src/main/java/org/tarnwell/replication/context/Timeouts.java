@@ -3,8 +3,8 @@ package org.tarnwell.replication.context;
 import org.tarnwell.replication.host.NodeSettings;
 
 /**
- * The durations of docs/protocol.md. Queueing delay does not shrink with the block interval, so a
- * timeout that covers it has a floor in seconds (journal/failure-detector.md).
+ * The durations of docs/protocol-timers.md. Queueing delay does not shrink with the block interval,
+ * so a timeout that covers it has a floor in seconds (journal/failure-detector.md).
  */
 public record Timeouts(long blockMicros, long failoverMicros) {
   private static final long MIN_QUEUEING_MICROS = 8_000_000;

@@ -21,8 +21,9 @@ import org.tarnwell.replication.sync.LogWriter;
 import org.tarnwell.replication.sync.Synchronizer;
 
 /**
- * Moves an epoch to the view that a majority asks for, and starts it (docs/protocol.md). None of
- * its messages bears on safety: a false one can only stall the epoch, which a freeze resolves.
+ * Moves an epoch to the view that a majority asks for, and starts it (docs/protocol-commit.md).
+ * None of its messages bears on safety: a false one can only stall the epoch, which a freeze
+ * resolves.
  */
 public final class ViewChanger {
 

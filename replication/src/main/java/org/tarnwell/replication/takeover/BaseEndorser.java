@@ -26,7 +26,7 @@ import org.tarnwell.replication.witness.WitnessReader;
 import org.tarnwell.settlement.ReportedChain;
 
 /**
- * Takes a frozen epoch from its reports to an endorsed base (docs/protocol.md, "Freeze"): reads the
+ * Takes a frozen epoch from its reports to an endorsed base (docs/protocol-freeze.md): reads the
  * witnesses, selects, fetches, endorses, and collects the members' endorsements. Nothing is stored.
  * Every base that a member may select holds every commit, so it may endorse several.
  */

@@ -10,7 +10,7 @@ import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.settlement.ReportedChain;
 
 /**
- * Selects the base that a member endorses (docs/protocol.md, "Freeze"). The result contains every
+ * Selects the base that a member endorses (docs/protocol-freeze.md). The result contains every
  * committed update whichever reports are missing, so it depends on no timeout.
  */
 final class BaseSelector {

@@ -34,9 +34,9 @@ import org.tarnwell.replication.witness.WitnessWriter;
 import org.tarnwell.settlement.ReportChecks;
 
 /**
- * A participant's dealings with the chain about one epoch (docs/protocol.md): it accuses, freezes,
- * gathers the reports and the endorsed base and submits them, and asks for a new epoch. The chain
- * does the rest.
+ * A participant's dealings with the chain about one epoch (docs/protocol-freeze.md): it accuses,
+ * freezes, gathers the reports and the endorsed base and submits them, and asks for a new epoch.
+ * The chain does the rest.
  */
 public final class TakeoverCoordinator {
 
