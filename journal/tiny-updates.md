@@ -38,9 +38,18 @@ The candidate raised the least interval from 0 at 5% load per core to 150% of th
 | 900 | Candidate, one run | 880 | 2,058 | 371 | 740 |
 
 The candidate's base was a few commits later than `f17e1c7e`. It saves 17% of the CPU at 300/s, and adds over 80 ms to the p99. The national target of 500 ms has no such margin.
-Near saturation it may gain, because 8 entries halve a linger, but not this interval.
 
-Both designs are commits that the next one reverts: "Let small machines linger from a lower load" and "Space small updates further apart on loaded small machines". The second has unit and simulator tests.
+The one pair at 900/s suggested a gain near saturation, because 8 entries halve a linger, but not this interval. So we moved the candidate's range to 65 to 85% load,
+and ran three alternating pairs with `--phases 300:8 300:8 900:4 900:8`. **They show no gain beyond the noise,** and the default's p99 of 1,460 ms did not recur.
+
+| Build | p99 at 300/s, ms | p50 at 900/s | p99 at 900/s | Server µs at 900/s |
+| --- | --- | --- | --- | --- |
+| `f17e1c7e` | 347; 390; 378 | 318; 386; 341 | 485; 785; 550 | 2,058; 2,155; 2,052 |
+| Candidate from 65% | 472; 343; 388 | 364; 336; 370 | 550; 558; 585 | 2,039; 2,032; 2,074 |
+
+Three times the rate takes only about 15% more CPU: the existing linger and the pacer's queueing term already trade latency for capacity.
+
+Both designs are commits that the next one reverts: `d083c992` for the linger and `5d840bb9` for the interval. The second has unit and simulator tests.
 
 ## No needless work was found
 
@@ -52,5 +61,5 @@ An update of 5 members takes 5 proposals, 10 echoes and 5 prevotes. The leader c
 
 ## Next steps
 
-1. Measure the candidate with its range at 65 to 85% load, on real one-core machines near saturation. It then changes nothing at 300/s.
+1. Decide whether this target is worth its latency. If so, restore `5d840bb9`, and measure it on unshared cores, where it has not run, and on a large network.
 2. The remaining cost is per packet and per wake-up. The only known large saving is [the optimizing compiler's code](linger.md#what-failed): a quarter of the core thread, if it need not be compiled under load.
