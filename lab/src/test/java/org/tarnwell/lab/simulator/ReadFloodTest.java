@@ -73,7 +73,8 @@ class ReadFloodTest {
     assertThat(pages)
         .map(page -> page.entries().size())
         .containsExactly(firstEntryCount, 3 - firstEntryCount);
-    assertThat(pages).allMatch(page -> page.entries().getFirst().wallet().equals(page.state().key()));
+    assertThat(pages)
+        .allMatch(page -> page.entries().getFirst().wallet().equals(page.state().key()));
   }
 
   @Test
