@@ -94,3 +94,6 @@ The estimate was 500 lines of Java for the 1,685 of the claims, the row log, the
 `PartSenderTest`'s slow link failed in 3 of 48 concurrent runs, and once in the full suite: a lookup timed out after 10 s, although all of them together take 12 s.
 The likely cause is that exchanges share the link equally, so the many small ones that refill the window starve one large one. A lookup that times out while others
 are still being answered now starts again. A silent ledger still fails after one timeout. With that rule, none of 48 runs failed.
+
+**Review of the changed tests,** by a model that read them and wrote none. `PartSenderTest.batchIsPaidWhileTheQuotaOfRejectionsIsExhausted` keeps its trigger, and counts exactly one rejection per part.
+Its mock applies no quota to a part, so the ledger's side rests on `MultiTransferTest`. The counts in `batches.test.ts` follow from that one added row. Neither is weaker.

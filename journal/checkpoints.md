@@ -62,3 +62,6 @@ A replacement spends its minute on re-executing a day of orders, at any age. The
 | Extracts omit the vault events | `CommittedUpdatesAreValid`, seed 16 |
 | Checkpoints omit ended epochs | `NoCrash`, seed 140 |
 | A restart forgets the skipped heights | None of 250 seeds, so it is no mutant of the tool. `CheckpointTest` fails. |
+
+**Review of the changed fault tests,** by a model that read them and wrote none. `ChainReplayTest` keeps its trigger and assertion, the simulator's salvage now reads only what the node has, and `MigrationIT` only gains a step. None is weaker.
+Checkpoints change the timing of catch-up in the pinned seeds of `RandomSeedsTest` too, and nobody has checked that those seeds still reach their original bugs.
