@@ -51,6 +51,27 @@ Each change by itself, from two or three runs side by side on one thread:
 | The body is encoded once for its hash and the log | One or two passes less. The benchmark has no log, so it was not timed |
 | No map to count one transfer's channel, and a larger retained buffer | About 450 bytes less allocation per debit; no time |
 
+### In a network
+
+`benchmarks/measure one-ledger` at `972bb9bc` on 32 idle cores, with phases of 4, 5, 8 and 7 s and the promise check, which
+passed. Three alternating runs. "Off" sets the common pool's parallelism to 0, so the core thread runs every part.
+
+| workers | saturated /s | leader's core thread, µs | busiest core thread, µs | all servers, µs |
+| --- | --- | --- | --- | --- |
+| Off | 46,845; 53,242; 55,402 | 15.8; 14.6; 13.4 | 16.4; 14.9; 14.4 | 384; 356; 338 |
+| On | 51,892; 51,685; 55,035 | 11.5; 11.8; 10.6 | 12.6; 12.4; 11.0 | 387; 394; 382 |
+
+**The workers take a fifth off the core threads, but did not raise the rate.** Those threads were at most 80% busy
+without them, so something else limits this workload. **And they cost CPU:** 29 µs per transfer over all servers, to save
+about 12 on the core threads. Wake-ups and cache transfers are the suspects; the workers were not profiled. On four
+saturated cores with four nodes, a transfer took 334, 346 and 398 µs without them and 348, 366 and 326 with them.
+
+They stay on because a core thread of 14 µs caps a ledger at 70,000/s. The next step is to use them only while the core
+thread's load is high, and to try fewer and larger parts.
+
+The p99 of the first 4 s after the start was 4.3, 0.2 and 5.9 s with workers, and 0.3, 0.2 and 1.4 s without. It was not
+traced, so the workers are not ruled out as a cause.
+
 ## What failed
 
 - **Faster codecs** (`7d968d21`, reverted): arrays in place of iterators and maps, and one type lookup per hash. One run was
@@ -64,7 +85,7 @@ On one thread, 60% of an execution is now inside `Hashing`, where an inner node 
 misses in the wallet table, its tree and the replay index. Under C1, which one-core nodes use, a debit takes 11 µs, and
 8% of it is `Arrays.fill`, presumably the provider clearing its buffer.
 
-Still on the core thread, in the order of their size in a node's profile:
+Still on the core thread:
 
 1. The rules and their lookups. A member could look up all wallets of an update beforehand, in parts.
 2. The waits for the three rounds, and the caller's share of them. The asynchronous stage would remove both.
