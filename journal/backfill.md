@@ -10,7 +10,7 @@ After a freeze had seated two newcomers of three, payments once waited 9 s for 5
 
 | Step | Thread | Why |
 | --- | --- | --- |
-| Read the stored rows, 256 KiB per page | The holder's background threads | Nothing is decoded but the header, and nothing is hashed |
+| Read the stored rows: 256 KiB per page, or up to 1 MiB more to finish an update | The holder's background threads | Nothing is decoded but the header, and nothing is hashed |
 | Check bodies, result blocks, the page's hash chain and certificates; compute index entries | The newcomer's background threads | Pages are independent, so they run in parallel |
 | Compare the first hash, and put the same bytes into the store | Core | One call per 32 results |
 | Sort 131,072 index entries into a run, and merge runs | Background | Merges alone would have taken half the core thread at the target rate. The live index now merges there too |
@@ -35,4 +35,33 @@ The simulator runs a background task at once, on the disk's tolerant view, and d
 
 ## Measurements
 
-A first version copied 1.5 million transfers at 63,000 to 67,000/s, with five processes on four busy cores. The newcomer used 1.8 of them.
+`tarnwell-lab backfill --rate 1000` on an idle machine with 32 cores and one disk for all four nodes, in alternating runs. The histories had 1.5 to 2 million transfers, in updates of about 1,000.
+
+| Code | Transfers/s | p99 during the copy, over that before it |
+| --- | --- | --- |
+| Before, for 22 s | 3,900; 6,400; not measurable | 3.30; 3.15; 1.45 |
+| Background threads and a window, for 22 s | 72,000; 77,000; 60,000 | 1.73; 1.60; 1.28 |
+| The same, to the end | 61,000; 68,000; 77,000 | 1.57; 1.62; 1.70 |
+| And a page finishes its update, with two compressing threads | 108,000; 103,000; 114,000 | 1.64; 1.84; 1.82 |
+
+An unfinished copy is estimated from the store's size, whose noise exceeded the old code's progress in one run. In the last row the p99 rose from 16 to 19 ms to 29 to 33 ms, and the median from 9 to 15 ms.
+**The rate meets the target of 100,000, and the p99 misses that of 1.5 times.** With all processes on four busy cores, the earlier code reached 44,000 to 67,000/s at 2.1 to 3.3 times.
+
+The first guess for the limit at 70,000 was the flusher, whose compression took half a core. Timing the backfill's states showed that it waited for the store for 16 ms of 35 s, and otherwise mostly for the next page:
+an update of 600 KB took three round trips. The two changes of the last row were not measured separately.
+
+Compression of 160 MB of a dense archive, with a new context per group:
+
+| Level | Groups: MB; ms | Bodies with a dictionary: MB; ms |
+| --- | --- | --- |
+| 3 | 43.3; 490 | 19.4; 630 |
+| 2 | 43.4; 380 | 21.3; 400 |
+| 1 | 43.4; 360 | 27.6; 240 |
+
+## Next steps
+
+- The median rises as much as the tail, which points to the syncs; that was not traced. The copied rows pass through the write-ahead log, so a vote's sync waits for up to a megabyte of them.
+  They need no log, because a restart refetches everything above `backfillHeight`. Writing them straight to the archive would also halve the disk's traffic.
+- The newcomer collected its young generation seven times a second, for 2 to 15 ms each.
+- A one-core node counts the backfill's own work as load, so it copies slowly even when idle. One with a contended core did not finish 6 million transfers in 5 minutes. Its rate and p99 were not measured.
+- Sparse histories were not timed on real processes.
