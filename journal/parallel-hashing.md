@@ -9,7 +9,7 @@ three quarters of that were hashes and their encoding. The rules need none of th
 
 | option | verdict |
 | --- | --- |
-| **Apply the rules, then hash in parts that the core thread waits for** | Chosen. No caller changes, and every hash stays the same. |
+| **Apply the rules, then hash in parts that the core thread waits for** | Built, and off by default, since it raised no rate (below). No caller changes, and every hash stays the same. |
 | Hash asynchronously while the next update executes | Frees the thread entirely, but the header, which signing, storing and voting wait for, becomes a later event. The state tree would need the rows of two updates. Not built. |
 | A state root only in some headers | Saves a third of an execution with uniform wallets. Released SDKs verify every read against its header's root. Not built. |
 | One link of the replay digest per 16 fingerprints | Saves 3% of a debit, off the core thread, for a change of format. Not built. |
@@ -23,7 +23,7 @@ three quarters of that were hashes and their encoding. The rules need none of th
 A wallet's head and an outbox's heads are therefore missing during an update. A channel computes them when one is read, and
 `AdvanceExecutor`, the only rule that reads a wallet's head, links the entries first.
 
-A server uses the common fork/join pool, with parts of at least 128 items, and only with four or more cores. Otherwise the
+With `-Dtarnwell.parallelHashing=true` a server uses the common fork/join pool, with parts of at least 128 items, and only with four or more cores. Otherwise the
 same code runs as one part. The simulator splits even small updates, and shuffles the tasks by its seed. It cannot show a
 data race, so the member of every `TestLedger` uses real threads, and must agree with an operator that uses none.
 
