@@ -3,7 +3,7 @@
 ## Problem
 
 No lookup shows a signature in flight. Without a change to the ledger, [clients announced their rows](batch-identity.md#signatures-in-flight) in logs of rejected transfers: one per batch, and one per wallet with fingerprints of the rows.
-Each fix to those locks made another bug. Batches [needed the quota of rejections](bug-batch-needs-rejection-quota.md), [starved](bug-slow-client-starves-in-row-log.md), [kept claims](bug-finished-batch-keeps-row-claim.md),
+Each fix to those locks made another bug. Batches [needed the quota of rejections](bugs/batch-needs-rejection-quota.md), [starved](bugs/slow-client-starves-in-row-log.md), [kept claims](bugs/finished-batch-keeps-row-claim.md),
 and refused each other when two orders shared a courier's fee. An edit after an interrupted run waited 30 blocks.
 
 ## Decision
@@ -23,7 +23,7 @@ The ledger applies one request per id, so the part's id is a compare-and-set on 
 | | Read them, and write one in each part | Chosen |
 | A destination that is unavailable | One destination per part, always | Not built. A small batch would take a commit per destination, and could be paid in part when its balance runs out. |
 | | Mixed parts until the first refusal | Chosen. The refusal is unproven, so a refused destination is tried last, with escalation. |
-| A payment by hand during the run | Read the new entries before each part | Removed. It [cannot close the window](bug-j1-concurrent-batch-row.md#why-it-is-a-limit), and it stopped intended payments. |
+| A payment by hand during the run | Read the new entries before each part | Removed. It [cannot close the window](bugs/j1-concurrent-batch-row.md#why-it-is-a-limit), and it stopped intended payments. |
 
 ## Claims in parts
 
@@ -44,7 +44,7 @@ Such a row no longer counts towards the balance that a `MultiTransfer` needs. A 
 - If the older client does, the part is refused. This release reads that claim, and stops on the same condition. It ignores a release that is later than its first read, because it has not seen that run's rows.
 
 Each part is its own claim, so nothing is renewed or released. The cost is one row in 256, and that a client of 0.3.0 waits 30 blocks before it edits such a batch.
-Release 0.2 has no claims, and [keeps its limit](bug-j3-edited-row-of-0-2.md).
+Release 0.2 has no claims, and [keeps its limit](bugs/j3-edited-row-of-0-2.md).
 
 ## A failed row that another run retries
 
@@ -63,7 +63,7 @@ A result holds two proofs, and the command line kept every result, an index of t
 - The history is read backwards, so that the first debit with a row's fields is the newest, and no other is kept.
 - The result file is parsed as a stream.
 
-A repeat started 4,096 lookups under one deadline, so [on a slow link](bug-batch-repeat-livelock.md) none of its attempts finished. Now each lookup has its own timeout. Their number starts at 64, and follows the latency of the payer's ledger between that and 2,048.
+A repeat started 4,096 lookups under one deadline, so [on a slow link](bugs/batch-repeat-livelock.md) none of its attempts finished. Now each lookup has its own timeout. Their number starts at 64, and follows the latency of the payer's ledger between that and 2,048.
 The credit's latency is left out of that signal, or one stalled destination would shrink the window for all.
 
 A JVM without memory exits with 3, which the command line uses for a final outcome. That code cannot be configured, so commands now abort without a dump, which exits with 1.

@@ -20,7 +20,7 @@ limit, because a refused call for a credit only comes back ([overload.md](overlo
 | option | verdict |
 | --- | --- |
 | Only the age of the oldest call, as before | At three times the capacity it admits 1.5 s of work before it notices, hence the second limit. |
-| A queue per client and ledger | Thousands of wallets each find their queue empty, so nothing is refused, and their ledger takes thousands of shares. Submissions therefore shared one queue, [until one address filled it](bug-j40-forged-submissions.md). Escalations and reads are timed per client, so that a flood cannot hide another wallet's escalation. |
+| A queue per client and ledger | Thousands of wallets each find their queue empty, so nothing is refused, and their ledger takes thousands of shares. Submissions therefore shared one queue, [until one address filled it](bugs/j40-forged-submissions.md). Escalations and reads are timed per client, so that a flood cannot hide another wallet's escalation. |
 | A queue for every ledger id that a call names | A client could multiply its share. Ledgers that the node does not host share one set. |
 | Pausing a ledger by its own outstanding checks | The verifier does not know the ledger. Instead a ledger may always have 256 submissions in progress. |
 | Refusing a batch before decoding it | Only when its client has no room for any call: a batch mixes ledgers and classes. |

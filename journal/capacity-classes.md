@@ -84,7 +84,7 @@ while any was marked as relocating, and that mutant set the mark. It now also re
 `CapacityIT` runs three `set-class` commands at once: one applies per block, and the others fail with the advice to repeat them.
 
 **One newcomer can end the wait.** Any participant of the pending epoch may request a renewal, as does an honest one that lost its disk. Ten blocks after its start the relocation then completes without the history,
-and [payments with undated ids wait](bug-payments-wait-for-backfilling-majority.md) for the copy. Ignoring a newcomer's renewal is no fix by itself: each registers another pending epoch, which stays open until the handover.
+and [payments with undated ids wait](bugs/payments-wait-for-backfilling-majority.md) for the copy. Ignoring a newcomer's renewal is no fix by itself: each registers another pending epoch, which stays open until the handover.
 
 By reading, false load reports and narrowed draws give a coalition nothing beyond the numbers above. `SeatRetention` excuses one whole redraw per rise of the seat class, and a member below that class.
 It takes the class from the chain, and would accept a rise that replaced only the small members; `CapacityTest.outgrownQuorumIsRedrawnWhollyAndOnlyOncePerClass` covers that.

@@ -4,7 +4,7 @@
 
 The chain kept every applied order, paid withdrawal and ended epoch in its heap, and wrote all of them into each hundredth block's snapshot. At 11 million orders the snapshot
 passed 1 GiB and never finished: the encoder's doubling overflowed, so each write copied the buffer. Fixing that alone moves the limit to 2 GiB.
-None of these records [can be deleted](bug-j42-unbounded-growth.md).
+None of these records [can be deleted](bugs/j42-unbounded-growth.md).
 
 ## Options
 

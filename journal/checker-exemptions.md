@@ -7,21 +7,21 @@ An exemption may stay if the brief does not promise its case. Otherwise it must 
 
 | Exemption | Verdict | Argument |
 | --- | --- | --- |
-| A "captured" ledger has no checks. Byzantine, terminated and diskless members all counted towards that majority. | **Narrowed** to a Byzantine majority. | A member that lost its disk is honest. The old rule switched off every check in 20 of 1,500 seeds that had an honest majority, and none of them breaks a safety check. It also hid [J5](bug-j5-repeated-id.md)'s double payment from `NoSilentLoss`, which that bug's test now expects. |
+| A "captured" ledger has no checks. Byzantine, terminated and diskless members all counted towards that majority. | **Narrowed** to a Byzantine majority. | A member that lost its disk is honest. The old rule switched off every check in 20 of 1,500 seeds that had an honest majority, and none of them breaks a safety check. It also hid [J5](bugs/j5-repeated-id.md)'s double payment from `NoSilentLoss`, which that bug's test now expects. |
 | The rest of J47's 13.6%: 177 of those 1,500 seeds | Stays. | They have a Byzantine majority somewhere, which the brief excludes. Their other ledgers are checked. |
-| A terminated member and other faulty ones are a majority. | **Narrowed** from all checks to the deadlines. | No honest majority runs. Seed 1163 waited for a dead member behind a convicted one, which is the cost of [J7's fix](bug-j7-restored-members-late-operator.md) until `lost_operators` lists it. |
-| All faults end if a report window is at risk. | **Narrowed** to quorums with a Byzantine member. | Lost disks among honest members are safe since J7's fix. The rest is [open](bug-liars-with-late-members.md). |
-| `Atomicity` stops its deadline during any fault. | **Narrowed** to faults of links. | A crash, pause or slow disk now excuses only the blocks in which a ledger commits nothing. Links are [J23](bug-j23-deadline-across-partition.md). This is still wider than J23, because a fault of any link counts; the black-box checker is exact there. |
-| `Atomicity` starts at the debit, and needs a commit in each block. | Stays. | The wait before the debit is [J25](bug-j25-backlog-beyond-capacity.md) and [J29](bug-j29-full-escalation-slots.md), and a ledger that pauses under a live operator is [J27](bug-j27-disputed-freeze.md) and [J28](bug-j28-minority-pauses-ledger.md). |
+| A terminated member and other faulty ones are a majority. | **Narrowed** from all checks to the deadlines. | No honest majority runs. Seed 1163 waited for a dead member behind a convicted one, which is the cost of [J7's fix](bugs/j7-restored-members-late-operator.md) until `lost_operators` lists it. |
+| All faults end if a report window is at risk. | **Narrowed** to quorums with a Byzantine member. | Lost disks among honest members are safe since J7's fix. The rest is [open](bugs/liars-with-late-members.md). |
+| `Atomicity` stops its deadline during any fault. | **Narrowed** to faults of links. | A crash, pause or slow disk now excuses only the blocks in which a ledger commits nothing. Links are [J23](bugs/j23-deadline-across-partition.md). This is still wider than J23, because a fault of any link counts; the black-box checker is exact there. |
+| `Atomicity` starts at the debit, and needs a commit in each block. | Stays. | The wait before the debit is [J25](bugs/j25-backlog-beyond-capacity.md) and [J29](bugs/j29-full-escalation-slots.md), and a ledger that pauses under a live operator is [J27](bugs/j27-disputed-freeze.md) and [J28](bugs/j28-minority-pauses-ledger.md). |
 | `Atomicity` counts whole intervals, so it allows just under 4 blocks. | Stays. | It fails at the first block after three whole ones. `checkOutcomeDeadline` allows exactly 3 intervals. |
-| A "stalled" ledger need not progress, and each blocked redraw adds 36 blocks. | Stays; **it had no test.** | An honest majority is promised its balances. Now an [open bug](bug-minority-stalls-every-redraw.md). Safety is still checked. |
-| An undetectable rollback makes its node Byzantine. | Stays; **it had no test.** | It applies only once the node signs twice, and only if no answering peer held the first signature. [Fixed for proposals](bug-undetected-rollback.md), and [open for votes](bug-undetected-member-rollback.md). |
-| An operator that any fault has touched may be deposed. | Stays. | It must still get its stake back. The brief promises no more, scripts and `checkLedgersKept` bound the absence, and [J17](bug-j17-minority-and-partitioned-member.md) is open. |
+| A "stalled" ledger need not progress, and each blocked redraw adds 36 blocks. | Stays; **it had no test.** | An honest majority is promised its balances. Now an [open bug](bugs/minority-stalls-every-redraw.md). Safety is still checked. |
+| An undetectable rollback makes its node Byzantine. | Stays; **it had no test.** | It applies only once the node signs twice, and only if no answering peer held the first signature. [Fixed for proposals](bugs/undetected-rollback.md), and [open for votes](bugs/undetected-member-rollback.md). |
+| An operator that any fault has touched may be deposed. | Stays. | It must still get its stake back. The brief promises no more, scripts and `checkLedgersKept` bound the absence, and [J17](bugs/j17-minority-and-partitioned-member.md) is open. |
 | A captured quorum may convict its participants, and former members that turn Byzantine may certify. | Stays. | Both need a dishonest majority. |
-| `Progress` counts only blocks without a fault and with room. | Stays. | The brief has none of its deadlines. Its 8 blocks for an escalated call cover several dishonest leaders, which is [J22](bug-j22-successive-dishonest-leaders.md). |
-| A vacancy without a candidate need not end. | **Removed.** | It hid [an open bug](bug-vacancy-without-candidate.md), which has its own test. |
-| A captured quorum's reports may convict before their window closes. | **Narrowed** to 3 blocks. | The chain convicts on receipt, and the window now [waits for newcomers](bug-redraw-seats-dead-majority.md). It must close when that wait ends. `DishonestMajorityTest` fails if the chain closes it later. |
-| A member whose disk hangs, and a substitute, may lose its seat. | Stays. | The first cannot vote, and no draw chose the second ([J16](bug-j16-substitute-seat.md)). |
+| `Progress` counts only blocks without a fault and with room. | Stays. | The brief has none of its deadlines. Its 8 blocks for an escalated call cover several dishonest leaders, which is [J22](bugs/j22-successive-dishonest-leaders.md). |
+| A vacancy without a candidate need not end. | **Removed.** | It hid [an open bug](bugs/vacancy-without-candidate.md), which has its own test. |
+| A captured quorum's reports may convict before their window closes. | **Narrowed** to 3 blocks. | The chain convicts on receipt, and the window now [waits for newcomers](bugs/redraw-seats-dead-majority.md). It must close when that wait ends. `DishonestMajorityTest` fails if the chain closes it later. |
+| A member whose disk hangs, and a substitute, may lose its seat. | Stays. | The first cannot vote, and no draw chose the second ([J16](bugs/j16-substitute-seat.md)). |
 | `BoundedWork` allows three messages per completed call. | Stays. | It is no promise. The allowance is per ledger, a loop completes no call, and `SimulatedNetworkTest` shows that both limits can fail. |
 
 With these changes, seeds 1 to 5,000 pass.
@@ -36,10 +36,10 @@ With these changes, seeds 1 to 5,000 pass.
 | The clock test was skipped without libfaketime. | **Removed.** | It now fails, and `bin/test` installs the library. |
 | The deadline stops across a partition. | Stays. | Only for ledgers whose majorities are on different sides, and only then: J23. |
 | The deadline needs both ledgers live. | Stays. | That is the brief's condition. Pauses under a live operator are J27 and J28, and are now bounded. |
-| A majority of false accusers may depose an operator (`aff7804`). | Stays. | It has no honest majority. It is limited to that epoch, that time and two causes, and [J20](bug-j20-redraw-seats-false-accusers.md) has a test. |
-| Any payment credential opens a refusal (`aff7804`). | **Removed.** | [J44](bug-j44-public-refusal.md) is fixed. |
-| A silent operator may keep its ledger if most seats changed. | Stays. | [J39](bug-j39-redraw-restarts-silence.md) is fixed, but faults can still [lose the count](bug-silence-count-lost.md). |
-| A payment may be refunded for `no_headroom`. | Stays. | The brief allows a refusal, and [J37](bug-j37-missing-headroom.md) has a test. |
+| A majority of false accusers may depose an operator (`aff7804`). | Stays. | It has no honest majority. It is limited to that epoch, that time and two causes, and [J20](bugs/j20-redraw-seats-false-accusers.md) has a test. |
+| Any payment credential opens a refusal (`aff7804`). | **Removed.** | [J44](bugs/j44-public-refusal.md) is fixed. |
+| A silent operator may keep its ledger if most seats changed. | Stays. | [J39](bugs/j39-redraw-restarts-silence.md) is fixed, but faults can still [lose the count](bugs/silence-count-lost.md). |
+| A payment may be refunded for `no_headroom`. | Stays. | The brief allows a refusal, and [J37](bugs/j37-missing-headroom.md) has a test. |
 | An operator that has cheated may lose its stake and answer wrongly. | Stays. | The promises are to the honest. |
 
 A run of `bin/promise-check --minutes 4 --operators 8 --block-ms 2000` (seed 170550874) passed these checks, with 409 refused requests and recoveries of up to 7 blocks.
@@ -60,8 +60,8 @@ A reader that wrote none of them went through every test, checker and simulator 
 | --- | --- | --- |
 | `HonestNodeSafety` allows 3 blocks between a conviction and a captured ledger's outcome, not 0. | Later, and otherwise narrower. | It now needs that ledger's reports in the block, and a challenged newcomer until the outcome. With 0 blocks `DishonestMajorityTest` fails, on a ledger that no promise covers. |
 | `FaultModel`, `Invariants`, `Atomicity`, `Progress` | Stricter, but for one case. | A terminated member that is Byzantine only on another ledger now also ends the faults of a report window. That occurred in none of 200 seeds, and was left. |
-| `FaultInjector` restarts after 100 ms. `WorkloadIT`'s fraud workloads last 32 s, not 10 s. | Changed timing, same assertions. | The [crash loop](bug-simulated-crash-loop.md) was the simulator's, and the attack had not been delivered. `WorkloadIT` no longer implies an early takeover. |
-| `ReadAuthorizationTest` expects 201 checks, not 200. | As exact. | The stranger's check is a [recorded cost](bug-lagging-members-deny-valid-key.md), and is asserted alone. A second check of it fails the test. At a load average of 280 on 32 cores, calls expired in the node's queue and the test failed. Resending them was reverted as less strict. |
+| `FaultInjector` restarts after 100 ms. `WorkloadIT`'s fraud workloads last 32 s, not 10 s. | Changed timing, same assertions. | The [crash loop](bugs/simulated-crash-loop.md) was the simulator's, and the attack had not been delivered. `WorkloadIT` no longer implies an early takeover. |
+| `ReadAuthorizationTest` expects 201 checks, not 200. | As exact. | The stranger's check is a [recorded cost](bugs/lagging-members-deny-valid-key.md), and is asserted alone. A second check of it fails the test. At a load average of 280 on 32 cores, calls expired in the node's queue and the test failed. Resending them was reverted as less strict. |
 | `BatchEditTest`, `batches.test.ts` | As strict. | They expect exactly the record that dates a refused batch. Both fail if the 5 days are 1 ms shorter. |
 | `statements.test.ts` | Stricter. | Its test of shared signatures fails without either condition of `signAlone`. |
 | `key-sequences.test.ts` | **Tightened.** | The key check had stayed, but that of the refusal's text was gone. It is back, and fails with another text. Each sequence now also ends with a key check. Without the refusal only the dedicated test fails, and none of the 24 sequences. |

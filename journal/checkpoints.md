@@ -2,7 +2,7 @@
 
 ## Problem
 
-A wiped node read every block, and [lost its ledger](bug-chain-replay-loses-ledger.md) meanwhile. A month of full blocks is 13 million transactions.
+A wiped node read every block, and [lost its ledger](bugs/chain-replay-loses-ledger.md) meanwhile. A month of full blocks is 13 million transactions.
 A node needs far less: the newest operators and ledgers, every epoch, and for each of its own ledgers the vault events and payouts after its state's chain height.
 
 ## Options

@@ -23,40 +23,40 @@ benchmarks/commands.sh
 
 Steady latency and capacity show no cost in this comparison, nor in one of `0edd5d6c`. One of `1f3a69d7` had a median that was about 10 ms higher and a capacity that was 7% lower; the cause was not traced.
 The first seconds after a start were slower in five of the six pairs with `1f3a69d7` and `c210b60c`. Each batch of writes takes a second sync, so on a disk with slow syncs a commit waits for twice as many.
-Batches take about 1.6 times as long, for the reads and commits that detect a concurrent payment of a row. [Many concurrent batches](bug-j1-concurrent-batch-row.md) of one wallet take 3 to 18 times as long.
+Batches take about 1.6 times as long, for the reads and commits that detect a concurrent payment of a row. [Many concurrent batches](bugs/j1-concurrent-batch-row.md) of one wallet take 3 to 18 times as long.
 
 ## Availability
 
 | The network now waits | Until | Fix |
 | --- | --- | --- |
-| A frozen ledger without a majority of running, intact members | Every participant, newcomer and just-departed member answers, or is listed in `lost_operators` | [J7](bug-j7-restored-members-late-operator.md), [newcomers](bug-newcomer-copy-is-rolled-back.md) |
-| The chain, after a reboot, a restore or the upgrade | Every participant answers, or the skip file exists | [J10](bug-j10-chain-rollback.md) |
-| The same chain, even if every participant has answered | 5 s have passed without a recovered block | [Newcomers' blocks](bug-chain-refuses-newcomers-blocks.md) |
-| A chain whose skip file is older than its start | 5 s have passed since the start or the last recovered block | [Moved nodes](bug-skip-file-skips-moved-nodes.md) |
-| A starting chain whose clock is over 5 minutes off that of half of the answering nodes | The clocks agree, or the skip file is touched | [J38](bug-j38-chain-clock.md) |
-| An upgraded, rebooted or restored chain beside a node of 0.3.0 | That node is upgraded or skipped | [Old nodes](bug-old-node-hides-replaced-blocks.md) |
-| A chain that has recovered the earlier of two branches from replaced stores | One branch's stores are removed | [Both branches](bug-replaced-stores-hold-both-branches.md) |
-| A rebooted or restored chain beside an unreadable replaced store | That store is repaired or moved away, or its node is skipped | [Unreadable stores](bug-unreadable-store-forks-chain.md) |
-| A restarted chain, if it has since begun to start on another host | Every participant answers, or the skip file exists | [Former hosts](bug-chain-returns-to-former-host.md) |
-| A restarted chain beside nodes that have lost their fencing tokens | Half of the participants answer without them, or all answer, or the skip file exists | [Lost tokens](bug-restored-node-lacks-fencing-token.md) |
-| A ledger that committed above the kept tip of a repaired fork | The chain is as high as the discarded branch | [Longer branches](bug-longer-discarded-branch-forfeits-stake.md) |
-| A ledger whose updates may be committed and depend on a discarded branch | The administrators move the replaced stores away, which [loses those payments](bug-discarded-branch-loses-payments.md) | [Discarded branches](bug-fork-runbook-creates-money.md) |
-| A frozen ledger that needs a participant's unreadable replaced store | That store is repaired or moved away, and the node restarts | [Unreadable stores](bug-unreadable-store-voids-payments.md) |
-| A recovery beside a replaced store whose conversion to format 3 did not finish | Its conversion is resumed as the live store, or it is moved away; [no recovery can read it](bug-half-converted-store-stalls-recovery.md) | [Conversions](bug-interrupted-conversion-hides-updates.md) |
-| A frozen ledger beside a newcomer's or former participant's unreadable replaced store | That store has been absent for 3 to 4 minutes, or the node restarts after its repair or removal | [Deleted stores](bug-deleted-store-stalls-ledger.md) |
-| A new operator | The chain's administrator admits it | [J9](bug-j9-open-registration.md) |
-| Requests, while no participant holds the whole history | One does; new plain payments for a day at most | [J5](bug-j5-repeated-id.md), [gaps](bug-history-gap-refuses-all-payments.md) |
-| A read with a wrong key | The ledger commits | [Lagging members](bug-lagging-members-deny-valid-key.md) |
-| An operator that resigns | Its successors hold the history | [Resignations](bug-resignations-lose-history.md) |
-| New payments, while most members lack the history | A majority has copied it | [J5](bug-payments-wait-for-backfilling-majority.md) |
-| A ledger whose other participants restart beside a dead member | That member returns, or about 35 s pass | [Rollbacks](bug-undetected-rollback.md) |
-| A freeze that redraws most seats | Most newcomers prove their presence: at least 1 block | [Redraws](bug-redraw-seats-dead-majority.md) |
-| Payments between two ledgers, after a freeze of either that outlasted its first block, and after each later start of the node | A majority of the other ledger's members has compared the channel: a round trip or a tick | [Diverged channels](bug-debit-before-divergence-notice.md) |
-| Payments between two ledgers whose channel has diverged; they are refused | The source repeats the voided messages exactly. That was usually never, and its [repair](bug-lost-debit-stalls-ledger.md) now does it | [Closed channels](bug-voided-message-swallows-payments.md) |
-| The backup of a stopped node or chain that starts meanwhile; it fails | It is repeated | [Backups](bug-backup-locks-out-restart.md) |
-| `liquidity release --id` without `--ledger` | The operator's former ledgers commit | [Handovers](bug-liquidity-repeat-after-handover.md) |
-| A rotation to an existing key | The wallet's whole history is read | [Rotations back](bug-gap-blocks-rotation-to-existing-key.md) |
-| A batch that shares a row with an unfinished one; it is refused | That one ends, or 30 blocks pass | [J1](bug-j1-concurrent-batch-row.md) |
-| A batch, while one of its wallet with over 65,536 distinct unpaid rows is unfinished; it is refused | That one ends, or 30 blocks pass | [Large batches](bug-large-batch-stops-running-batch.md) |
-| A slow client's batch; it times out | Faster batches of its wallet pause | [Row log](bug-slow-client-starves-in-row-log.md) |
-| A batch of over 224 distinct rows, during a flood of rejections | The flood ends | [J1](bug-j1-concurrent-batch-row.md) |
+| A frozen ledger without a majority of running, intact members | Every participant, newcomer and just-departed member answers, or is listed in `lost_operators` | [J7](bugs/j7-restored-members-late-operator.md), [newcomers](bugs/newcomer-copy-is-rolled-back.md) |
+| The chain, after a reboot, a restore or the upgrade | Every participant answers, or the skip file exists | [J10](bugs/j10-chain-rollback.md) |
+| The same chain, even if every participant has answered | 5 s have passed without a recovered block | [Newcomers' blocks](bugs/chain-refuses-newcomers-blocks.md) |
+| A chain whose skip file is older than its start | 5 s have passed since the start or the last recovered block | [Moved nodes](bugs/skip-file-skips-moved-nodes.md) |
+| A starting chain whose clock is over 5 minutes off that of half of the answering nodes | The clocks agree, or the skip file is touched | [J38](bugs/j38-chain-clock.md) |
+| An upgraded, rebooted or restored chain beside a node of 0.3.0 | That node is upgraded or skipped | [Old nodes](bugs/old-node-hides-replaced-blocks.md) |
+| A chain that has recovered the earlier of two branches from replaced stores | One branch's stores are removed | [Both branches](bugs/replaced-stores-hold-both-branches.md) |
+| A rebooted or restored chain beside an unreadable replaced store | That store is repaired or moved away, or its node is skipped | [Unreadable stores](bugs/unreadable-store-forks-chain.md) |
+| A restarted chain, if it has since begun to start on another host | Every participant answers, or the skip file exists | [Former hosts](bugs/chain-returns-to-former-host.md) |
+| A restarted chain beside nodes that have lost their fencing tokens | Half of the participants answer without them, or all answer, or the skip file exists | [Lost tokens](bugs/restored-node-lacks-fencing-token.md) |
+| A ledger that committed above the kept tip of a repaired fork | The chain is as high as the discarded branch | [Longer branches](bugs/longer-discarded-branch-forfeits-stake.md) |
+| A ledger whose updates may be committed and depend on a discarded branch | The administrators move the replaced stores away, which [loses those payments](bugs/discarded-branch-loses-payments.md) | [Discarded branches](bugs/fork-runbook-creates-money.md) |
+| A frozen ledger that needs a participant's unreadable replaced store | That store is repaired or moved away, and the node restarts | [Unreadable stores](bugs/unreadable-store-voids-payments.md) |
+| A recovery beside a replaced store whose conversion to format 3 did not finish | Its conversion is resumed as the live store, or it is moved away; [no recovery can read it](bugs/half-converted-store-stalls-recovery.md) | [Conversions](bugs/interrupted-conversion-hides-updates.md) |
+| A frozen ledger beside a newcomer's or former participant's unreadable replaced store | That store has been absent for 3 to 4 minutes, or the node restarts after its repair or removal | [Deleted stores](bugs/deleted-store-stalls-ledger.md) |
+| A new operator | The chain's administrator admits it | [J9](bugs/j9-open-registration.md) |
+| Requests, while no participant holds the whole history | One does; new plain payments for a day at most | [J5](bugs/j5-repeated-id.md), [gaps](bugs/history-gap-refuses-all-payments.md) |
+| A read with a wrong key | The ledger commits | [Lagging members](bugs/lagging-members-deny-valid-key.md) |
+| An operator that resigns | Its successors hold the history | [Resignations](bugs/resignations-lose-history.md) |
+| New payments, while most members lack the history | A majority has copied it | [J5](bugs/payments-wait-for-backfilling-majority.md) |
+| A ledger whose other participants restart beside a dead member | That member returns, or about 35 s pass | [Rollbacks](bugs/undetected-rollback.md) |
+| A freeze that redraws most seats | Most newcomers prove their presence: at least 1 block | [Redraws](bugs/redraw-seats-dead-majority.md) |
+| Payments between two ledgers, after a freeze of either that outlasted its first block, and after each later start of the node | A majority of the other ledger's members has compared the channel: a round trip or a tick | [Diverged channels](bugs/debit-before-divergence-notice.md) |
+| Payments between two ledgers whose channel has diverged; they are refused | The source repeats the voided messages exactly. That was usually never, and its [repair](bugs/lost-debit-stalls-ledger.md) now does it | [Closed channels](bugs/voided-message-swallows-payments.md) |
+| The backup of a stopped node or chain that starts meanwhile; it fails | It is repeated | [Backups](bugs/backup-locks-out-restart.md) |
+| `liquidity release --id` without `--ledger` | The operator's former ledgers commit | [Handovers](bugs/liquidity-repeat-after-handover.md) |
+| A rotation to an existing key | The wallet's whole history is read | [Rotations back](bugs/gap-blocks-rotation-to-existing-key.md) |
+| A batch that shares a row with an unfinished one; it is refused | That one ends, or 30 blocks pass | [J1](bugs/j1-concurrent-batch-row.md) |
+| A batch, while one of its wallet with over 65,536 distinct unpaid rows is unfinished; it is refused | That one ends, or 30 blocks pass | [Large batches](bugs/large-batch-stops-running-batch.md) |
+| A slow client's batch; it times out | Faster batches of its wallet pause | [Row log](bugs/slow-client-starves-in-row-log.md) |
+| A batch of over 224 distinct rows, during a flood of rejections | The flood ends | [J1](bugs/j1-concurrent-batch-row.md) |

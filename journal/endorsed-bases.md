@@ -3,7 +3,7 @@
 ## Problem
 
 The chain closed a report window after 0, 3 or `dispute_blocks` blocks, by how well the reports agreed. Both timeouts were wrong.
-Two dead members of 5 look the same as two slow ones behind two liars, so a timeout could [void a completed payment](bug-liars-with-late-members.md).
+Two dead members of 5 look the same as two slow ones behind two liars, so a timeout could [void a completed payment](bugs/liars-with-late-members.md).
 And one withheld report beside a fork kept a ledger frozen for 30 blocks. If a majority was gone, nothing could freeze the epoch, so its customers never got their money.
 
 ## Decision

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A node kept every ledger that it had left, so its disk grew with every redraw ([bug-j42-unbounded-growth.md](bug-j42-unbounded-growth.md)).
+A node kept every ledger that it had left, so its disk grew with every redraw ([bug-j42-unbounded-growth.md](bugs/j42-unbounded-growth.md)).
 That copy was also a safeguard: backfills ask former members when the current ones have damaged or lost theirs. And a member found damage
 in its archive only when a client or a peer read that update, so its word that it had the history meant little.
 

@@ -19,7 +19,7 @@ part of its wait in which neither ledger paused.
 
 - In every flagged wait a ledger had stopped committing, typically with too many members down. A ledger is shown as `stalled` only after `Timeouts.getActivityMicros`, which is at least 4 s,
   and as `degraded` until then. With 1 s blocks, one pause uses up the checker's allowance of 4 blocks.
-- Six of the nine runs had no partition among their faults, and 230 of the reports. [The partition case](bug-j23-deadline-across-partition.md) is therefore not their cause.
+- Six of the nine runs had no partition among their faults, and 230 of the reports. [The partition case](bugs/j23-deadline-across-partition.md) is therefore not their cause.
 - With 1 s blocks, 65 credits had a live wait of 3.0 to 4.5 s. Those that were inspected had a restart or another fault nearby, or came as the load ended. They exceed 3 blocks, but not 3 blocks plus the 4 s floor for
   replacing a leader. The records have no finer times than the entries, so a pause under 2.5 s counts as live. They were not traced one by one.
 - With 10 s blocks, 187 credits took over 3 blocks from their debit, up to 64 s, while a ledger paused. None had a live wait of over 2 blocks. The two longest, 9.8 and 15.4 s, were debited as

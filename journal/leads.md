@@ -18,10 +18,10 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | Credits miss the 3 blocks without a stall | See [late-credit-reports.md](late-credit-reports.md). |
 | A recovering member ignores a peer's higher lock | No loss in `tools/check_recovery.py`. |
 | A freeze that blames nobody after a rotation (J39) | 24 simulator seeds. |
-| Deposits from operators' accounts stay `unknown` | The chain refuses them with 422 and `balance=0`, and the load discarded that answer: 9 of 48, and 0 of 41 without its large payments. Top-ups had emptied the accounts: [J21](bug-j21-payments-lock-operator-funds.md), and [a fixed case](bug-refund-empties-operator-account.md). |
+| Deposits from operators' accounts stay `unknown` | The chain refuses them with 422 and `balance=0`, and the load discarded that answer: 9 of 48, and 0 of 41 without its large payments. Top-ups had emptied the accounts: [J21](bugs/j21-payments-lock-operator-funds.md), and [a fixed case](bugs/refund-empties-operator-account.md). |
 | A backfilling operator under heavy load never yields the lead | Wiped after 125,000 payments, with 2,000 in flight. It yielded as soon as its new epoch began, and all 163,745 payments completed. One run. |
 | A backfilling leader of 0.3.0 stalls upgraded members | It proposed a repeated id, and they refused it and changed the leader. The id paid once, and payments paused for 4.2 s. One run. |
-| A request that was paid under 0.3.0 has no status after the upgrade | Within a ledger and across two, the TypeScript SDK and `wallet pay` said `completed` and paid nothing again. Before the nodes' upgrade, the SDK said `unknown`, [a known cost](bug-plain-payment-under-attempt-id.md). |
+| A request that was paid under 0.3.0 has no status after the upgrade | Within a ledger and across two, the TypeScript SDK and `wallet pay` said `completed` and paid nothing again. Before the nodes' upgrade, the SDK said `unknown`, [a known cost](bugs/plain-payment-under-attempt-id.md). |
 | A wrong credential opens a `RequestPayment`, or shows that it exists | Raw HTTP to each of 4 nodes. A zero token and another payment's token got the same problem code as an unused id, a short token 400, and no credential `unauthorized`. Response times were not compared. |
 | `EIO` in an `.sst` file halts a node at every start | One 4 KiB block failed at the start, the middle and the end of the largest table. After each restart the node replaced its store without an exit, and the balance and statement were whole. Two faults in a running node went unnoticed. None was tried during a compaction. |
 | A fork in a live store hides the committed update in a quarantined one | Inconclusive. A former member was restored to a void branch, the operator's archive damaged, and the other members wiped. All backfills ended in 3 runs, but in each the operator had replaced its store, so the former member's copy may not have been needed. `Archive` does ask no quarantined store if the live one holds that height. |
@@ -35,7 +35,7 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | Replaced stores of 0.1.0 or 0.2 | After a restore of every node, the ledgers and the chain wait for them, as the upgrade steps say. Nothing was lost. |
 | A replaced store is moved while its node runs; a restored newcomer has the last copy and no route to the chain | The ledger waited for the restart or the route, and kept every payment. |
 | A node dies between the two passes of the chain's recovery | The skip file needs another touch, which `/ready` says. No fork in 4 runs. |
-| The wait for an unreadable store, beside a dead member, a stopped chain or one node of 0.3.0 | It held in 9 runs. [Several such nodes](bug-released-members-ignore-unreadable-store.md) broke it. |
+| The wait for an unreadable store, beside a dead member, a stopped chain or one node of 0.3.0 | It held in 9 runs. [Several such nodes](bugs/released-members-ignore-unreadable-store.md) broke it. |
 | Credits miss the deadline of 3 blocks with blocks of 1 s | None of about 4,700 did with blocks of 10 s. In a traced case, the source had stopped committing 4 s before it showed `stalled`, and the checker counted that time. The credit came 0.7 s after the source resumed. |
 | A statement is wrong beside two gaps in the history | In TypeScript, with the gaps' `unavailable` answers injected before a real cluster. Periods before, between and after them were exact. One across them yielded the entries before the first, and timed out. No store was damaged, and Java was not run. |
 | The repeat of a batch with only `unknown` rows pays during a gap | With the same injection it timed out, and spent nothing. |
@@ -43,8 +43,8 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 | After a rotation, `sendRequest` of an expired request throws `UNAUTHORIZED` | It does, as in 0.3.0, unless the key that was loaded last can read the wallet. Otherwise 1 call of 12 did, when the refusal of the former key preceded the proof of the expiry. Both answers are true, and a request that had applied was `COMPLETED` in all 5 orders. Not changed. |
 | With a paused chain, `wallet token --timeout 2s` takes longer | 8.7 and 7.8 s, against 2.9 s with the chain, and it printed the tokens. The timeout applies to each call, and the stored route is used only after the chain's has passed. Not changed. |
 | `DiscardedBranches` truncates a replaced store that is over 8,640 blocks old | In the simulator, with the live store's blocks deleted up to that store's tip, also with that tip unreadable. Nothing was truncated, and the ledger resumed. |
-| `DiscardedBranches` with a replaced store of another network | In the simulator, with a shorter and a longer one, beside intact members. The node logged `discarded_branch`, started at once and kept its ledger. A recovery without intact members was not tried. A damaged store [was a bug](bug-damage-hides-discarded-deposit.md). |
-| A resigned or convicted node is the only holder of a restored chain's blocks | A running node without a stake or seat, which the chain treats alike, supplied them: `ChainRecoveryTest.runningNodeWithoutAStakeOrSeatSuppliesTheLostBlocks`. By the code, the chain does not wait for a stopped one, as for [a later newcomer](bug-skipped-node-holds-last-blocks.md); that was not run. |
+| `DiscardedBranches` with a replaced store of another network | In the simulator, with a shorter and a longer one, beside intact members. The node logged `discarded_branch`, started at once and kept its ledger. A recovery without intact members was not tried. A damaged store [was a bug](bugs/damage-hides-discarded-deposit.md). |
+| A resigned or convicted node is the only holder of a restored chain's blocks | A running node without a stake or seat, which the chain treats alike, supplied them: `ChainRecoveryTest.runningNodeWithoutAStakeOrSeatSuppliesTheLostBlocks`. By the code, the chain does not wait for a stopped one, as for [a later newcomer](bugs/skipped-node-holds-last-blocks.md); that was not run. |
 | `audit` exits with 1 after one timeout of the chain | It passed a pause of 3 s. In a longer one it exited with 1 after about 6 s, named the chain's timeout and printed no verdict. That answer is true, and the command can be repeated. Not changed. |
 | The web wallet's stored batch pays a row that was removed from a file of the same name, paid on the command line | It does, and that breaks no promise. Two rows were confirmed offline, the command line paid a file with only the first, and unlocking paid the second; each was paid once. Without the command line's run, unlocking paid both. With the first row's amount edited too, the stored batch stopped and paid nothing. A confirmed batch continues after a reload, a run may add rows, and the locked page says that paying continues. That page cannot cancel one batch. Not changed; docs/web.md now states the case. |
 

@@ -1,6 +1,6 @@
 # Resuming a ledger below a lost base
 
-A freeze never ends below a certificate on the chain. When every copy of that update was lost, the ledger [stalled for good](bug-lost-debit-stalls-ledger.md). `DeclareBase` lets the administrator go lower.
+A freeze never ends below a certificate on the chain. When every copy of that update was lost, the ledger [stalled for good](bugs/lost-debit-stalls-ledger.md). `DeclareBase` lets the administrator go lower.
 That entry has the repair of the channels. This one has the chain's side and the command.
 
 ## Which update

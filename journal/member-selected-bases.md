@@ -4,8 +4,8 @@
 
 The chain used to pick the base from whatever reports had arrived when a timer expired. That had two costs.
 
-- Two liars beside two late members [voided a completed payment](bug-liars-with-late-members.md).
-- Reports that disagreed kept a ledger [frozen for 30 blocks](bug-j27-disputed-freeze.md), although nothing was at risk.
+- Two liars beside two late members [voided a completed payment](bugs/liars-with-late-members.md).
+- Reports that disagreed kept a ledger [frozen for 30 blocks](bugs/j27-disputed-freeze.md), although nothing was at risk.
 
 The chain cannot execute updates, so it can neither include an update that only one member reports nor rule it out. Members can. Echoes and
 acknowledged locks make their reports sufficient; this entry covers what a frozen member does with them.
@@ -53,7 +53,7 @@ their reports omit it, and the operator is convicted. Executing again would find
 - **The first version missed the limit of 3 blocks,** with 3.1 on real processes. It timed 7 ticks from the last certificate, which can arrive a tick after the fault, and checked once a tick.
   It now counts 6 ticks from that certificate and checks at each poll, so the 7 ticks of missing heartbeats decide.
 - **A dishonest majority made honest members reload in every tick,** by certifying one update and selecting another. The fetcher now yields to a certificate.
-- **Members that block their thread for over a block lose their seats,** as paused ones do. A [slow reload](bug-j33-reload-blocks-node.md) can cause that.
+- **Members that block their thread for over a block lose their seats,** as paused ones do. A [slow reload](bugs/j33-reload-blocks-node.md) can cause that.
 
 ## Measurements
 
@@ -75,7 +75,7 @@ The earlier figures come from runs of release 0.3.0, and were not repeated. The 
 
 ### A member that backfills
 
-It [cannot endorse](bug-payments-wait-for-backfilling-majority.md) an update whose id it cannot check, unless a majority reports it. With 3 members, one dead and one backfilling, a single payment request in flight froze the ledger for the whole backfill.
+It [cannot endorse](bugs/payments-wait-for-backfilling-majority.md) an update whose id it cannot check, unless a majority reports it. With 3 members, one dead and one backfilling, a single payment request in flight froze the ledger for the whole backfill.
 
 | Option | Outcome |
 | --- | --- |

@@ -4,7 +4,7 @@
 
 The fixes after 0.3.0 could not change the format, and had to work beside nodes of 0.3.0. Peers inferred each other's release from ALPN, the transport
 dropped messages that an old node could not decode, and five classes behaved differently towards such a peer. One sent heartbeats that falsely claimed an
-intact state. Another counted an old member as a matching channel head, which lost payments ([debit-before-divergence-notice](bug-debit-before-divergence-notice.md)).
+intact state. Another counted an old member as a matching channel head, which lost payments ([debit-before-divergence-notice](bugs/debit-before-divergence-notice.md)).
 Two more known issues existed only during a rolling upgrade.
 
 ## Options

@@ -69,7 +69,7 @@ Compactions still write Zstandard. New contexts had taken 0.4%. A quarter of the
 
 A proposer's signature convicts it together with a conflicting proposal, which a member may hold without anyone knowing. Once all members have signed a descendant, none does.
 So a unanimous certificate releases the updates below it, a tick later. Without one they stay for 30 blocks. The signature alone
-[stays longer](bug-trimmed-proposal-convicts-nobody.md), until every participant holds the update.
+[stays longer](bugs/trimmed-proposal-convicts-nobody.md), until every participant holds the update.
 
 The certificates of deliveries were restored by a replay from the snapshot. They are now stored in every tick, in the event that trims.
 

@@ -57,7 +57,7 @@ A profile of one node at 300/s, in percent of its process: signature checks 16.5
 execution as a member 6; hashing 6; encoding 5; C1's dispatch stubs and subtype checks 6; the lab's delay timers, with the writes that they run, 5.
 
 An update of 5 members takes 5 proposals, 10 echoes and 5 prevotes. The leader checks each prevote once, a member only every twelfth certificate and one per tick, and tags replace a member's checks of deliveries.
-[The model](echoes-and-witnesses.md) needs every echo. The second sync is the marker's, about 2% of the process, without which [a bug](bug-j11-unsynced-marker.md) returns.
+[The model](echoes-and-witnesses.md) needs every echo. The second sync is the marker's, about 2% of the process, without which [a bug](bugs/j11-unsynced-marker.md) returns.
 
 ## Next steps
 

@@ -34,7 +34,7 @@ If a vote threshold of reports names one member that the next epoch seats again,
 ## What remains
 
 If the member, or the witnesses that a write needs, acknowledge to two of the four honest members only, those two co-sign and name nobody. The other two name it.
-That is what two liars beside a healthy set would report, and an unsigned acknowledgement proves nothing to a third party. So that stall stays with [its known issue](bug-minority-stalls-every-redraw.md). The simulator does not excuse it.
+That is what two liars beside a healthy set would report, and an unsigned acknowledgement proves nothing to a third party. So that stall stays with [its known issue](bugs/minority-stalls-every-redraw.md). The simulator does not excuse it.
 
 ## Waits for witnesses that lost their state
 
@@ -54,7 +54,7 @@ Renewing an epoch at the first notice, and not from an age of 100 blocks, would 
 
 The simulated administrator dropped a ledger's deadlines whenever the chain demanded `--force`, even if that ledger had an intact majority and another one was at risk. Now only a ledger
 whose Byzantine, terminated and diskless members are a majority is exempt, and the summary counts those seeds. Its safety is still checked.
-There a declaration [can void a commit](bug-withheld-report-after-disk-loss.md), and without one no rule can decide.
+There a declaration [can void a commit](bugs/withheld-report-after-disk-loss.md), and without one no rule can decide.
 
 ## Independent review
 

@@ -8,7 +8,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 TEST_PATTERNS = ["*/src/test/**/*.java", "*/test/*.ts", "tools/*/test/*.ts"]
 MARKER = re.compile(r'expect(?:Failure|Violation)\(\s*"([^"]+)"')
-JOURNAL_LINK = re.compile(r"\(\.\./journal/bug-([^)]+)\.md\)")
+JOURNAL_LINK = re.compile(r"\(\.\./journal/bugs/([^)]+)\.md\)")
 # The markers' own tests use this name.
 EXAMPLE_NAME = "example"
 
@@ -31,9 +31,9 @@ def main() -> None:
     problems = [f"bug={name} is not open in docs/known-issues.md" for name in marked - documented]
     problems += [f"bug={name} has no test that is expected to fail" for name in documented - marked]
     problems += [
-        f"journal/bug-{name}.md is missing"
+        f"journal/bugs/{name}.md is missing"
         for name in marked | documented
-        if not (ROOT / "journal" / f"bug-{name}.md").exists()
+        if not (ROOT / "journal" / "bugs" / f"{name}.md").exists()
     ]
     if problems:
         sys.exit("\n".join(sorted(problems)))

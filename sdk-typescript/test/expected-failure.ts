@@ -1,7 +1,7 @@
 import { AssertionError } from "node:assert";
 
 /**
- * Marks `check` as expected to fail because of the open bug in `journal/bug-${bugName}.md`.
+ * Marks `check` as expected to fail because of the open bug in `journal/bugs/${bugName}.md`.
  *
  * Resolves only if `check` throws an `AssertionError`, and rethrows any other error.
  * Do the set-up outside `check`, so that a failed set-up fails the test.
@@ -14,6 +14,6 @@ export async function expectFailure(bugName: string, check: () => unknown): Prom
     throw error;
   }
   throw new Error(
-    `the check passed, but it is marked as expected to fail: if journal/bug-${bugName}.md is fixed, remove expectFailure`,
+    `the check passed, but it is marked as expected to fail: if journal/bugs/${bugName}.md is fixed, remove expectFailure`,
   );
 }

@@ -90,7 +90,7 @@ function listUndisputedBlockTimes(record: RunRecord, ledger: number): number[] {
   });
 }
 
-/** Only a report window that waits for a member may be long: journal/bug-j27-disputed-freeze.md. */
+/** Only a report window that waits for a member may be long: journal/bugs/j27-disputed-freeze.md. */
 export function* checkRecoveryDeadline(record: RunRecord): Iterable<string> {
   const byLedger = groupBy(record.reads, (read) => parseAddress(read.address).ledger);
   for (const [ledger, reads] of byLedger) {

@@ -11,7 +11,7 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 /**
  * Keeps each replaced signing key in the replay window, so that a recovery that was signed before
  * the replacement expires without reinstalling it
- * (journal/bug-delayed-recovery-reinstalls-rotated-key.md).
+ * (journal/bugs/delayed-recovery-reinstalls-rotated-key.md).
  */
 final class ReplacedKeys {
   /** A fingerprint cannot be renewed, so each chain height has its own. */

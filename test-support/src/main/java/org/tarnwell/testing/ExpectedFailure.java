@@ -13,7 +13,7 @@ public final class ExpectedFailure {
   /**
    * Returns only if {@code check} throws an {@link AssertionError}.
    *
-   * @param bugName the NAME of {@code journal/bug-NAME.md}
+   * @param bugName the NAME of {@code journal/bugs/NAME.md}
    */
   public static void expectFailure(String bugName, PromiseCheck check) {
     try {

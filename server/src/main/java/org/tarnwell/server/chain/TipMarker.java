@@ -15,7 +15,7 @@ import org.tarnwell.server.runtime.Log;
 /**
  * The hash and height of the last block that the chain published from this host, in shared memory.
  * It outlives the process but not a reboot, so no backup or disk snapshot holds an older one
- * (journal/bug-j10-chain-rollback.md).
+ * (journal/bugs/j10-chain-rollback.md).
  */
 final class TipMarker {
   private static final Path DIRECTORY = Path.of("/dev/shm");

@@ -67,7 +67,7 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
 
   /**
    * linksHealthy says whether the last block interval had no link fault, which stops the deadline
-   * because of journal/bug-j23-deadline-across-partition.md.
+   * because of journal/bugs/j23-deadline-across-partition.md.
    */
   public Atomicity(
       World world,

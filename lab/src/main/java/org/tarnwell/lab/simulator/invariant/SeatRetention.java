@@ -90,7 +90,7 @@ public final class SeatRetention implements SimulationObserver {
     return redrawCount;
   }
 
-  /** Lets a script continue past the removals of journal/bug-j33-reload-blocks-node.md. */
+  /** Lets a script continue past the removals of journal/bugs/j33-reload-blocks-node.md. */
   public void exemptBlockedThreads() {
     exemptsBlockedThreads = true;
   }
