@@ -10,7 +10,7 @@ test("expectFailure passes if an assertion of the check fails", async () => {
 test("expectFailure fails, and names the journal file, if the check passes", async () => {
   await assert.rejects(
     expectFailure("example", () => assert.equal(1, 1)),
-    /journal\/bug-example\.md is fixed, remove expectFailure/,
+    /journal\/bugs\/example\.md is fixed, remove expectFailure/,
   );
 });
 
