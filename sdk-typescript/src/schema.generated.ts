@@ -1157,6 +1157,11 @@ export interface RequestKey {
   wallet: string;
   id: string;
 }
+export interface RequestTags {
+  session: TagSession;
+  epoch: number;
+  tags: string;
+}
 export interface RequestTerms {
   expires: bigint;
   nonce: string;
@@ -1172,6 +1177,14 @@ export interface SignedRequest {
   signature: string;
   signer?: string;
   batchPath?: MerklePath;
+}
+export interface TagSession {
+  key: string;
+  expiry: bigint;
+}
+export interface TagSession_Binding {
+  signer: string;
+  session: TagSession;
 }
 export interface WalletKeys {
   signingKey: string;
@@ -1412,15 +1425,18 @@ export interface Schema {
   "Request": Request;
   "RequestBatch": RequestBatch;
   "RequestKey": RequestKey;
+  "RequestTags": RequestTags;
   "RequestTerms": RequestTerms;
   "RequestTerms.IdInput": RequestTerms_IdInput;
   "SignedRequest": SignedRequest;
+  "TagSession": TagSession;
+  "TagSession.Binding": TagSession_Binding;
   "WalletKeys": WalletKeys;
   "WalletState": WalletState;
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "CreditTotal" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "CreditTotal" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
 
 export type Definition =
   | {
@@ -1658,9 +1674,12 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Request": {"domain":1,"fields":[["wallet","wallet","Address"],["id","id","uuid"],["expiry","expiry","long"],["action","action","Action"]]},
   "RequestBatch": {"domain":62,"fields":[["root","root","hash"]]},
   "RequestKey": {"domain":32,"fields":[["wallet","wallet","public_key"],["id","id","uuid"]]},
+  "RequestTags": {"fields":[["session","session","TagSession"],["epoch","epoch","int"],["tags","tags","bytes"]]},
   "RequestTerms": {"fields":[["expires","expires","long"],["nonce","nonce","uuid"]]},
   "RequestTerms.IdInput": {"domain":70,"fields":[["recipient","recipient","Address"],["amount","amount","long"],["reference","reference","string"],["terms","terms","RequestTerms"]]},
   "SignedRequest": {"fields":[["request","request","Request"],["signature","signature","signature"],["signer","signer","public_key?"],["batchPath","batch_path","MerklePath?"]],"plainFieldCount":2,"formats":[1,1,2,2]},
+  "TagSession": {"fields":[["key","key","public_key"],["expiry","expiry","long"]]},
+  "TagSession.Binding": {"domain":171,"fields":[["signer","signer","public_key"],["session","session","TagSession"]]},
   "WalletKeys": {"fields":[["signingKey","signing_key","public_key"],["recoveryKey","recovery_key","public_key?"],["viewKeys","view_keys","public_key[]"]]},
   "WalletState": {"domain":2,"fields":[["key","key","public_key"],["balance","balance","long"],["sequence","sequence","long"],["head","head","hash"],["keys","keys","WalletKeys?"],["awaitsFunds","awaits_funds","boolean"]],"plainFieldCount":4,"formats":[1,1,1,1,2,2]},
 };

@@ -60,23 +60,43 @@ public record SignedRequest(
 
   /** Signs any number of requests, in order, with one signature per batch. */
   public static List<SignedRequest> signRequests(Signer signer, List<Request> requests) {
+    return signRequests(signer, requests, null);
+  }
+
+  /** Each signature also binds signer to session, unless that is null. */
+  public static List<SignedRequest> signRequests(
+      Signer signer, List<Request> requests, @Nullable TagSession session) {
+    Hash binding = session == null ? null : session.computeBinding(signer.getPublicKey());
     List<SignedRequest> signed = new ArrayList<>(requests.size());
     for (int start = 0; start < requests.size(); start += BATCH_SIZE) {
       List<Request> batch = requests.subList(start, Math.min(requests.size(), start + BATCH_SIZE));
-      if (batch.size() == 1) {
+      if (batch.size() == 1 && binding == null) {
         signed.add(signRequest(signer, batch.getFirst()));
         continue;
       }
       MerkleTree tree = new MerkleTree(batch.stream().map(Hashing::hashRecord).toList());
-      Signature signature = signer.signRecord(new RequestBatch(tree.getRoot()));
+      Hash root = binding == null ? tree.getRoot() : Hashing.combineHashes(tree.getRoot(), binding);
+      Signature signature = signer.signRecord(new RequestBatch(root));
       for (int index = 0; index < batch.size(); index++) {
         Request request = batch.get(index);
-        signed.add(
-            new SignedRequest(
-                request, signature, findSignerField(signer, request), tree.getPath(index)));
+        MerklePath path = binding == null ? tree.getPath(index) : extendPath(tree, index, binding);
+        signed.add(new SignedRequest(request, signature, findSignerField(signer, request), path));
       }
     }
     return signed;
+  }
+
+  private static MerklePath extendPath(MerkleTree tree, int index, Hash rightSibling) {
+    List<Hash> siblings = new ArrayList<>(tree.getPath(index).siblings());
+    siblings.add(rightSibling);
+    return new MerklePath(index, siblings);
+  }
+
+  /** Returns the hash that is a {@link TagSession.Binding} if the request has tags. */
+  public @Nullable Hash findLastSibling() {
+    return batchPath == null || batchPath.siblings().isEmpty()
+        ? null
+        : batchPath.siblings().getLast();
   }
 
   public PublicKey getSigner() {

@@ -45,6 +45,7 @@ final class SignatureVerifier implements AutoCloseable {
   private final int backlogLimit;
   private int pendingChecks;
   private long completedChecks;
+  private long acceptedTags;
 
   SignatureVerifier(CoreLoop loop, Verifier verifier, int threadCount) {
     this.loop = loop;
@@ -79,6 +80,10 @@ final class SignatureVerifier implements AutoCloseable {
     return completedChecks;
   }
 
+  long getAcceptedTags() {
+    return acceptedTags;
+  }
+
   /** No thread may change checks until callback has run. */
   void verifyChecks(List<? extends Signed> checks, Consumer<BitSet> callback) {
     Job job = new Job(checks, callback);
@@ -100,6 +105,7 @@ final class SignatureVerifier implements AutoCloseable {
     private int nextIndex;
     private int remainingCount;
     private int distinctCount;
+    private int taggedCount;
 
     Job(List<? extends Signed> checks, Consumer<BitSet> callback) {
       this.checks = checks;
@@ -146,14 +152,17 @@ final class SignatureVerifier implements AutoCloseable {
       }
       long passedBits = 0;
       int checkCount = 0;
+      int tagCount = 0;
       SignatureCheck previous = null;
       boolean isValid = false;
       for (int index = start; index < end; index++) {
         SignatureCheck check = checks.get(index).createCheck();
         if (!check.equals(previous)) {
-          isValid = verifier.verifySignature(check);
+          Signed.Validity validity = checks.get(index).verifyCheck(verifier, check);
+          isValid = validity != Signed.Validity.INVALID;
           previous = check;
           checkCount++;
+          tagCount += validity == Signed.Validity.VALID_TAG ? 1 : 0;
         }
         passedBits |= (isValid ? 1L : 0) << (index - start);
       }
@@ -162,6 +171,7 @@ final class SignatureVerifier implements AutoCloseable {
           passed.set(index, (passedBits >> (index - start) & 1) != 0);
         }
         distinctCount += checkCount;
+        taggedCount += tagCount;
         remainingCount -= end - start;
         if (remainingCount == 0 && end > start) {
           return SliceResult.JOB_COMPLETE;
@@ -181,7 +191,8 @@ final class SignatureVerifier implements AutoCloseable {
 
     private void completeJob() {
       pendingChecks -= checks.size();
-      completedChecks += distinctCount;
+      completedChecks += distinctCount - taggedCount;
+      acceptedTags += taggedCount;
       callback.accept(passed);
     }
   }
