@@ -7,7 +7,20 @@ export type Answer =
   | ({ kind: "head" } & Answer_Head)
   | ({ kind: "problem" } & Answer_Problem)
   | ({ kind: "signed_statement" } & Answer_SignedStatement)
-  | ({ kind: "proven_totals" } & Answer_ProvenTotals);
+  | ({ kind: "proven_totals" } & Answer_ProvenTotals)
+  | ({ kind: "feed_head" } & Answer_FeedHead)
+  | ({ kind: "feed_page" } & Answer_FeedPage);
+export interface Answer_FeedHead {
+  state: FeedState;
+  statePath: MerklePath;
+  header: HeaderProof;
+  noncePath: MerklePath;
+}
+export interface Answer_FeedPage {
+  previous: string;
+  items: FeedItem[];
+  anchor: ResultProof;
+}
 export interface Answer_Head {
   certificate: QuorumProof_Certificate;
 }
@@ -62,7 +75,9 @@ export type Call =
   | ({ kind: "get_commit" } & Call_GetCommit)
   | ({ kind: "get_incoming" } & Call_GetIncoming)
   | ({ kind: "check_open" } & Call_CheckOpen)
-  | ({ kind: "get_totals" } & Call_GetTotals);
+  | ({ kind: "get_totals" } & Call_GetTotals)
+  | ({ kind: "get_feed_head" } & Call_GetFeedHead)
+  | ({ kind: "get_feed_page" } & Call_GetFeedPage);
 export interface Call_CheckOpen {
   wallet: string;
 }
@@ -76,6 +91,15 @@ export interface Call_GetCommit {
 export interface Call_GetCredit {
   source: number;
   channelSequence: bigint;
+}
+export interface Call_GetFeedHead {
+  key: string;
+  nonce: string;
+}
+export interface Call_GetFeedPage {
+  key: string;
+  after: bigint;
+  waits: boolean;
 }
 export interface Call_GetHead {
 }
@@ -192,6 +216,17 @@ export interface Credential_Reader {
   node: number;
   expiry: bigint;
   signature: string;
+}
+export type FeedItem =
+  | ({ kind: "disclosed" } & FeedItem_Disclosed)
+  | ({ kind: "withheld" } & FeedItem_Withheld);
+export interface FeedItem_Disclosed {
+  entry: Result_WalletEntry;
+}
+export interface FeedItem_Withheld {
+  wallet: string;
+  sequence: bigint;
+  entryHash: string;
 }
 export type Health = "serving" | "degraded" | "stalled";
 export interface HeldUpdate {
@@ -896,6 +931,17 @@ export interface ExecutedUpdate {
   update: Update;
   results: Result[];
 }
+export interface FeedLink {
+  previous: string;
+  wallet: string;
+  sequence: bigint;
+  entryHash: string;
+}
+export interface FeedState {
+  key: string;
+  sequence: bigint;
+  head: string;
+}
 export interface Header {
   ledger: number;
   epoch: number;
@@ -963,11 +1009,17 @@ export type Result =
   | ({ kind: "channel_head" } & Result_ChannelHead)
   | ({ kind: "redacted_entry" } & Result_RedactedEntry)
   | ({ kind: "request_payment" } & Result_RequestPayment)
-  | ({ kind: "row_outcomes" } & Result_RowOutcomes);
+  | ({ kind: "row_outcomes" } & Result_RowOutcomes)
+  | ({ kind: "feed_segment" } & Result_FeedSegment);
 export interface Result_ChannelHead {
   destination: number;
   sequence: bigint;
   head: string;
+}
+export interface Result_FeedSegment {
+  state: FeedState;
+  previous: string;
+  resultIndexes: number[];
 }
 export type Result_Posting =
   | ({ kind: "wallet_entry" } & Result_WalletEntry)
@@ -1090,7 +1142,11 @@ export type Action =
   | ({ kind: "add_view_key" } & Action_AddViewKey)
   | ({ kind: "remove_view_key" } & Action_RemoveViewKey)
   | ({ kind: "cancel" } & Action_Cancel)
-  | ({ kind: "multi_transfer" } & Action_MultiTransfer);
+  | ({ kind: "multi_transfer" } & Action_MultiTransfer)
+  | ({ kind: "add_ledger_view_key" } & Action_AddLedgerViewKey);
+export interface Action_AddLedgerViewKey {
+  key: string;
+}
 export interface Action_AddViewKey {
   key: string;
 }
@@ -1104,7 +1160,8 @@ export type Action_KeyChange =
   | ({ kind: "set_signing_key" } & Action_SetSigningKey)
   | ({ kind: "set_recovery_key" } & Action_SetRecoveryKey)
   | ({ kind: "add_view_key" } & Action_AddViewKey)
-  | ({ kind: "remove_view_key" } & Action_RemoveViewKey);
+  | ({ kind: "remove_view_key" } & Action_RemoveViewKey)
+  | ({ kind: "add_ledger_view_key" } & Action_AddLedgerViewKey);
 export interface Action_MultiTransfer {
   rows: Action_Row[];
   maxFee: bigint;
@@ -1203,6 +1260,8 @@ export interface WalletState {
 /** Maps each name in docs/schema.md to its type. */
 export interface Schema {
   "Answer": Answer;
+  "Answer.FeedHead": Answer_FeedHead;
+  "Answer.FeedPage": Answer_FeedPage;
   "Answer.Head": Answer_Head;
   "Answer.Outcome": Answer_Outcome;
   "Answer.Problem": Answer_Problem;
@@ -1218,6 +1277,8 @@ export interface Schema {
   "Call.GetAbsence": Call_GetAbsence;
   "Call.GetCommit": Call_GetCommit;
   "Call.GetCredit": Call_GetCredit;
+  "Call.GetFeedHead": Call_GetFeedHead;
+  "Call.GetFeedPage": Call_GetFeedPage;
   "Call.GetHead": Call_GetHead;
   "Call.GetIncoming": Call_GetIncoming;
   "Call.GetOutcome": Call_GetOutcome;
@@ -1239,6 +1300,9 @@ export interface Schema {
   "Credential": Credential;
   "Credential.Payment": Credential_Payment;
   "Credential.Reader": Credential_Reader;
+  "FeedItem": FeedItem;
+  "FeedItem.Disclosed": FeedItem_Disclosed;
+  "FeedItem.Withheld": FeedItem_Withheld;
   "Health": Health;
   "HeldUpdate": HeldUpdate;
   "LedgerCall": LedgerCall;
@@ -1374,6 +1438,8 @@ export interface Schema {
   "Entry.Submission": Entry_Submission;
   "EntryCommitment": EntryCommitment;
   "ExecutedUpdate": ExecutedUpdate;
+  "FeedLink": FeedLink;
+  "FeedState": FeedState;
   "Header": Header;
   "HeaderProof": HeaderProof;
   "NodeSignature": NodeSignature;
@@ -1388,6 +1454,7 @@ export interface Schema {
   "RepairStep.Messages": RepairStep_Messages;
   "Result": Result;
   "Result.ChannelHead": Result_ChannelHead;
+  "Result.FeedSegment": Result_FeedSegment;
   "Result.Posting": Result_Posting;
   "Result.RedactedEntry": Result_RedactedEntry;
   "Result.Refusal": Result_Refusal;
@@ -1407,6 +1474,7 @@ export interface Schema {
   "UpdateId": UpdateId;
   "AccountAddress": AccountAddress;
   "Action": Action;
+  "Action.AddLedgerViewKey": Action_AddLedgerViewKey;
   "Action.AddViewKey": Action_AddViewKey;
   "Action.Cancel": Action_Cancel;
   "Action.Enroll": Action_Enroll;
@@ -1436,7 +1504,7 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "CreditTotal" | "EntryCommitment" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "CreditTotal" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
 
 export type Definition =
   | {
@@ -1451,7 +1519,9 @@ export type Definition =
   | { constants: string[] };
 
 export const DEFINITIONS: Record<keyof Schema, Definition> = {
-  "Answer": {"variants":[[1,"outcome","Answer.Outcome"],[2,"wallet_page","Answer.WalletPage"],[3,"update_page","Answer.UpdatePage"],[4,"head","Answer.Head"],[5,"problem","Answer.Problem"],[6,"signed_statement","Answer.SignedStatement"],[7,"proven_totals","Answer.ProvenTotals"]]},
+  "Answer": {"variants":[[1,"outcome","Answer.Outcome"],[2,"wallet_page","Answer.WalletPage"],[3,"update_page","Answer.UpdatePage"],[4,"head","Answer.Head"],[5,"problem","Answer.Problem"],[6,"signed_statement","Answer.SignedStatement"],[7,"proven_totals","Answer.ProvenTotals"],[30,"feed_head","Answer.FeedHead"],[31,"feed_page","Answer.FeedPage"]]},
+  "Answer.FeedHead": {"fields":[["state","state","FeedState"],["statePath","state_path","MerklePath"],["header","header","HeaderProof"],["noncePath","nonce_path","MerklePath"]]},
+  "Answer.FeedPage": {"fields":[["previous","previous","hash"],["items","items","FeedItem[]"],["anchor","anchor","ResultProof"]]},
   "Answer.Head": {"fields":[["certificate","certificate","QuorumProof.Certificate"]]},
   "Answer.Outcome": {"fields":[["proof","proof","ResultProof"],["credit","credit","ResultProof?"]]},
   "Answer.Problem": {"fields":[["code","code","ProblemCode"],["detail","detail","string"],["operatorUrl","operator_url","string?"]]},
@@ -1462,11 +1532,13 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Batch": {"fields":[["calls","calls","LedgerCall[]"]]},
   "Batch.Item": {"fields":[["index","index","int"],["answer","answer","Answer"]]},
   "BlockPage": {"fields":[["tipHeight","tip_height","long"],["blocks","blocks","SignedBlock[]"]]},
-  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"],[12,"get_totals","Call.GetTotals"]]},
+  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"],[12,"get_totals","Call.GetTotals"],[30,"get_feed_head","Call.GetFeedHead"],[31,"get_feed_page","Call.GetFeedPage"]]},
   "Call.CheckOpen": {"fields":[["wallet","wallet","public_key"]]},
   "Call.GetAbsence": {"fields":[["wallet","wallet","public_key"],["ids","ids","uuid[]"]]},
   "Call.GetCommit": {"fields":[["height","height","long"]]},
   "Call.GetCredit": {"fields":[["source","source","int"],["channelSequence","channel_sequence","long"]]},
+  "Call.GetFeedHead": {"fields":[["key","key","public_key"],["nonce","nonce","uuid"]]},
+  "Call.GetFeedPage": {"fields":[["key","key","public_key"],["after","after","long"],["waits","waits","boolean"]]},
   "Call.GetHead": {"fields":[]},
   "Call.GetIncoming": {"fields":[["wallet","wallet","public_key"],["id","id","uuid"],["type","type","EntryType"],["counterparty","counterparty","Address?"]]},
   "Call.GetOutcome": {"fields":[["wallet","wallet","public_key"],["id","id","uuid"]]},
@@ -1488,6 +1560,9 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Credential": {"variants":[[1,"reader","Credential.Reader"],[2,"payment","Credential.Payment"]]},
   "Credential.Payment": {"fields":[["token","token","hash"]]},
   "Credential.Reader": {"fields":[["key","key","public_key"],["node","node","int"],["expiry","expiry","long"],["signature","signature","signature"]]},
+  "FeedItem": {"variants":[[1,"disclosed","FeedItem.Disclosed"],[2,"withheld","FeedItem.Withheld"]]},
+  "FeedItem.Disclosed": {"fields":[["entry","entry","Result.WalletEntry"]]},
+  "FeedItem.Withheld": {"fields":[["wallet","wallet","public_key"],["sequence","sequence","long"],["entryHash","entry_hash","hash"]]},
   "Health": {"constants":["serving","degraded","stalled"]},
   "HeldUpdate": {"fields":[["operator","operator","int"],["header","header","Header?"],["proof","proof","HeaderProof?"],["head","head","UpdateId"],["storedHeight","stored_height","long"]]},
   "LedgerCall": {"fields":[["ledger","ledger","int"],["escalate","escalate","boolean"],["call","call","Call"],["credential","credential","Credential?"]],"plainFieldCount":3,"formats":[1,1,1,2]},
@@ -1623,6 +1698,8 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Entry.Submission": {"fields":[["request","request","SignedRequest"]]},
   "EntryCommitment": {"domain":61,"fields":[["linkHash","link_hash","hash"]]},
   "ExecutedUpdate": {"fields":[["update","update","Update"],["results","results","Result[]"]]},
+  "FeedLink": {"domain":181,"fields":[["previous","previous","hash"],["wallet","wallet","public_key"],["sequence","sequence","long"],["entryHash","entry_hash","hash"]]},
+  "FeedState": {"domain":180,"fields":[["key","key","public_key"],["sequence","sequence","long"],["head","head","hash"]]},
   "Header": {"domain":8,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["height","height","long"],["parent","parent","hash"],["chainHeight","chain_height","long"],["bodyHash","body_hash","hash"],["resultsRoot","results_root","hash"],["stateRoot","state_root","hash"],["readsRoot","reads_root","hash"],["totals","totals","Totals"],["handoverEpoch","handover_epoch","int"],["timeMillis","time_millis","long"]],"plainFieldCount":11,"formats":[1,1,1,1,1,1,1,1,1,1,1,2]},
   "HeaderProof": {"fields":[["ancestors","ancestors","Header[]"],["certificate","certificate","QuorumProof.Certificate"]]},
   "NodeSignature": {"fields":[["signer","signer","int"],["signature","signature","signature"]]},
@@ -1635,8 +1712,9 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "RepairStep.Checkpoint": {"fields":[["isSent","is_sent","boolean"],["head","head","hash"],["messageHashes","message_hashes","hash[]"]]},
   "RepairStep.Cursor": {"fields":[["cursor","cursor","ChannelCursor"],["signatures","signatures","NodeSignature[]"],["voidHead","void_head","ResultProof?"],["laterMessages","later_messages","hash[]"]]},
   "RepairStep.Messages": {"fields":[["sent","sent","ChannelMessage[]"],["received","received","ChannelMessage[]"]]},
-  "Result": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[2,"rejection","Result.Rejection"],[3,"refusal","Result.Refusal"],[4,"channel_head","Result.ChannelHead"],[5,"redacted_entry","Result.RedactedEntry"],[6,"request_payment","Result.RequestPayment"],[7,"row_outcomes","Result.RowOutcomes"]]},
+  "Result": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[2,"rejection","Result.Rejection"],[3,"refusal","Result.Refusal"],[4,"channel_head","Result.ChannelHead"],[5,"redacted_entry","Result.RedactedEntry"],[6,"request_payment","Result.RequestPayment"],[7,"row_outcomes","Result.RowOutcomes"],[20,"feed_segment","Result.FeedSegment"]]},
   "Result.ChannelHead": {"domain":6,"fields":[["destination","destination","int"],["sequence","sequence","long"],["head","head","hash"]]},
+  "Result.FeedSegment": {"domain":183,"fields":[["state","state","FeedState"],["previous","previous","hash"],["resultIndexes","result_indexes","int[]"]]},
   "Result.Posting": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[5,"redacted_entry","Result.RedactedEntry"]]},
   "Result.RedactedEntry": {"domain":60,"fields":[["wallet","wallet","public_key"],["chainHeight","chain_height","long"],["timeMillis","time_millis","long"],["type","type","EntryType"],["amount","amount","long"],["fee","fee","long"],["id","id","uuid"],["counterparty","counterparty","Address?"],["channelSequence","channel_sequence","long"],["memo","memo","string"],["commitment","commitment","hash"]]},
   "Result.Refusal": {"domain":5,"fields":[["source","source","int"],["channelSequence","channel_sequence","long"],["reason","reason","Reason"]]},
@@ -1655,11 +1733,12 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "UpdateEvidence.DeliveryProof": {"fields":[["proof","proof","ResultProof"],["laterMessages","later_messages","hash[]"]]},
   "UpdateId": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["height","height","long"],["hash","hash","hash"]]},
   "AccountAddress": {"fields":[["key","key","public_key"]]},
-  "Action": {"variants":[[1,"open","Action.Open"],[2,"transfer","Action.Transfer"],[3,"withdraw","Action.Withdraw"],[4,"enroll","Action.Enroll"],[5,"release_liquidity","Action.ReleaseLiquidity"],[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"],[10,"cancel","Action.Cancel"],[11,"multi_transfer","Action.MultiTransfer"]]},
+  "Action": {"variants":[[1,"open","Action.Open"],[2,"transfer","Action.Transfer"],[3,"withdraw","Action.Withdraw"],[4,"enroll","Action.Enroll"],[5,"release_liquidity","Action.ReleaseLiquidity"],[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"],[10,"cancel","Action.Cancel"],[11,"multi_transfer","Action.MultiTransfer"],[30,"add_ledger_view_key","Action.AddLedgerViewKey"]]},
+  "Action.AddLedgerViewKey": {"fields":[["key","key","public_key"]]},
   "Action.AddViewKey": {"fields":[["key","key","public_key"]]},
   "Action.Cancel": {"fields":[]},
   "Action.Enroll": {"fields":[["customer","customer","public_key"],["amount","amount","long"]]},
-  "Action.KeyChange": {"variants":[[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"]]},
+  "Action.KeyChange": {"variants":[[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"],[30,"add_ledger_view_key","Action.AddLedgerViewKey"]]},
   "Action.MultiTransfer": {"fields":[["rows","rows","Action.Row[]"],["maxFee","max_fee","long"],["nonce","nonce","uuid"],["isAtomic","is_atomic","boolean"]]},
   "Action.Open": {"fields":[]},
   "Action.ReleaseLiquidity": {"fields":[["amount","amount","long"]]},

@@ -53,6 +53,7 @@ const KEY_ENTRY_TYPES = {
   set_signing_key: "signing_key_set",
   set_recovery_key: "recovery_key_set",
   add_view_key: "view_key_added",
+  add_ledger_view_key: "view_key_added",
   remove_view_key: "view_key_removed",
 } as const;
 /** A credit carries an id that its sender chose, so it is never the outcome of a request. */

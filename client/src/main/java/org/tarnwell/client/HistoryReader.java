@@ -3,9 +3,11 @@ package org.tarnwell.client;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -27,6 +29,7 @@ final class HistoryReader {
   private final LedgerCaller caller;
   private final ProofVerifier proofs;
   private final ChainClock clock;
+  private final Map<Integer, FollowerLimits> limitsByLedger = new ConcurrentHashMap<>();
 
   HistoryReader(LedgerCaller caller, ProofVerifier proofs, ChainClock clock) {
     this.caller = caller;
@@ -344,6 +347,8 @@ final class HistoryReader {
                     wallet,
                     after,
                     Timing.computeEndlessDeadlineNs(),
+                    limitsByLedger.computeIfAbsent(
+                        wallet.address().ledger(), _ -> new FollowerLimits()),
                     entry -> {
                       if (Thread.currentThread().isInterrupted()) {
                         return true;
@@ -361,21 +366,39 @@ final class HistoryReader {
   Result.WalletEntry followUntil(
       WalletReader wallet, long after, long deadlineNs, Predicate<Result.WalletEntry> visitor)
       throws InterruptedException {
-    long cursor = after;
+    return followUntil(wallet, after, deadlineNs, new FollowerLimits(), visitor);
+  }
+
+  private Result.WalletEntry followUntil(
+      WalletReader wallet,
+      long after,
+      long deadlineNs,
+      FollowerLimits limits,
+      Predicate<Result.WalletEntry> visitor)
+      throws InterruptedException {
+    long nextCursor = after;
     boolean caughtUp = false;
     while (true) {
-      WalletView view = caughtUp ? watchWallet(wallet, cursor, deadlineNs) : null;
+      long cursor = nextCursor;
+      WalletView view =
+          caughtUp
+              ? limits.runWatch(
+                  caller.getTiming().blockNs(), () -> watchWallet(wallet, cursor, deadlineNs))
+              : null;
       if (view == null) {
         view =
-            Scheduler.awaitResult(
-                readPage(wallet, true, cursor, Limits.MAX_HISTORY_PAGE_ENTRIES, deadlineNs));
+            limits.runRead(
+                () ->
+                    Scheduler.awaitResult(
+                        readPage(
+                            wallet, true, cursor, Limits.MAX_HISTORY_PAGE_ENTRIES, deadlineNs)));
       }
       for (Result.WalletEntry entry : view.entries()) {
         if (visitor.test(entry)) {
           return entry;
         }
       }
-      cursor = view.cursor();
+      nextCursor = view.cursor();
       caughtUp = !view.hasMore();
     }
   }

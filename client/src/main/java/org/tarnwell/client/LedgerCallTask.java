@@ -110,7 +110,7 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
 
   @Override
   public boolean isWatch() {
-    return call instanceof Call.Watch;
+    return call.isWatch();
   }
 
   @Override
@@ -229,7 +229,7 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
       nextEscalationNs =
           nowNs + Timing.addJitter(Math.max(timing.blockNs(), timing.getPollIntervalNs()));
       // A frozen quorum saves nothing, but its members still hold the results saved before.
-      if (!route.isFrozen() || !(call instanceof Call.Read)) {
+      if (!route.isFrozen() || !(call instanceof Call.Read || call instanceof Call.GetFeedHead)) {
         for (Node member : route.members()) {
           Target target = new Target(member, true);
           if (!outstanding.contains(target)) {
@@ -356,6 +356,8 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
           page.anchor() == null
               ? List.of(page.header())
               : List.of(page.header(), page.anchor().header());
+      case Answer.FeedHead head -> List.of(head.header());
+      case Answer.FeedPage page -> List.of(page.anchor().header());
       case Answer.Head head -> List.of(new HeaderProof(List.of(), head.certificate()));
       default -> List.of();
     };
@@ -365,7 +367,7 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
   private boolean needsUpdate() {
     return call instanceof Call.Submit
         || call instanceof Call.GetCredit
-        || (call instanceof Call.Read read && read.nonce() != null);
+        || call.findNonce() != null;
   }
 
   private void onProblem(Target target, Answer.Problem problem) {

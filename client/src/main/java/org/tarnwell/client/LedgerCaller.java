@@ -214,7 +214,7 @@ final class LedgerCaller {
   }
 
   void sendAttempt(String nodeUrl, NodeBatcher.Attempt attempt) {
-    boolean isLongPoll = attempt.call().escalate() || attempt.call().call() instanceof Call.Watch;
+    boolean isLongPoll = attempt.call().escalate() || attempt.call().call().isWatch();
     Map<String, NodeBatcher> batchers = isLongPoll ? longPollBatchers : directBatchers;
     AtomicInteger inFlightCount = isLongPoll ? longPollInFlightCount : directInFlightCount;
     NodeBatcher batcher = batchers.get(nodeUrl);

@@ -36,8 +36,7 @@ final class LedgerWindows {
   @Nullable CallWindow findWindow(Call call) {
     return switch (call) {
       case Call.Submit submit -> getWindow(submit.request().request().action());
-      case Call.Read read when read.nonce() != null -> reads;
-      default -> null;
+      default -> call.findNonce() == null ? null : reads;
     };
   }
 

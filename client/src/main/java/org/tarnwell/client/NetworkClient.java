@@ -506,6 +506,31 @@ public final class NetworkClient implements AutoCloseable {
   }
 
   /**
+   * Passes consumer every event past after in the feed of viewKey, which holds the entries of all
+   * wallets that it may read on the cursor's ledgers. Events arrive once, one at a time and in each
+   * ledger's order, through any outage. The future ends only when it is cancelled, consumer throws
+   * or the cursor exceeds the feed (CONFLICT). consumer may block.
+   */
+  public CompletableFuture<?> followFeed(
+      Signer viewKey, FeedCursor after, Consumer<FeedEvent> consumer) {
+    requireNetwork(viewKey);
+    return new FeedReader(
+            caller, history, viewKey, after, Timing::computeEndlessDeadlineNs, consumer)
+        .startReading(true);
+  }
+
+  /**
+   * As {@link #followFeed}, but ends once consumer has every event that was committed before this
+   * call, and returns the cursor. The timeout applies to each page.
+   */
+  public CompletableFuture<FeedCursor> readFeed(
+      Signer viewKey, FeedCursor after, Consumer<FeedEvent> consumer) {
+    requireNetwork(viewKey);
+    return new FeedReader(caller, history, viewKey, after, this::computeDeadlineNs, consumer)
+        .startReading(false);
+  }
+
+  /**
    * Verifies a receipt against epochs read from the chain now. Fails with {@link
    * VerificationException} if it is invalid, and with {@link ClientException} if the chain is down,
    * or the members that must confirm an old receipt are.

@@ -332,7 +332,7 @@ final class NodeBatcher {
             "item index=" + index + " is repeated or outside callCount=" + attempts.size());
       }
       LedgerCall call = attempts.get(index).call;
-      if (answered.isEmpty() && !call.escalate() && !(call.call() instanceof Call.Watch)) {
+      if (answered.isEmpty() && !call.escalate() && !call.call().isWatch()) {
         recordLatency(System.nanoTime() - sendNs);
       }
       answered.set(index);

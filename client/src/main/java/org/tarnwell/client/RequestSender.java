@@ -18,6 +18,7 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
@@ -79,7 +80,8 @@ final class RequestSender {
             return sendInFreeSlot(
                 slot -> RequestIds.deriveRecoveryId(publicKey, slot), change, deadlineNs);
           }
-          if (change instanceof Action.AddViewKey || change instanceof Action.RemoveViewKey) {
+          if (change.getEntryType() == EntryType.VIEW_KEY_ADDED
+              || change instanceof Action.RemoveViewKey) {
             return sendInFreeSlot(
                 slot -> RequestIds.deriveViewKeyId(change.key(), slot), change, deadlineNs);
           }

@@ -422,6 +422,14 @@ public final class Wallet {
         client.computeDeadlineNs());
   }
 
+  /**
+   * As {@link #addViewKey} on the operator's wallet, but key reads and follows every wallet of the
+   * ledger, until another operator has it. For any other wallet the result is NOT_PERMITTED.
+   */
+  public CompletableFuture<RequestResult> addLedgerViewKey(PublicKey key) {
+    return changeKey(new Action.AddLedgerViewKey(Ed25519.requireValidKey(key)));
+  }
+
   public CompletableFuture<RequestResult> revokeViewKey(PublicKey key) {
     return changeKey(new Action.RemoveViewKey(key));
   }

@@ -23,6 +23,7 @@ import org.tarnwell.protocol.update.ChannelCursor;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.FeedState;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
@@ -279,9 +280,9 @@ public final class Ledger {
     return state.wallets.getKeys(request.wallet().key()).canSign(signed.getSigner(), request);
   }
 
-  /** Returns whether key is the wallet's signing key, its recovery key or one of its view keys. */
+  /** Returns whether key is one of the wallet's keys, or a view key of the whole ledger. */
   public boolean canRead(PublicKey wallet, PublicKey key) {
-    return state.wallets.getKeys(wallet).canRead(key);
+    return state.wallets.getKeys(wallet).canRead(key) || state.feeds.isLedgerViewKey(key);
   }
 
   /** Returns the liquidity that provider has posted, less what is released or advanced. */
@@ -361,6 +362,16 @@ public final class Ledger {
       throw new IllegalArgumentException("wallet=" + key + " is not open");
     }
     return state.getWalletPath(index);
+  }
+
+  public @Nullable FeedState findFeed(PublicKey viewKey) {
+    return state.feeds.findState(viewKey);
+  }
+
+  /** Returns the path from the hash of an existing feed's state to the head's state root. */
+  public MerklePath getFeedPath(PublicKey viewKey) {
+    requireStateAtHead();
+    return state.getFeedPath(viewKey);
   }
 
   public Hash getInboundHead(int source) {

@@ -7,6 +7,9 @@ public final class LedgerLimits {
   /** Requests cannot open wallets past this count; deposits and a new operator still can. */
   public static final int MAX_WALLETS = 1 << 22;
 
+  /** No view key without a feed can be added past this count of feeds. */
+  public static final int MAX_FEEDS = MAX_WALLETS;
+
   /** Wallets that never held money stop here, which keeps the rest for deposits and enrollments. */
   public static final int MAX_UNFUNDED_WALLETS = MAX_WALLETS / 2;
 

@@ -54,6 +54,7 @@ final class LedgerState {
   final IdHorizon idHorizon = new IdHorizon();
   final HeldChannels heldChannels = new HeldChannels();
   final Advances advances = new Advances();
+  final Feeds feeds = new Feeds();
   long chainHeight;
 
   /** No hash depends on them. */
@@ -68,7 +69,11 @@ final class LedgerState {
   /** The time of the head, or of the update in progress. The header commits to it. */
   long timeMillis;
 
+  private Hash summaryLeaf = Hash.ZERO;
+
+  /** The summary's leaf, combined with the root of the feeds once there is one. */
   private Hash summaryHash = Hash.ZERO;
+
   private Hash rightChild = Hash.ZERO;
 
   LedgerState(int ledgerId) {
@@ -148,7 +153,7 @@ final class LedgerState {
   }
 
   Hash computeRoot() {
-    summaryHash =
+    summaryLeaf =
         Hashing.hashRecord(
             new Summary(
                 ledgerId,
@@ -168,6 +173,8 @@ final class LedgerState {
                 hasFormatFourRules() ? idHorizon.computeDigest() : null,
                 heldChannels.computeDigest(),
                 advances.computeDigest()));
+    Hash feedRoot = feeds.computeRoot();
+    summaryHash = feedRoot == null ? summaryLeaf : Hashing.combineHashes(summaryLeaf, feedRoot);
     rightChild =
         hasFormatFourRules()
             ? Hashing.combineHashes(
@@ -188,5 +195,16 @@ final class LedgerState {
     List<Hash> siblings = wallets.listSiblings(walletIndex);
     siblings.add(rightChild);
     return new MerklePath(walletIndex, siblings);
+  }
+
+  /** The feed must exist, and the state be unchanged since {@link #computeRoot}. */
+  MerklePath getFeedPath(PublicKey key) {
+    int leafIndex = feeds.getLeafIndex(key);
+    List<Hash> siblings = feeds.listSiblings(leafIndex);
+    int index = leafIndex | 0b101 << siblings.size();
+    siblings.add(summaryLeaf);
+    siblings.add(Hashing.hashRecord(new CreditTotal(creditedAmount)));
+    siblings.add(wallets.computeRoot());
+    return new MerklePath(index, siblings);
   }
 }

@@ -8,6 +8,8 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestWork;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletState;
@@ -25,6 +27,9 @@ final class Quotas {
 
   /** A funded wallet's own unpaid results per replay window, once the shared ones are gone. */
   static final int WALLET_SLOTS = 16;
+
+  /** A wallet's first entries, its opening, recovery key and view key, count as one wallet. */
+  static final int SETUP_ENTRIES = 3;
 
   /** Each request that a block admits past the quotas needs this much more work. */
   static final int WORK_STEP_BITS = 4;
@@ -52,6 +57,15 @@ final class Quotas {
 
   boolean hasFreeResults(int resultCount) {
     return unpaidResultCount + resultCount <= FREE_RESULTS;
+  }
+
+  boolean isChargedKeyChange(Request request) {
+    if (!(request.action() instanceof Action.SetRecoveryKey
+        || request.action() instanceof Action.AddViewKey)) {
+      return request.action() instanceof Action.KeyChange;
+    }
+    WalletState wallet = state.wallets.findState(request.wallet().key());
+    return !state.hasFormatFourRules() || wallet == null || wallet.sequence() >= SETUP_ENTRIES;
   }
 
   boolean canOpenWallet(UUID fingerprint) {

@@ -34,7 +34,7 @@ final class RequestExecutor {
   void executeRequest(SignedRequest signed, UUID fingerprint) {
     Request request = signed.request();
     Reason reason = context.rules.findRejection(signed);
-    if (reason != null || request.action() instanceof Action.KeyChange) {
+    if (reason != null || state.quotas.isChargedKeyChange(request)) {
       state.quotas.chargeResults(signed, request.getWeight());
     } else if (request.action() instanceof Action.MultiTransfer) {
       chargeRows(signed);
@@ -168,24 +168,26 @@ final class RequestExecutor {
     if (change instanceof Action.SetSigningKey && !key.equals(keys.signingKey())) {
       ReplacedKeys.recordReplacement(state, request.wallet().key(), keys.signingKey());
     }
-    wallets.setKeys(
-        walletIndex,
+    WalletKeys newKeys =
         switch (change) {
           // Whoever stole the old key may have issued view keys.
           case Action.SetSigningKey _ -> new WalletKeys(key, keys.recoveryKey(), List.of());
           case Action.SetRecoveryKey _ -> new WalletKeys(keys.signingKey(), key, keys.viewKeys());
-          case Action.AddViewKey _ -> setViewKey(keys, key, true);
+          case Action.AddViewKey _, Action.AddLedgerViewKey _ -> setViewKey(keys, key, true);
           case Action.RemoveViewKey _ -> setViewKey(keys, key, false);
-        });
-    log.postEntry(
-        walletIndex,
-        change.getEntryType(),
-        0,
-        0,
-        request.id(),
-        new Address(state.ledgerId, key),
-        0,
-        "");
+        };
+    // The entry belongs to the feed of a key that it adds, and to those of the keys that it
+    // revokes.
+    if (change.getEntryType() == EntryType.VIEW_KEY_ADDED) {
+      wallets.setKeys(walletIndex, newKeys);
+    }
+    if (change instanceof Action.AddLedgerViewKey) {
+      state.feeds.addLedgerViewKey(request.wallet().key(), key);
+    }
+    Address keyAddress = new Address(state.ledgerId, key);
+    log.postEntry(walletIndex, change.getEntryType(), 0, 0, request.id(), keyAddress, 0, "");
+    wallets.setKeys(walletIndex, newKeys);
+    state.feeds.retainLedgerViewKeys(request.wallet().key(), newKeys.viewKeys());
   }
 
   private static WalletKeys setViewKey(WalletKeys keys, PublicKey key, boolean isPresent) {

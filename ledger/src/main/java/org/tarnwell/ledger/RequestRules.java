@@ -12,6 +12,7 @@ import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestKey;
@@ -38,7 +39,8 @@ final class RequestRules {
   /** The validity rules, which every replica applies. */
   Admission checkRequest(SignedRequest signed, UUID fingerprint) {
     Request request = signed.request();
-    if (request.wallet().ledger() != state.ledgerId) {
+    if (request.wallet().ledger() != state.ledgerId
+        || (request.action() instanceof Action.AddLedgerViewKey && !state.hasFormatFourRules())) {
       return Admission.INVALID;
     }
     if (state.replayWindow.containsFingerprint(fingerprint)) {
@@ -138,6 +140,12 @@ final class RequestRules {
               : Reason.NOT_PERMITTED;
       case Action.ReleaseLiquidity release ->
           checkRelease(wallet, wallets.getBalance(index), release.amount());
+      case Action.AddLedgerViewKey _ when !wallet.equals(epoch.getAccountKey()) ->
+          Reason.NOT_PERMITTED;
+      case Action.KeyChange change
+          when change.getEntryType() == EntryType.VIEW_KEY_ADDED
+              && !state.feeds.hasRoomFor(change.key()) ->
+          Reason.LEDGER_FULL;
       case Action.KeyChange change ->
           isPermitted(wallets.getKeys(wallet), signed.getSigner(), change)
               ? null
@@ -186,7 +194,7 @@ final class RequestRules {
       return true;
     }
     Action action = signed.request().action();
-    if (action instanceof Action.KeyChange || findRejection(signed) != null) {
+    if (quotas.isChargedKeyChange(signed.request()) || findRejection(signed) != null) {
       return quotas.canStoreResults(signed, fingerprint, signed.request().getWeight());
     }
     if (action instanceof Action.MultiTransfer) {
@@ -332,7 +340,7 @@ final class RequestRules {
       case Action.SetRecoveryKey _ ->
           !change.key().equals(keys.signingKey())
               && (keys.recoveryKey() == null || signer.equals(keys.recoveryKey()));
-      case Action.AddViewKey _ ->
+      case Action.AddViewKey _, Action.AddLedgerViewKey _ ->
           keys.viewKeys().size() < Limits.MAX_VIEW_KEYS || keys.viewKeys().contains(change.key());
       case Action.RemoveViewKey _ -> true;
     };

@@ -120,6 +120,9 @@ final class ResultLog {
               .formatted(balance, wallets.getKey(walletIndex)));
     }
     long sequence = wallets.getSequence(walletIndex) + 1;
+    if (state.hasFormatFourRules()) {
+      state.feeds.recordEntry(results.size(), wallets.listViewKeys(walletIndex));
+    }
     if (unlinkedPostings.size() == walletIndexes.length) {
       walletIndexes = Arrays.copyOf(walletIndexes, 2 * walletIndexes.length);
     }

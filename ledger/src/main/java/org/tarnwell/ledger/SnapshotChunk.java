@@ -5,6 +5,7 @@ import java.util.UUID;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.FeedState;
 import org.tarnwell.protocol.wallet.WalletState;
 
 /** A part of a snapshot. A snapshot is one sequence of items, split at any point. */
@@ -63,4 +64,11 @@ record SnapshotChunk(int version, List<Item> items) {
   /** Absent while it is 0. */
   @Tag(14)
   record Deficit(long amount) implements Item {}
+
+  @Tag(30)
+  record Feed(FeedState state) implements Item {}
+
+  /** Absent while there is none. */
+  @Tag(31)
+  record LedgerViewKeys(Feeds.LedgerViewKeys value) implements Item {}
 }

@@ -54,6 +54,7 @@ public final class SnapshotReader {
     chunk.items().forEach(this::readItem);
     // The tree keeps these hashes, so the final root costs no pass over all wallets.
     state.wallets.computeRoot();
+    state.feeds.computeRoot();
     state.idHorizon.computeDigest();
     state.replayWindow.computeDigest();
   }
@@ -101,6 +102,14 @@ public final class SnapshotReader {
       case SnapshotChunk.Advance(Advances.Advance advance) ->
           state.advances.changeAdvance(advance.wallet(), advance.guarantor(), advance.amount());
       case SnapshotChunk.Deficit deficit -> state.advances.setDeficit(deficit.amount());
+      case SnapshotChunk.Feed feed -> {
+        requireFormatFour();
+        state.feeds.putState(feed.state());
+      }
+      case SnapshotChunk.LedgerViewKeys keys -> {
+        requireFormatFour();
+        state.feeds.setLedgerViewKeys(keys.value());
+      }
       case SnapshotChunk.PaidRows paid -> readPaidRows(paid);
       case SnapshotChunk.Debt debt -> state.accounting.setDebt(debt.provider(), debt.amount());
       case SnapshotChunk.Wallet wallet -> readWallet(wallet);

@@ -56,6 +56,10 @@ public final class SnapshotWriter {
       addSource(state.idHorizon.listFutureIds().stream().map(SnapshotChunk.FutureId::new));
       addSource(state.heldChannels.listHolds().stream().map(SnapshotChunk.Hold::new));
       addSource(state.advances.listAdvances().stream().map(SnapshotChunk.Advance::new));
+      addSource(state.feeds.listStates().stream().map(SnapshotChunk.Feed::new));
+      addSource(
+          Stream.ofNullable(state.feeds.findLedgerViewKeys())
+              .map(SnapshotChunk.LedgerViewKeys::new));
       if (state.advances.getDeficit() != 0) {
         addSource(Stream.of(new SnapshotChunk.Deficit(state.advances.getDeficit())));
       }
@@ -126,8 +130,11 @@ public final class SnapshotWriter {
           SnapshotChunk.FutureId _,
           SnapshotChunk.Advance _,
           SnapshotChunk.Deficit _,
+          SnapshotChunk.Feed _,
           SnapshotChunk.UpgradeFormat _ ->
           ROW_BYTES;
+      case SnapshotChunk.LedgerViewKeys keys ->
+          ROW_BYTES + keys.value().keys().size() * PublicKey.LENGTH;
       case SnapshotChunk.FormatFourState formatFour ->
           ROW_BYTES + formatFour.idTimes().buckets().size() * 2 * Long.BYTES;
       case SnapshotChunk.Hold(HeldChannels.Hold hold) ->

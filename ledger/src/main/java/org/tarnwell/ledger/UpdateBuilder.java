@@ -191,6 +191,7 @@ public final class UpdateBuilder {
     Workers workers = state.workers;
     List<Channel> channels = context == null ? List.of() : context.listProvenChannels();
     EncodedBody encoded = hashChains(knownBodyHash == null ? body : null, channels, workers);
+    state.feeds.appendSegments(log);
     for (Channel channel : channels) {
       log.appendResult(
           new Result.ChannelHead(

@@ -43,6 +43,7 @@ final class UpdateContext {
     this.chain = chain;
     ledger = Objects.requireNonNull(chain.findLedger(state.ledgerId), "ledger record");
     operatorIndex = state.wallets.openIfAbsent(epoch.getAccountKey());
+    state.feeds.setOperator(epoch.getAccountKey());
     rules = new RequestRules(state, chain, ledger, epoch);
     advances = new AdvanceExecutor(state, log);
     openingBalances = state.accounting.getTotals().balances();

@@ -188,6 +188,11 @@ final class WalletTable {
     return keys == null ? WalletKeys.createDefault(wallet) : keys;
   }
 
+  List<PublicKey> listViewKeys(int index) {
+    WalletKeys keys = changedKeys.isEmpty() ? null : changedKeys.get(index);
+    return keys == null ? List.of() : keys.viewKeys();
+  }
+
   void setKeys(int index, WalletKeys keys) {
     preserveRow(index);
     changedKeys.put(index, keys);

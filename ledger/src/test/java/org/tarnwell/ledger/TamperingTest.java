@@ -46,6 +46,8 @@ final class TamperingTest {
                 "",
                 new RequestTerms(2000, new UUID(1, 2)))),
         ledger.createRequest(ledger.getOperatorAddress(), enrollment),
+        ledger.createRequest(
+            ledger.getOperatorAddress(), new Action.AddLedgerViewKey(ledger.getAddress(9).key())),
         TestLedger.wrapRequest(
             new Request(
                 ledger.getAddress(8), new UUID(1L << 60 | 0x7000, 0), 9, new Action.Open())),
@@ -156,7 +158,7 @@ final class TamperingTest {
       corruptions.add(Arrays.copyOf(bytes, index));
     }
     List<SnapshotChunk.Item> items = Encoding.decodeValue(SnapshotChunk.class, bytes).items();
-    assertThat(items.stream().map(Object::getClass).distinct()).hasSize(11);
+    assertThat(items.stream().map(Object::getClass).distinct()).hasSize(13);
     for (int index = 0; index < items.size(); index++) {
       List<SnapshotChunk.Item> remaining = new ArrayList<>(items);
       remaining.remove(index);

@@ -30,6 +30,11 @@ public final class Limits {
 
   public static final int MAX_VIEW_KEYS = 16;
 
+  public static final int MAX_FEED_SEGMENT_ENTRIES = 64;
+
+  /** A feed page has this many new entries if they exist, and the rest of its last segment. */
+  public static final int FEED_PAGE_ENTRIES = 256;
+
   /** The most headers between a delivery's proven header and its certificate. */
   public static final int MAX_PROOF_ANCESTORS = 128;
 

@@ -154,19 +154,25 @@ final class KeyCommands {
   @Command(
       name = "view-key",
       description = "Issue and revoke keys that can read the wallet but not pay.")
-  @Subcommands({AddViewCommand.class, RevokeViewCommand.class})
+  @Subcommands({AddViewCommand.class, ShareViewCommand.class, RevokeViewCommand.class})
   static final class ViewCommand {}
 
   @Command(name = "add", description = "Create a view key.")
   static final class AddViewCommand extends NewKeyCommand {
+    @Option(
+        names = "--all-wallets",
+        description = "For an operator's wallet: the key reads every wallet of the ledger.")
+    private boolean coversLedger;
+
     @Override
     int runCommand(NetworkClient client, Wallet wallet) throws IOException {
       try {
         return installKey(
             wallet,
             KeyFile.Role.VIEW,
-            wallet::addNewViewKey,
-            "It reads the wallet's balance and whole history until it is revoked.");
+            coversLedger ? wallet::addLedgerViewKey : wallet::addNewViewKey,
+            "It reads %s balance and whole history until it is revoked."
+                .formatted(coversLedger ? "every wallet's" : "the wallet's"));
       } catch (CompletionException failure) {
         if (failure.getCause() instanceof ConflictException) {
           throw new CommandException(
@@ -175,6 +181,24 @@ final class KeyCommands {
         }
         throw failure;
       }
+    }
+  }
+
+  @Command(
+      name = "share",
+      description = "Add another wallet's view key, so that one feed follows both wallets.")
+  static final class ShareViewCommand extends WalletSubcommand {
+    @Parameters(paramLabel = "VIEW_KEY", description = "Its key file.")
+    private Path viewKey;
+
+    @Override
+    int runCommand(NetworkClient client, Wallet wallet) throws IOException {
+      KeyFiles.PublicPart file = KeyFiles.readPublicPart(viewKey);
+      if (file.role() != KeyFile.Role.VIEW) {
+        throw new CommandException(
+            viewKey + " is no view key. Create one with: tarnwell wallet view-key add");
+      }
+      return printRepeatableResult(wallet.addViewKey(file.publicKey()).join());
     }
   }
 

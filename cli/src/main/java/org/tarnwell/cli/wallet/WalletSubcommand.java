@@ -48,8 +48,11 @@ abstract class WalletSubcommand extends BaseCommand {
     KeyFile secret = Passphrases.readKeyFile(keyFile);
     if (!getRoles().contains(secret.role())) {
       throw new CommandException(
-          "%s is a %s key, which cannot do this. Use the wallet's signing key."
-              .formatted(keyFile, secret.role().name().toLowerCase(Locale.ROOT)));
+          "%s is a %s key, which cannot do this. Use the wallet's %s key."
+              .formatted(
+                  keyFile,
+                  secret.role().name().toLowerCase(Locale.ROOT),
+                  getRoles().contains(KeyFile.Role.SIGNING) ? "signing" : "view"));
     }
     try (NetworkClient client = network.openClient()) {
       return runCommand(

@@ -2,9 +2,11 @@ package org.tarnwell.protocol.api;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.update.CreditTotal;
+import org.tarnwell.protocol.update.FeedState;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
@@ -70,4 +72,18 @@ public sealed interface Answer {
   @Tag(7)
   record ProvenTotals(QuorumProof.Certificate certificate, CreditTotal.@Nullable Proof credits)
       implements Answer {}
+
+  /** A feed's state in the update that holds the call's nonce. */
+  @Tag(30)
+  record FeedHead(FeedState state, MerklePath statePath, HeaderProof header, MerklePath noncePath)
+      implements Answer {}
+
+  /**
+   * Consecutive items of a feed, which may begin before the call's cursor.
+   *
+   * @param previous the feed's head before the first item
+   * @param anchor proof of the {@link Result.FeedSegment} that ends with the last item
+   */
+  @Tag(31)
+  record FeedPage(Hash previous, List<FeedItem> items, ResultProof anchor) implements Answer {}
 }

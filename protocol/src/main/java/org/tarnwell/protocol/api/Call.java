@@ -12,6 +12,20 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** One operation of the wallet API, addressed to a ledger. */
 public sealed interface Call {
+  /** Returns the nonce that makes this call a linearizable read, or null. */
+  default @Nullable UUID findNonce() {
+    return switch (this) {
+      case Read read -> read.nonce();
+      case GetFeedHead get -> get.nonce();
+      default -> null;
+    };
+  }
+
+  /** Returns whether this call waits for an entry that may never come. */
+  default boolean isWatch() {
+    return this instanceof Watch || (this instanceof GetFeedPage get && get.waits());
+  }
+
   /**
    * Answered with the saved {@link Answer.Outcome} of (wallet, id), which may be an earlier one.
    */
@@ -117,4 +131,26 @@ public sealed interface Call {
   /** Answered with an {@link Answer.ProvenTotals} by any replica. */
   @Tag(12)
   record GetTotals() implements Call {}
+
+  /**
+   * A linearizable read of a view key's feed, answered with an {@link Answer.FeedHead}, or with
+   * NOT_FOUND if that key has none.
+   */
+  @Tag(30)
+  record GetFeedHead(PublicKey key, UUID nonce) implements Call {}
+
+  /**
+   * Answered by any replica with the {@link Answer.FeedPage} that continues a view key's feed.
+   *
+   * @param after the number of the feed's entries to skip
+   * @param waits whether the leader holds the call until the feed has a further entry
+   */
+  @Tag(31)
+  record GetFeedPage(PublicKey key, long after, boolean waits) implements Call {
+    public GetFeedPage {
+      if (after < 0) {
+        throw new IllegalArgumentException("after=" + after + " must not be negative");
+      }
+    }
+  }
 }

@@ -220,4 +220,16 @@ public sealed interface Result {
    * @param channelSequence that of the row's DEBIT; 0 unless it crosses ledgers
    */
   record RowOutcome(@Nullable Reason reason, long channelSequence) {}
+
+  /**
+   * Consecutive entries of a view key's feed. It follows all entries of their update.
+   *
+   * @param state the feed after these entries
+   * @param previous the feed's head before them
+   * @param resultIndexes the entries' positions among the update's results
+   */
+  @Tag(20)
+  @Domain(183)
+  record FeedSegment(FeedState state, Hash previous, List<Integer> resultIndexes)
+      implements Result {}
 }

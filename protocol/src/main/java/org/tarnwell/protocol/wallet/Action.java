@@ -116,6 +116,17 @@ public sealed interface Action {
     }
   }
 
+  /**
+   * As {@link AddViewKey}, but key also reads all other wallets while this one is the operator's.
+   */
+  @Tag(30)
+  record AddLedgerViewKey(PublicKey key) implements KeyChange {
+    @Override
+    public EntryType getEntryType() {
+      return EntryType.VIEW_KEY_ADDED;
+    }
+  }
+
   /** Revokes a view key. */
   @Tag(9)
   record RemoveViewKey(PublicKey key) implements KeyChange {

@@ -102,7 +102,7 @@ final class CallGate {
           awaitRoom(submissionAdmission, client, weight, checkedStart, reply);
         }
       }
-      case Call.Read read when isLeading || read.nonce() != null -> {
+      case Call.Read _, Call.GetFeedHead _ when isLeading || call.call().findNonce() != null -> {
         if (slotAdmission.tryAdmitCall(client, 1)) {
           start.run();
         } else {

@@ -90,7 +90,7 @@ public final class CallHandler {
    * that answer only if it still holds after a linearizable read.
    */
   public void handleCall(Object client, LedgerCall ledgerCall, Consumer<Answer> reply) {
-    boolean isLinearizable = ledgerCall.call() instanceof Call.Read read && read.nonce() != null;
+    boolean isLinearizable = ledgerCall.call().findNonce() != null;
     answerCall(
         client,
         ledgerCall,

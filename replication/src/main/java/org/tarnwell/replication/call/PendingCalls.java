@@ -79,6 +79,7 @@ public final class PendingCalls {
   private final FairQueue<Share, Waiter<CapturedRead>> duePages = new FairQueue<>();
 
   private final PageBuilder pages;
+  private final FeedCalls feeds;
 
   private boolean sliceScheduled;
 
@@ -86,6 +87,11 @@ public final class PendingCalls {
     this.context = context;
     this.log = log;
     this.pages = new PageBuilder(context, log);
+    this.feeds = new FeedCalls(context, log, () -> context.getTimeMicros() + getHoldMicros());
+  }
+
+  FeedCalls getFeeds() {
+    return feeds;
   }
 
   private <V> Waiter<V> createWaiter(V value, Consumer<Answer> reply) {
@@ -97,7 +103,7 @@ public final class PendingCalls {
   }
 
   public int getCount() {
-    int count = duePages.getCount();
+    int count = duePages.getCount() + feeds.getCount();
     for (Waiters<?, ?> table : tables) {
       count += table.getCount();
     }
@@ -155,6 +161,7 @@ public final class PendingCalls {
   }
 
   public void onExecuted(Execution execution) {
+    feeds.onExecuted(execution);
 
     List<ReadNonce> included = execution.body().nonces();
     for (int index = 0; index < included.size() && nonces.getCount() > 0; index++) {
@@ -208,6 +215,7 @@ public final class PendingCalls {
       duePages.addValue(new Share(read.wallet(), read.limit() == 0), page, computeCost(page));
     }
     answerDuePages();
+    feeds.onCertified(committed);
   }
 
   private static long computeCost(Waiter<CapturedRead> page) {
@@ -240,6 +248,7 @@ public final class PendingCalls {
 
   private void failCalls(long timeMicros, Answer.Problem problem) {
     tables.forEach(table -> table.failWaiters(timeMicros, problem));
+    feeds.failCalls(timeMicros, problem);
     duePages
         .removeMatching(page -> page.deadlineMicros() <= timeMicros)
         .forEach(page -> page.reply().accept(problem));

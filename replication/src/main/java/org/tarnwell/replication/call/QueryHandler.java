@@ -84,6 +84,7 @@ final class QueryHandler {
       case Call.GetIncoming get -> pendingCalls.findOutcome(index.findIncoming(get));
       case Call.GetAbsence get -> statements.getAbsence(get);
       case Call.GetCommit get -> statements.getCommit(get);
+      case Call.GetFeedPage get -> pendingCalls.getFeeds().findPage(get);
       default -> null;
     };
   }
@@ -102,6 +103,11 @@ final class QueryHandler {
         }
       }
       case Call.GetIncoming get -> reply.accept(getIncoming(get));
+      case Call.GetFeedPage get -> pendingCalls.getFeeds().awaitPage(get, reply);
+      case Call.GetFeedHead get -> {
+        pendingCalls.getFeeds().awaitHead(get, reply);
+        submitNonce(new ReadNonce(get.nonce()));
+      }
       case Call.CheckOpen check -> {
         if (requireWallet(ledger, check.wallet(), reply) != null) {
           QuorumProof.Certificate certificate = log.findCertificate();
@@ -162,6 +168,10 @@ final class QueryHandler {
     ReadNonce nonce = new ReadNonce(read.nonce());
 
     pendingCalls.awaitNonce(nonce, read, reply);
+    submitNonce(nonce);
+  }
+
+  private void submitNonce(ReadNonce nonce) {
     if (leadership.isLeading()) {
       queue.addNonce(nonce);
     } else {

@@ -1,11 +1,14 @@
 package org.tarnwell.replication.call;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.Credential;
+import org.tarnwell.protocol.api.FeedItem;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -59,6 +62,8 @@ public final class ReadAuthorizer {
       case Call.GetOutcome get -> readWallet(client, call, verifier, get.wallet(), reply);
       case Call.GetAbsence get -> readWallet(client, call, verifier, get.wallet(), reply);
       case Call.GetIncoming get -> readWallet(client, call, verifier, get.wallet(), reply);
+      case Call.GetFeedHead get -> readFeed(client, call, verifier, get.key(), reply);
+      case Call.GetFeedPage get -> readFeed(client, call, verifier, get.key(), reply);
       case Call.GetCredit _ -> readCredit(client, call, reply);
       case Call.GetUpdates _ -> readUpdates(client, call, verifier, reply);
     }
@@ -193,6 +198,45 @@ public final class ReadAuthorizer {
           }
         },
         reply);
+  }
+
+  private void readFeed(
+      Object client,
+      LedgerCall call,
+      ReaderVerifier verifier,
+      PublicKey feedKey,
+      Consumer<Answer> reply) {
+    verifyReader(
+        call,
+        verifier,
+        reply,
+        key -> {
+          if (key.equals(feedKey)) {
+            node.onCall(
+                client, call, answer -> reply.accept(withholdRevoked(call.ledger(), key, answer)));
+          } else {
+            reply.accept(DENIED);
+          }
+        });
+  }
+
+  /** A revocation also ends the access to the entries that a feed has already got. */
+  private Answer withholdRevoked(int ledger, PublicKey key, Answer answer) {
+    if (!(answer instanceof Answer.FeedPage page)) {
+      return answer;
+    }
+    List<FeedItem> items = new ArrayList<>(page.items().size());
+    for (FeedItem item : page.items()) {
+      ReadAccess access =
+          item instanceof FeedItem.Disclosed disclosed
+              ? node.getQueries().getReadAccess(ledger, disclosed.entry().wallet(), key)
+              : ReadAccess.DENIED;
+      if (access == ReadAccess.UNKNOWN) {
+        return NO_STATE;
+      }
+      items.add(access == ReadAccess.GRANTED ? item : item.withholdEntry());
+    }
+    return new Answer.FeedPage(page.previous(), items, page.anchor());
   }
 
   private void readUpdates(

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.FeedState;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
@@ -35,7 +36,8 @@ public final class HistoryIndex {
     HISTORY,
     REQUEST,
     CREDIT,
-    REFUND
+    REFUND,
+    FEED
   }
 
   private interface EntrySink {
@@ -144,6 +146,14 @@ public final class HistoryIndex {
         sink.addEntry(createCreditKey(credit), 0, location);
         entryCount++;
       }
+      if (result instanceof Result.FeedSegment segment) {
+        FeedState feed = segment.state();
+        for (int offset = 0; offset < segment.resultIndexes().size(); offset++) {
+          sink.addEntry(
+              createSequenceKey(feed.key(), feed.sequence() - offset, Role.FEED), 0, location);
+          entryCount++;
+        }
+      }
       if (result instanceof Result.WalletEntry entry) {
         sink.addEntry(createHistoryKey(entry.wallet(), entry.sequence()), 0, location);
         entryCount++;
@@ -182,6 +192,17 @@ public final class HistoryIndex {
                 && entry.id().equals(call.id())
                 && entry.wallet().equals(call.wallet())
                 && (counterparty == null || counterparty.equals(entry.counterparty())));
+  }
+
+  /** Returns the FeedSegment that holds the entry at sequence in the feed of viewKey. */
+  public @Nullable Location findFeedSegment(PublicKey viewKey, long sequence) {
+    return findUnique(
+        createSequenceKey(viewKey, sequence, Role.FEED),
+        result ->
+            result instanceof Result.FeedSegment segment
+                && segment.state().key().equals(viewKey)
+                && segment.state().sequence() >= sequence
+                && segment.state().sequence() - segment.resultIndexes().size() < sequence);
   }
 
   public @Nullable Location findCredit(CreditKey credit) {
@@ -320,9 +341,13 @@ public final class HistoryIndex {
     return createIdKey(id, wallet, type == EntryType.CREDIT ? Role.CREDIT : Role.REFUND);
   }
 
-  /** A wallet's entries are adjacent in a run. */
   private IndexKey createHistoryKey(PublicKey wallet, long sequence) {
-    long hash = hashKey(wallet, Role.HISTORY.ordinal());
+    return createSequenceKey(wallet, sequence, Role.HISTORY);
+  }
+
+  /** The entries of a wallet or a feed are adjacent in a run. */
+  private IndexKey createSequenceKey(PublicKey owner, long sequence, Role role) {
+    long hash = hashKey(owner, role.ordinal());
     return new IndexKey(HISTORY_KEYS, (hash & (-1L << 32)) + sequence, (int) hash);
   }
 

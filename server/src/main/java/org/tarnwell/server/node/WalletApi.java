@@ -12,6 +12,7 @@ import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.BinaryWriter;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.MalformedException;
@@ -86,6 +87,8 @@ final class WalletApi {
         "GET",
         "/v1/wallets/{address}/events",
         exchange -> new EventStream(loop, calls, exchange, parseAddress(exchange)).startStream());
+    router.addRoute("GET", "/v1/ledgers/{ledger}/feeds/{key}", this::handleFeedPage);
+    router.addRoute("GET", "/v1/ledgers/{ledger}/feeds/{key}/head", this::handleFeedHead);
     router.addRoute(
         "GET",
         "/v1/ledgers/{ledger}/updates",
@@ -179,6 +182,25 @@ final class WalletApi {
         exchange,
         address.ledger(),
         ApiException.parseInput("query", () -> new Call.Read(address.key(), nonce, after, limit)));
+  }
+
+  private void handleFeedPage(Exchange exchange) {
+    PublicKey key = exchange.parsePathParameter("key", PublicKey::parseHex);
+    long after = exchange.parseQueryParameter("after", Long::parseLong).orElse(0L);
+    boolean waits = exchange.parseQueryFlag("wait");
+    answerCall(
+        exchange,
+        parseLedger(exchange),
+        ApiException.parseInput("query", () -> new Call.GetFeedPage(key, after, waits)));
+  }
+
+  private void handleFeedHead(Exchange exchange) {
+    PublicKey key = exchange.parsePathParameter("key", PublicKey::parseHex);
+    UUID nonce =
+        exchange
+            .parseQueryParameter("nonce", WalletApi::parseUuid)
+            .orElseThrow(() -> new ApiException(ProblemCode.MALFORMED, "nonce is required"));
+    answerCall(exchange, parseLedger(exchange), new Call.GetFeedHead(key, nonce));
   }
 
   private void answerCall(Exchange exchange, int ledger, Call call) {
