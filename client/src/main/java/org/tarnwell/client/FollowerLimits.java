@@ -1,8 +1,8 @@
 package org.tarnwell.client;
 
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the calls with which one client follows single wallets of one ledger, so that they leave
@@ -16,15 +16,15 @@ final class FollowerLimits {
   private final Semaphore reads = new Semaphore(MAX_READS, true);
 
   /** A blocking call to the ledger. */
-  interface Step<T extends @Nullable Object> {
+  interface Step<T> {
     T runStep() throws InterruptedException;
   }
 
-  /** Returns null if no watch may start within timeoutNs. */
-  @Nullable WalletView runWatch(long timeoutNs, Step<@Nullable WalletView> watch)
+  /** Returns nothing if no watch may start within timeoutNs. */
+  Optional<WalletView> runWatch(long timeoutNs, Step<Optional<WalletView>> watch)
       throws InterruptedException {
     if (!watches.tryAcquire(timeoutNs, TimeUnit.NANOSECONDS)) {
-      return null;
+      return Optional.empty();
     }
     try {
       return watch.runStep();

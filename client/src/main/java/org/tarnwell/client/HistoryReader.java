@@ -382,8 +382,11 @@ final class HistoryReader {
       long cursor = nextCursor;
       WalletView view =
           caughtUp
-              ? limits.runWatch(
-                  caller.getTiming().blockNs(), () -> watchWallet(wallet, cursor, deadlineNs))
+              ? limits
+                  .runWatch(
+                      caller.getTiming().blockNs(),
+                      () -> Optional.ofNullable(watchWallet(wallet, cursor, deadlineNs)))
+                  .orElse(null)
               : null;
       if (view == null) {
         view =
