@@ -20,7 +20,7 @@ Block space is the first limit. Its remedies are a larger `block_capacity`, or o
 | what | at 700 | source |
 | --- | --- | --- |
 | Connections | A full mesh: 699 per node and 245,000 in all. Above 1,024 operators the first payment to a ledger dials | Read |
-| After any freeze, `DivergedChannels` makes each replica of every other ledger ask that ledger's members for their channel heads, and the reverse | About 40,000 requests per freeze, half of them to five members, and repeated each tick until answered. A mass failure freezes many ledgers at once | Read |
+| After a freeze that a declaration ends, `DivergedChannels` makes each replica of every other ledger ask that ledger's members for their channel heads, and the reverse | About 40,000 requests per freeze, half of them to five members, and repeated each tick until answered. An endorsed freeze causes none | Read |
 | A stalled replica sends a `StallNotice` to every operator in each block, and a leader outside view 0 repeats its announcement to all | 700 messages per replica and block | Read |
 | Each block makes a node scan all ledgers several times, and each replica's `requestHeads` scans them in every tick | Linear per node | Read |
 

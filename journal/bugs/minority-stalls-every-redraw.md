@@ -13,4 +13,7 @@ others' word would give a coalition free redraws. Only more honest operators hel
 **Witnesses widened it in small networks.** With 8 operators, two silent ones withhold a write quorum of witnesses, and one silent member of 5 stalled a ledger that it could not stall before format 4.
 An [unwitnessed epoch](../unwitnessed-epochs.md) now ends that stall. It remains if that member or those witnesses acknowledge to some members only; that entry has the argument.
 
+Random seeds probably reach that case: on `03c7b432`, seed 22004192 has 4 dishonest operators of 8, which drop nearly all messages to about half of the nodes. One of them holds the fifth seat in each of 22 epochs.
+The simulator reports it as a failure of `Liveness`, and does not excuse it.
+
 **Test.** `ExemptedCasesTest.honestMajorityPaysAlthoughEveryRedrawSeatsAMemberThatWithholdsVotes` and `UnwitnessedEpochTest.smallNetworkWaitsSafelyBesideSelectiveAcknowledgementsAndResumes` are marked as expected to fail.

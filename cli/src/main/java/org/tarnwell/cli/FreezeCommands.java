@@ -89,6 +89,12 @@ final class FreezeCommands {
     private List<Integer> operators;
 
     @Option(
+        names = "--ledger",
+        paramLabel = "ID",
+        description = "End only this frozen ledger's wait. The operators keep their other seats.")
+    private @Nullable Integer ledger;
+
+    @Option(
         names = "--withheld",
         description = "They withhold their reports: convict them, which forfeits their stakes.")
     private boolean isWithheld;
@@ -100,7 +106,7 @@ final class FreezeCommands {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      DeclarationResult result = openClient().declareLost(operators, isWithheld, isForced);
+      DeclarationResult result = openClient().declareLost(operators, ledger, isWithheld, isForced);
       result
           .lossRisks()
           .forEach(risk -> printDiagnostic("tarnwell: can lose completed payments: " + risk));
@@ -111,7 +117,7 @@ final class FreezeCommands {
       }
       if (!result.applied()) {
         throw new CommandException(
-            "nothing was declared. Check the ids and recover the operators' disks if you can; otherwise repeat the command with --force");
+            "nothing was declared. Check the ids and recover the operators' disks if you can. If only other ledgers are at risk, name the waiting one with --ledger; otherwise repeat the command with --force");
       }
       return printOutcome(
           result,

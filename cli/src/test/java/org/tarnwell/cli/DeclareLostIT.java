@@ -53,6 +53,8 @@ class DeclareLostIT {
       cluster.createFundedWallet(customer, 0, 500_000);
       cluster.runChain("status").requireSuccess();
       cluster.runChain("declare-lost", 7).requireFailure("operators=[7] answer");
+      cluster.runChain("declare-lost", 7, "--ledger", 0).requireFailure("ledger=0 is not frozen");
+      cluster.runChain("declare-lost", 7, "--ledger", 99).requireFailure("does not exist");
       cluster.runChain("declare-lost", 9).requireFailure("operator=9 is not registered");
       for (String operator : lostOperators.split(",", -1)) {
         cluster.processes.getNode(Integer.parseInt(operator)).killProcess();

@@ -287,6 +287,14 @@ public final class Chain {
     return new Transaction.DeclareLost(declaration, chainSigner.signRecord(declaration));
   }
 
+  /** Returns the declaration that members are lost to the frozen epoch of ledger only. */
+  public Transaction.DeclareLost createLedgerDeclaration(
+      int ledger, List<Integer> members, boolean isForced) {
+    LossDeclaration declaration =
+        Declarations.createLedgerDeclaration(state, ledger, members, isForced);
+    return new Transaction.DeclareLost(declaration, chainSigner.signRecord(declaration));
+  }
+
   /** Begins a search in which the answers of ignoredHolders, or their absence, are no obstacle. */
   public BaseSearch beginBaseSearch(int ledger, Collection<Integer> ignoredHolders) {
     return new BaseSearch(state, ledger, executor.declaredBases, ignoredHolders);

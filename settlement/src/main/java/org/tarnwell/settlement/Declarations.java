@@ -105,7 +105,20 @@ final class Declarations {
     return new LossDeclaration(
         ids.stream().filter(id -> !recovered.contains(id)).toList(),
         recovered,
+        null,
         isWithheld,
+        isForced,
+        state.getHeight());
+  }
+
+  /** Ends the wait of one frozen ledger, and leaves the members' other seats alone. */
+  static LossDeclaration createLedgerDeclaration(
+      ChainState state, int ledger, List<Integer> members, boolean isForced) {
+    return new LossDeclaration(
+        List.of(),
+        members.stream().distinct().sorted().toList(),
+        ledger,
+        false,
         isForced,
         state.getHeight());
   }
@@ -123,7 +136,9 @@ final class Declarations {
   /** Returns the awaited members that declaration names as having lost their data. */
   private static List<Integer> listRecoveredMembers(
       LedgerState ledger, LossDeclaration declaration) {
-    return ledger.isFrozen() && ledger.getCurrentEpoch().stoppedAt() <= declaration.chainHeight()
+    return (declaration.ledger() == null || declaration.ledger() == ledger.id)
+            && ledger.isFrozen()
+            && ledger.getCurrentEpoch().stoppedAt() <= declaration.chainHeight()
         ? Bases.listAwaitedMembers(ledger).stream()
             .filter(declaration.recoveredOperators()::contains)
             .toList()

@@ -228,6 +228,34 @@ class DeclarationTest {
         .hasSize(1);
   }
 
+  /** Ledger 0 has the members 1 to 5, and ledger 1 the members 2 to 6. */
+  @Test
+  void endsTheWaitOfOneLedgerWithoutRiskingAnother() {
+    commitReports(
+        createReport(1, first),
+        network.beginReport(0, 2).withRecovered(true).signReport(),
+        createReport(4, first),
+        createReport(5, first));
+    commitReports(
+        IntStream.rangeClosed(2, 5)
+            .mapToObj(id -> network.beginReport(1, id).withRecovered(true).signReport())
+            .toArray(SignedReport[]::new));
+    network.commitTransactions(network.createDeclaration(List.of(4, 5), false, false));
+    assertThat(network.submitInvalid(network.createDeclaration(List.of(2, 3), false, false)))
+        .isEqualTo(ProblemCode.CONFLICT);
+    assertThat(
+            network.submitInvalid(network.chain.createLedgerDeclaration(1, List.of(2, 3), false)))
+        .isEqualTo(ProblemCode.CONFLICT);
+
+    Block block =
+        network.commitTransactions(network.chain.createLedgerDeclaration(0, List.of(2, 3), false));
+    runUntilResumed();
+
+    assertThat(block.lostMembers()).containsExactly(new LostMembers(0, 1, List.of(2, 3)));
+    assertThat(network.getOutcome(0).base()).isEqualTo(first.computeId());
+    assertThat(network.getLedger(1).takeover()).isNotNull();
+  }
+
   @Test
   void resumesAtTheLastAnchorWithoutAnySurvivor() {
     Transaction.Anchor anchor = network.createAnchor(0, 9, 10, 0, 1000);
@@ -275,7 +303,7 @@ class DeclarationTest {
     for (List<Integer> operators :
         List.of(List.<Integer>of(), List.of(2, 1), List.of(1, 1), List.of(-1), List.of(40))) {
       LossDeclaration declaration =
-          new LossDeclaration(operators, List.of(), false, true, network.getHeight());
+          new LossDeclaration(operators, List.of(), null, false, true, network.getHeight());
       network.submitInvalid(
           new Transaction.DeclareLost(declaration, network.chainSigner.signRecord(declaration)));
     }

@@ -63,11 +63,15 @@ public final class AdminClient {
 
   /** Returns once a block has applied the declaration, or the chain has refused its risks. */
   public DeclarationResult declareLost(
-      List<Integer> operators, boolean isWithheld, boolean isForced)
+      List<Integer> operators, @Nullable Integer ledger, boolean isWithheld, boolean isForced)
       throws IOException, InterruptedException {
     String path =
-        "/admin/v1/declare-lost?operators=%s&withheld=%b&force=%b"
-            .formatted(joinIds(operators), isWithheld, isForced);
+        "/admin/v1/declare-lost?operators=%s&withheld=%b&force=%b%s"
+            .formatted(
+                joinIds(operators),
+                isWithheld,
+                isForced,
+                ledger == null ? "" : "&ledger=" + ledger);
     return Json.readValue(DeclarationResult.class, sendRequest("POST", path));
   }
 

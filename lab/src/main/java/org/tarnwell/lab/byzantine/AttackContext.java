@@ -87,7 +87,8 @@ final class AttackContext {
   }
 
   void sendMessage(int peer, PeerMessage message) {
-    if (peer != getOperatorId()) {
+    // A node that is still reading the chain does not know its id, and so has no peers.
+    if (getOperatorId() >= 0 && peer != getOperatorId()) {
       host.sendMessage(peer, message);
     }
   }

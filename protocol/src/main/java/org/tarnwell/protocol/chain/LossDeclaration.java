@@ -1,14 +1,16 @@
 package org.tarnwell.protocol.chain;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Domain;
 
 /**
  * The statement of the chain's administrator that no freeze may wait for these operators.
  *
  * @param operators those that lose their ledgers and seats, in ascending order
- * @param recoveredOperators those that have reported the loss of their data, in ascending order.
- *     Only the epochs that were frozen at chainHeight stop waiting for them.
+ * @param recoveredOperators those that keep them, in ascending order. Only the epochs that were
+ *     frozen at chainHeight stop waiting for them.
+ * @param ledger the only ledger that stops waiting for recoveredOperators; null for all ledgers
  * @param withheld whether they withhold their reports, which convicts them
  * @param forced whether it applies even if too few members remain to hold every commit
  * @param chainHeight the height at which it was signed
@@ -17,6 +19,7 @@ import org.tarnwell.protocol.crypto.Domain;
 public record LossDeclaration(
     List<Integer> operators,
     List<Integer> recoveredOperators,
+    @Nullable Integer ledger,
     boolean withheld,
     boolean forced,
     long chainHeight) {}

@@ -86,8 +86,12 @@ final class FreezeAdministration {
     }
     boolean isForced = exchange.parseQueryFlag("force");
     BlockedLedgers blocked = listBlockedLedgers(List.of());
+    boolean isWithheld = exchange.parseQueryFlag("withheld");
     Transaction.DeclareLost transaction =
-        chain.createDeclaration(operators, exchange.parseQueryFlag("withheld"), isForced);
+        exchange
+            .parseQueryParameter("ledger", Integer::valueOf)
+            .map(ledger -> createLedgerDeclaration(ledger, operators, isWithheld, isForced))
+            .orElseGet(() -> chain.createDeclaration(operators, isWithheld, isForced));
     List<String> lossRisks = chain.listLossRisks(transaction.declaration());
     List<Integer> runningOperators =
         operators.stream()
@@ -111,6 +115,28 @@ final class FreezeAdministration {
               new DeclarationResult(
                   true, lossRisks, runningOperators, listBlockedLedgers(List.of())));
         });
+  }
+
+  private Transaction.DeclareLost createLedgerDeclaration(
+      int ledger, List<Integer> members, boolean isWithheld, boolean isForced) {
+    if (isWithheld) {
+      throw new ApiException(
+          ProblemCode.MALFORMED, "withheld convicts on all ledgers, and so excludes ledger");
+    }
+    if (chain.findRoute(ledger) == null) {
+      throw new ApiException(ProblemCode.NOT_FOUND, "ledger=" + ledger + " does not exist");
+    }
+    if (chain.findFreezeStatus(ledger) == null) {
+      throw new ApiException(ProblemCode.CONFLICT, "ledger=" + ledger + " is not frozen");
+    }
+    List<Integer> seated = getEpoch(ledger).listMembers();
+    if (!seated.containsAll(members)) {
+      throw new ApiException(
+          ProblemCode.CONFLICT,
+          "operators=%s must be among the members=%s of ledger=%d"
+              .formatted(members, seated, ledger));
+    }
+    return chain.createLedgerDeclaration(ledger, members, isForced);
   }
 
   private static boolean isAwaited(int operator, BlockedLedgers blocked) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.tarnwell.lab.simulator.runtime.SimulatedChain;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
@@ -119,16 +120,24 @@ public final class SimulatedAdministrator implements SimulationObserver {
     // Beside a liar, the declaration of a majority can void a commit.
     boolean isSafe =
         hasMajority || faulty.stream().noneMatch(member -> model.isCorruptSeat(member, epoch));
-    boolean isDeclared = isSafe && tryDeclaration(faulty);
+    SimulatedChain chain = world.getChain();
+    boolean isDeclared =
+        isSafe
+            && (tryDeclaration(
+                    "operators=" + faulty,
+                    () -> chain.declareLost(false, false, faulty.toArray(Integer[]::new)))
+                || tryDeclaration(
+                    "ledger=%d operators=%s".formatted(epoch.ledger(), faulty),
+                    () -> chain.declareLostToLedger(epoch.ledger(), faulty)));
     if (!isDeclared && !hasMajority) {
       model.recordUnsafeDeclaration(epoch.ledger());
     }
   }
 
   /** Returns false if the chain demands force, because some quorum would keep too few members. */
-  private boolean tryDeclaration(List<Integer> operators) {
+  private boolean tryDeclaration(String description, Runnable declare) {
     try {
-      world.getChain().declareLost(false, false, operators.toArray(Integer[]::new));
+      declare.run();
     } catch (IllegalArgumentException refusal) {
       String reason = String.valueOf(refusal.getMessage());
       if (!reason.contains("can lose completed payments")) {
@@ -137,7 +146,7 @@ public final class SimulatedAdministrator implements SimulationObserver {
       world.logEvent("declaration_refused", reason);
       return false;
     }
-    world.logEvent("declaration", "operators=" + operators);
+    world.logEvent("declaration", description);
     return true;
   }
 }

@@ -190,6 +190,11 @@ public final class SimulatedChain implements ChainReader {
     submitAsAdministrator(chain.createDeclaration(List.of(operators), isWithheld, isForced));
   }
 
+  /** As {@link #declareLost}, for the frozen epoch of ledger only. */
+  public void declareLostToLedger(int ledger, List<Integer> members) {
+    submitAsAdministrator(chain.createLedgerDeclaration(ledger, members, false));
+  }
+
   /** Queues the declaration of search's base; throws if it has an obstacle or is refused. */
   public void declareBase(BaseSearch search) {
     List<String> obstacles = search.listObstacles();
