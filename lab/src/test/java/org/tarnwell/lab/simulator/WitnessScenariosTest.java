@@ -91,6 +91,19 @@ class WitnessScenariosTest {
     assertThat(writes).isEmpty();
   }
 
+  @Test
+  void leaderRepeatsAnOverdueLockOnceATickAfterABackoff() {
+    Scenario scenario = createScenario(5);
+    scenario.dropMessages(
+        (_, _, message) -> message instanceof PeerMessage.Echo || Scenario.isCosignature(message));
+    List<PeerMessage.RequestLocked> requests =
+        scenario.recordMessages(PeerMessage.RequestLocked.class);
+    scenario.payLocally();
+    scenario.simulation.runBlocks(0.3);
+    // A constant timeout of 150 ms would give 19.
+    assertThat(requests.size() / scenario.listMembers().size()).isBetween(3, 10);
+  }
+
   /** The leader holds every acknowledgement, and the other members lack one. */
   @Test
   void selectiveEchoesAndAcknowledgementsDelayNoPayment() {

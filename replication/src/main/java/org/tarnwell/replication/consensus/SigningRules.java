@@ -59,6 +59,10 @@ public final class SigningRules {
   private boolean isReportOnChain;
   private long certifiedHeight;
   private long lockRequestedHeight;
+
+  /** The updates up to this height are prevoted even on the locked path. */
+  private long overdueHeight;
+
   private long proposalFloorHeight;
   private long takenLockHeight;
   private boolean hasStoredEchoLimit;
@@ -345,6 +349,24 @@ public final class SigningRules {
     lockRequestedHeight = Math.max(lockRequestedHeight, throughHeight);
   }
 
+  /**
+   * Applies the leader's request. If that follows the proposal, the update is only overdue, and may
+   * still become unanimous first.
+   */
+  public void requestLeaderLock(long throughHeight) {
+    requestLock(throughHeight);
+    UpdateId echo = echoes.findLastEcho();
+    if (echo != null && throughHeight <= echo.height()) {
+      overdueHeight = Math.max(overdueHeight, throughHeight);
+    }
+  }
+
+  /** As {@link #requestLock}, but also stops the prevotes of overdue updates. */
+  public void requireLock(long throughHeight) {
+    requestLock(throughHeight);
+    overdueHeight = 0;
+  }
+
   /** Returns whether this node's disk accounts for a signature of its own on update. */
   public boolean isExplained(UpdateId update) {
     UpdateId own = log.findId(update.height());
@@ -394,6 +416,7 @@ public final class SigningRules {
     state = state.withView(view);
     stage = new Stage.ChangingView(null);
     lockRequestedHeight = Math.min(lockRequestedHeight, log.getId().height());
+    overdueHeight = 0;
     return true;
   }
 
@@ -552,9 +575,10 @@ public final class SigningRules {
     }
     long voteHeight = Math.min(lastHeight, lockRequestedHeight);
     signThrough(Attestation.Kind.VOTE, Math.min(voteHeight, log.getCheckedHeight()), signed);
-    if (!needsVote(lastHeight)) {
+    long prevoteHeight = needsVote(lastHeight) ? Math.min(lastHeight, overdueHeight) : lastHeight;
+    if (!needsVote(lastHeight) || prevoteHeight > getCertifiedHeight()) {
       signThrough(
-          Attestation.Kind.PREVOTE, Math.min(lastHeight, echoes.computeEchoedHeight()), signed);
+          Attestation.Kind.PREVOTE, Math.min(prevoteHeight, echoes.computeEchoedHeight()), signed);
     }
     if (holdsProof && proof instanceof QuorumProof.Lock) {
       long cosignHeight = Math.min(getProofHeight(), acknowledgements.computeAcknowledgedHeight());
@@ -572,7 +596,7 @@ public final class SigningRules {
     firstHeight =
         Math.max(firstHeight, Math.max(getAttestedHeight(kind), state.maxSignedHeight()) + 1);
     firstHeight = Math.max(firstHeight, lastHeight - Limits.MAX_UNCERTIFIED_UPDATES);
-    if (kind == Attestation.Kind.PREVOTE) {
+    if (kind == Attestation.Kind.PREVOTE && overdueHeight <= getCertifiedHeight()) {
       firstHeight = Math.max(firstHeight, getAttestedHeight(Attestation.Kind.VOTE) + 1);
     }
     for (long height = firstHeight; height <= lastHeight; height++) {

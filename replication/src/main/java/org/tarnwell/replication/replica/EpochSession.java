@@ -362,7 +362,7 @@ final class EpochSession {
 
   void onLockRequest(int peer, long throughHeight) {
     if (peer == rules.getLeader()) {
-      rules.requestLock(throughHeight);
+      rules.requestLeaderLock(throughHeight);
     }
   }
 

@@ -55,8 +55,7 @@ final class LeaderSession implements Role {
   private final int epoch;
   private final int view;
   private final Pacer pacer;
-  private final FallbackHold lockHold;
-  private final WitnessPolicy witnessPolicy;
+  private final PathPolicy path;
   private final Linger linger = new Linger();
   private final CommitWindow window = new CommitWindow();
 
@@ -79,9 +78,6 @@ final class LeaderSession implements Role {
   /** The requests and credits proposed since a certificate was last passed on. */
   private int strideItemCount;
 
-  private long lockRequestedHeight;
-  private long minCosignedHeight = 1;
-  private boolean isLocking = true;
   private boolean isEmptyUpdateDue = true;
   private boolean areAcknowledgementsDue;
   private boolean hasProposedSincePoll;
@@ -104,9 +100,7 @@ final class LeaderSession implements Role {
     epoch = rules.getRecord().epoch();
     view = rules.getView().view();
     pacer = new Pacer(context);
-    lockHold = new FallbackHold(context);
-    witnessPolicy =
-        new WitnessPolicy(context, rules, peers, witnessWriter, pacer::getUnanimityTimeoutMicros);
+    path = new PathPolicy(parts, rules, peers, witnessWriter, pacer);
     window.setExecutionCost(parts.meter.getMinNanosPerResult());
     parts.queue.setWindowSize(window.getSize());
     chainHeight = context.chain().getHeight();
@@ -117,14 +111,12 @@ final class LeaderSession implements Role {
    * epoch.
    */
   void lockUncommittedUpdates() {
-    if (log.getId().epoch() == epoch && log.getHeight() > rules.getCertifiedHeight()) {
-      requestLock(log.getHeight());
-    }
+    path.lockUncommittedUpdates();
   }
 
   @Override
   public void onLocked() {
-    witnessPolicy.onProof();
+    path.onLocked();
   }
 
   @Override
@@ -175,7 +167,7 @@ final class LeaderSession implements Role {
     int loadPercent = context.host().getLoadPercent();
     for (int member : members) {
       PeerMessage.Status status = peers.findLiveStatus(member);
-      if (status != null) {
+      if (status != null && !path.isBypassed(member)) {
         loadPercent = Math.max(loadPercent, status.capacity().otherLoadPercent());
       }
     }
@@ -218,7 +210,7 @@ final class LeaderSession implements Role {
     boolean isFirstEntry = entryCount > 0 && !linger.hasEntry();
     long delayMicros =
         Math.max(
-            pacer.getDelayMicros(entryCount, isLocking),
+            pacer.getDelayMicros(entryCount, path.isLocking(), path.getWriteDelayMicros()),
             linger.updateDueMicros(now, entryCount, getLingerUnitMicros()) - now);
     // A growing queue shortens the delay; the timer is replaced only when that halves it.
     if (scheduledAtMicros > now + (isFirstEntry ? 1 : 2) * delayMicros + 1000) {
@@ -325,10 +317,7 @@ final class LeaderSession implements Role {
     isEmptyUpdateDue = false;
     areAcknowledgementsDue = false;
     idleTickCount = 0;
-    isLocking = lockHold.isActive() || (isLocking && !areAllMembersCosigning());
-    if (isLocking) {
-      requestLock(height);
-    }
+    path.choosePath(height);
     Update update = rules.signProposal(execution.header(), execution.id(), execution.body());
     unsent.put(
         height,
@@ -352,11 +341,7 @@ final class LeaderSession implements Role {
       return;
     }
     hasProposedSincePoll = true;
-    if (height > lockRequestedHeight) {
-      context
-          .host()
-          .scheduleTask(pacer.getUnanimityTimeoutMicros(), () -> onUnanimityTimeout(height));
-    }
+    path.onProposalSent(height);
     proposal
         .tags()
         .forEach(
@@ -369,42 +354,9 @@ final class LeaderSession implements Role {
         new PeerMessage.Propose(log.getLedgerId(), update, takeCertificate(stride)));
   }
 
-  private void onUnanimityTimeout(long height) {
-    if (height > Math.max(rules.getCertifiedHeight(), lockRequestedHeight) && isCurrent()) {
-      lockHold.onTimeout();
-      witnessPolicy.onUnanimityTimeout(height);
-      List<Integer> slowMembers =
-          members.stream().filter(member -> peers.getVotedHeight(member) < height).toList();
-      context.host().logEvent("unanimity_timeout", log.getLedgerId(), "members=" + slowMembers);
-      isLocking = true;
-      requestLock(log.getHeight());
-    }
-  }
-
-  /** A member whose connection closed may have stopped, so the timeout is not waited out. */
   @Override
   public void onPeerReset(int peer) {
-    if (members.contains(peer)) {
-      minCosignedHeight = log.getHeight() + 1;
-      if (!isLocking) {
-        lockUncommittedUpdates();
-      }
-      isLocking = true;
-      witnessPolicy.onMemberReset();
-    }
-  }
-
-  private void requestLock(long height) {
-    lockRequestedHeight = Math.max(lockRequestedHeight, height);
-    rules.requestLock(height);
-    context.broadcastMessage(
-        members, new PeerMessage.RequestLock(log.getLedgerId(), epoch, height));
-  }
-
-  /** Returns whether the locked path shows that no member is dead or lagging. */
-  private boolean areAllMembersCosigning() {
-    long expectedHeight = Math.max(minCosignedHeight, rules.getCertifiedHeight() - 1);
-    return members.stream().allMatch(member -> peers.getVotedHeight(member) >= expectedHeight);
+    path.onPeerReset(peer);
   }
 
   /**
@@ -423,6 +375,7 @@ final class LeaderSession implements Role {
   @Override
   public void onCertified(Certificate certificate) {
     long height = certificate.header().height();
+    path.onCertified(height);
     window.onCertified(height, pacer.onCertified(height));
     parts.queue.setWindowSize(window.getSize());
     boolean hasMemberRead = memberReadHeights.removeIf(readHeight -> readHeight <= height);

@@ -130,7 +130,7 @@ final class MemberSession {
       uncheckableHeight = inspectedHeight;
     }
     if (uncheckableHeight > rules.getProofHeight()) {
-      rules.requestLock(log.getHeight());
+      rules.requireLock(log.getHeight());
     }
   }
 

@@ -23,6 +23,9 @@ final class Pacer {
   /** The locked path takes three times the packets, so a short pause of a member is waited out. */
   private static final long MIN_TIMEOUT_MICROS = 150_000;
 
+  /** A young collection of a small machine takes up to this long. */
+  private static final long MIN_EARLY_TIMEOUT_MICROS = 30_000;
+
   private static final long MAX_TIMEOUT_MICROS = 1_000_000;
 
   private final NodeContext context;
@@ -31,6 +34,7 @@ final class Pacer {
   private final NavigableMap<Long, Long> proposedAtMicros = new TreeMap<>();
   private long lastProposedAtMicros;
   private long latencyMicros;
+  private long lastSampleMicros;
   private long deviationMicros;
   private long minLatencyMicros = Long.MAX_VALUE;
   private long previousMinLatencyMicros = Long.MAX_VALUE;
@@ -46,15 +50,23 @@ final class Pacer {
     lastProposedAtMicros = context.getTimeMicros() - context.getBlockMicros();
   }
 
-  /** Returns how much longer the next update, of queueLength entries so far, should wait. */
-  long getDelayMicros(int queueLength, boolean isLocking) {
+  /**
+   * Returns how much longer the next update, of queueLength entries so far, should wait.
+   *
+   * @param writeDelayMicros for how long its lock would otherwise wait for a write to the witnesses
+   */
+  long getDelayMicros(int queueLength, boolean isLocking, long writeDelayMicros) {
     if (hasPeriod()) {
       return periodMicros - Math.floorMod(context.getTimeMicros(), periodMicros);
     }
     long unloadedMicros = getUnloadedLatencyMicros();
     // The locked path takes up to 5 one-way trips instead of 3, which is no sign of load.
+    // Nor is a pause that has ended.
     long queueingMicros =
-        Math.max(0, latencyMicros - (isLocking ? unloadedMicros * 5 / 3 : unloadedMicros));
+        Math.max(
+            0,
+            Math.min(latencyMicros, lastSampleMicros)
+                - (isLocking ? unloadedMicros * 5 / 3 : unloadedMicros));
     long intervalMicros =
         Math.max(tuning.minIntervalMicros(), unloadedMicros * tuning.roundTripPercent() / 100)
             + queueingMicros * tuning.queueingPercent() / 100;
@@ -65,7 +77,11 @@ final class Pacer {
         intervalMicros
             * HALVING_QUEUE_LENGTH
             / (HALVING_QUEUE_LENGTH + Math.min(queueLength, MAX_COUNTED_QUEUE_LENGTH));
-    return Math.max(0, lastProposedAtMicros + intervalMicros - context.getTimeMicros());
+    long delayMicros = Math.max(0, lastProposedAtMicros + intervalMicros - context.getTimeMicros());
+    // An earlier proposal would commit no sooner, and delay the entries that then miss it.
+    return queueLength < HALVING_QUEUE_LENGTH
+        ? Math.max(delayMicros, writeDelayMicros)
+        : delayMicros;
   }
 
   long getUnloadedLatencyMicros() {
@@ -89,6 +105,7 @@ final class Pacer {
       return 0;
     }
     long sampleMicros = context.getTimeMicros() - startMicros;
+    lastSampleMicros = sampleMicros;
     minLatencyMicros = Math.min(minLatencyMicros, sampleMicros);
     long delayMicros = sampleMicros - Math.min(minLatencyMicros, previousMinLatencyMicros);
     if (latencyMicros == 0) {
@@ -107,6 +124,13 @@ final class Pacer {
       previousMinLatencyMicros = minLatencyMicros;
       minLatencyMicros = Long.MAX_VALUE;
     }
+  }
+
+  /** Returns after how long the locked path may be faster than a wait for one slow member. */
+  long getEarlyTimeoutMicros() {
+    return hasPeriod() || latencyMicros == 0
+        ? Long.MAX_VALUE
+        : latencyMicros + Math.max(MIN_EARLY_TIMEOUT_MICROS, 4 * deviationMicros);
   }
 
   /** Returns how long an update may wait for unanimity before it takes the locked path. */

@@ -49,19 +49,30 @@ final class WitnessPolicy {
         // A member that returns must first catch up.
         overdueHeight = lock.header().height();
       }
-      if (members.stream().anyMatch(member -> rules.getLockedHeight(member) < overdueHeight)) {
+      if (isAcknowledgementMissing()) {
         writer.requestWrite();
       } else if (hold.isActive()) {
         writer.requestWrite();
         requestAcknowledgements(lock);
       }
-      scheduleTimeout(rules.getProofHeight());
+      scheduleTimeout(rules.getProofHeight(), getTimeoutMicros.getAsLong());
     }
   }
 
-  /** The member that sent no prevote would otherwise cost a second timeout. */
-  void onUnanimityTimeout(long height) {
-    overdueHeight = height;
+  /** Writes every lock until each member has acknowledged one at height. */
+  void writeUntilAcknowledged(long height) {
+    overdueHeight = Math.max(overdueHeight, height);
+  }
+
+  /** Returns for how long the lock of the next update, which forms in lockMicros, would wait. */
+  long getWriteDelayMicros(long headHeight, long lockMicros) {
+    return isAcknowledgementMissing()
+        ? writer.getDelayMicros(headHeight > rules.getProofHeight()) - lockMicros
+        : 0;
+  }
+
+  private boolean isAcknowledgementMissing() {
+    return members.stream().anyMatch(member -> rules.getLockedHeight(member) < overdueHeight);
   }
 
   void onMemberReset() {
@@ -77,11 +88,11 @@ final class WitnessPolicy {
    * A member can acknowledge to the leader alone, so only a certificate shows that the others did
    * not need the witnesses.
    */
-  private void scheduleTimeout(long height) {
-    context.host().scheduleTask(getTimeoutMicros.getAsLong(), () -> onTimeout(height));
+  private void scheduleTimeout(long height, long timeoutMicros) {
+    context.host().scheduleTask(timeoutMicros, () -> onTimeout(height, timeoutMicros));
   }
 
-  private void onTimeout(long height) {
+  private void onTimeout(long height, long timeoutMicros) {
     if (height <= rules.getCertifiedHeight()
         || !rules.isOpen()
         || rules.getView().view() != view
@@ -93,7 +104,8 @@ final class WitnessPolicy {
     writer.requestWrite();
     requestAcknowledgements(lock);
     if (height == rules.getProofHeight()) {
-      scheduleTimeout(height);
+      scheduleTimeout(
+          height, Math.max(timeoutMicros, Math.min(2 * timeoutMicros, context.getTickMicros())));
     }
   }
 

@@ -60,6 +60,13 @@ public final class WitnessWriter {
             });
   }
 
+  /** Returns the time until a further write, which follows one that is scheduled or expected. */
+  public long getDelayMicros(boolean isWriteExpected) {
+    return dueMicros
+        - context.getTimeMicros()
+        + (isScheduled || isWriteExpected ? INTERVAL_MICROS : 0);
+  }
+
   /**
    * Returns the members that have not acknowledged a lock whose write has lacked a quorum for the
    * retry timeout. Only this node's own writes count, so no participant can fake that.

@@ -94,6 +94,22 @@ class EchoRulesTest {
     assertThat(rules.getPrevotedHeight()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,false,1", "2,false,0", "1,true,0"})
+  void prevotesAfterItsVoteOnlyIfTheUpdateIsOverdueAndCheckable(
+      long requestedHeight, boolean isLockRequired, int expectedCount) {
+    log.appendUpdates(1, 0);
+    syncState();
+    rules.requestLeaderLock(requestedHeight);
+    assertThat(listHeights(syncState(), VOTE)).containsExactly(1L);
+    if (isLockRequired) {
+      rules.requireLock(1);
+    }
+    assertThat(listHeights(syncState(), PREVOTE)).isEmpty();
+    applyPeerEchoes(log.getId());
+    assertThat(listHeights(syncState(), PREVOTE)).hasSize(expectedCount);
+  }
+
   @Test
   void echoesOnlyTheLeadersChildOfItsLastEchoInEveryView() {
     Header first = log.createNext(1, 0, 0);
