@@ -17,6 +17,12 @@ final class Pacer {
   /** Without a limit, a busy ledger would propose ever more often as its machines saturate. */
   private static final int MAX_COUNTED_QUEUE_LENGTH = 2 * HALVING_QUEUE_LENGTH;
 
+  /**
+   * This many entries wait for no interval. Their update takes as long to execute, and the leader
+   * would be idle for a quarter of the time at saturation (journal/hashing-stage.md).
+   */
+  private static final int UNPACED_QUEUE_LENGTH = 1024;
+
   private static final int MIN_PERIODS_PER_TICK = 4;
   private static final long MAX_INTERVAL_MICROS = 300_000;
 
@@ -58,6 +64,9 @@ final class Pacer {
   long getDelayMicros(int queueLength, boolean isLocking, long writeDelayMicros) {
     if (hasPeriod()) {
       return periodMicros - Math.floorMod(context.getTimeMicros(), periodMicros);
+    }
+    if (queueLength >= UNPACED_QUEUE_LENGTH) {
+      return 0;
     }
     long unloadedMicros = getUnloadedLatencyMicros();
     // The locked path takes up to 5 one-way trips instead of 3, which is no sign of load.

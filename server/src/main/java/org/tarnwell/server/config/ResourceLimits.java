@@ -47,8 +47,10 @@ public record ResourceLimits(
     return Objects.requireNonNullElse(callsPerSecondPerAddress, 50_000);
   }
 
+  /** One gateway's third of 65,536 allows 100,000 submissions a second at 200 ms each. */
   public int getMaxPendingCalls() {
-    return Objects.requireNonNullElse(maxPendingCalls, 32_768);
+    return Objects.requireNonNullElse(
+        maxPendingCalls, Runtime.getRuntime().availableProcessors() < 16 ? 32_768 : 65_536);
   }
 
   public int getIdleTimeoutMs() {
