@@ -4,7 +4,9 @@ import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.storage.LocationIndex;
 import org.tarnwell.replication.storage.RunMerge;
 
-/** Schedules the maintenance of a ledger's index: merges on spare cores, and the rest in slices. */
+/**
+ * Schedules the maintenance of a ledger's index: merges on spare cores, and deletions in slices.
+ */
 public final class IndexMaintenance {
   /** Slices then take about a fifth of the thread, unless they fall behind. */
   private static final long PAUSE_MICROS = 4000;

@@ -1,6 +1,8 @@
 package org.tarnwell.replication.storage;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A log-structured multimap from keys to locations (journal/history-index.md). Adding an entry
- * touches only memory. {@link #runMaintenance} later moves the oldest memtables into a sorted run,
- * and merges runs of similar size, unless {@link #takeMerge} moves that to another thread. No entry
- * is ever removed, so the caller checks each location.
+ * touches only memory. Merges later move the oldest memtables into a sorted run, and combine runs
+ * of similar size: on another thread with {@link #takeMerge}, or else in {@link #runMaintenance}.
+ * No entry is ever removed, so the caller checks each location.
  */
 public final class LocationIndex {
   /** Sorting a full memtable takes a few milliseconds at most. */
@@ -29,7 +31,6 @@ public final class LocationIndex {
   private static final int FANOUT = 4;
 
   private static final int MAX_MERGED_RUNS = 16;
-  private static final int FLUSH_CLASS = -2;
   private static final int BACKFILL_CLASS = -1;
 
   /** In entries. A slice takes under a millisecond, unless it sorts a memtable. */
@@ -48,7 +49,9 @@ public final class LocationIndex {
   /** At most one per size class. The smallest has priority, so a long merge delays no other. */
   private final TreeMap<Integer, RunMerge> merges = new TreeMap<>();
 
-  private int flushedMemtableCount;
+  /** The merges of memtables, oldest first, with their inputs. */
+  private final Map<RunMerge, List<Memtable>> flushes = new LinkedHashMap<>();
+
   private boolean isBehind;
   private int maxSimilarRunCount;
   private Runnable backfillListener = () -> {};
@@ -80,10 +83,8 @@ public final class LocationIndex {
   }
 
   void storeMemtables() {
-    while (merges.containsKey(FLUSH_CLASS)) {
-      runStep();
-    }
-    createFlush(memtables.size()).finishMerge();
+    // A flush on another thread later stores its entries again, which changes no lookup.
+    createFlush(memtables).finishMerge();
     memtables.clear();
     planMerges();
   }
@@ -109,7 +110,7 @@ public final class LocationIndex {
   }
 
   boolean needsMaintenance() {
-    return needsSlice() || findIdleMerge() != null;
+    return needsSlice() || findIdleMerge(true) != null;
   }
 
   /** Does a part of any maintenance on this thread. */
@@ -121,18 +122,19 @@ public final class LocationIndex {
 
   /** Returns whether maintenance is due that {@link #takeMerge} does not cover. */
   public boolean needsSlice() {
-    return merges.containsKey(FLUSH_CLASS) || runs.hasObsoleteRuns();
+    return runs.hasObsoleteRuns();
   }
 
   public void runSlice() {
     for (int work = 0; work < SLICE_WORK && needsSlice(); ) {
-      work += runStep();
+      work += deletePages();
     }
   }
 
   /** Returns a merge for one {@link RunMerge#computeRows} and {@link #returnMerge}, or null. */
   public @Nullable RunMerge takeMerge() {
-    RunMerge merge = findIdleMerge();
+    // Further flushes stay here, so that the updates pay for them if the other thread falls behind.
+    RunMerge merge = findIdleMerge(!isFlushInBackground());
     if (merge != null) {
       merge.isInBackground = true;
     }
@@ -145,8 +147,22 @@ public final class LocationIndex {
     removeIfFinished(merge);
   }
 
-  private @Nullable RunMerge findIdleMerge() {
-    for (RunMerge merge : merges.tailMap(FLUSH_CLASS, false).values()) {
+  private boolean isFlushInBackground() {
+    for (RunMerge flush : flushes.keySet()) {
+      if (flush.isInBackground) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable RunMerge findIdleMerge(boolean includesFlushes) {
+    RunMerge flush = includesFlushes ? findIdleMerge(flushes.keySet()) : null;
+    return flush == null ? findIdleMerge(merges.values()) : flush;
+  }
+
+  private static @Nullable RunMerge findIdleMerge(Collection<RunMerge> candidates) {
+    for (RunMerge merge : candidates) {
       if (!merge.isInBackground) {
         return merge;
       }
@@ -162,23 +178,28 @@ public final class LocationIndex {
   }
 
   private int runStep() {
-    RunMerge flush = merges.get(FLUSH_CLASS);
+    RunMerge flush = findIdleMerge(flushes.keySet());
     if (flush == null && runs.hasObsoleteRuns()) {
-      runs.deleteObsoletePages();
-      return 4 * STEP_WORK;
+      return deletePages();
     }
-    RunMerge merge = flush == null ? Objects.requireNonNull(findIdleMerge()) : flush;
+    RunMerge merge = Objects.requireNonNull(findIdleMerge(true));
     int entryCount = merge.runStep();
     removeIfFinished(merge);
     return STEP_WORK + entryCount;
+  }
+
+  private int deletePages() {
+    runs.deleteObsoletePages();
+    return 4 * STEP_WORK;
   }
 
   private void removeIfFinished(RunMerge merge) {
     if (!merge.isFinished()) {
       return;
     }
-    if (merges.remove(FLUSH_CLASS, merge)) {
-      memtables.subList(0, flushedMemtableCount).clear();
+    List<Memtable> flushed = flushes.remove(merge);
+    if (flushed != null) {
+      memtables.removeAll(flushed);
     } else if (merges.remove(BACKFILL_CLASS, merge)) {
       backfillListener.run();
     } else {
@@ -194,25 +215,29 @@ public final class LocationIndex {
       memtables.add(
           new Memtable(
               Math.clamp(
-                  Long.highestOneBit(storedCount), MIN_MEMTABLE_CAPACITY, MAX_MEMTABLE_CAPACITY)));
+                  Long.highestOneBit(storedCount), MIN_MEMTABLE_CAPACITY, MAX_MEMTABLE_CAPACITY),
+              memtables.isEmpty() ? 0 : computeExpectedCount(memtables.getLast())));
       planMerges();
     }
     return memtables.getLast();
   }
 
-  private RunMerge createFlush(int memtableCount) {
-    flushedMemtableCount = memtableCount;
-    return new RunMerge(
-        runs,
-        List.of(),
-        memtables.subList(0, memtableCount).stream().map(Memtable::getEntries).toList());
+  /** Rounds up to a power of two, so that the entries never outgrow the capacity. */
+  private static int computeExpectedCount(Memtable previous) {
+    return Integer.highestOneBit(2 * Math.max(1, previous.getEntries().getCount()) - 1);
+  }
+
+  private RunMerge createFlush(List<Memtable> inputs) {
+    return new RunMerge(runs, List.of(), inputs.stream().map(Memtable::getEntries).toList());
   }
 
   private void planMerges() {
-    int excessCount = memtables.size() - RETAINED_MEMTABLES;
+    int excessCount = Math.max(0, memtables.size() - RETAINED_MEMTABLES);
     isBehind = excessCount >= 2 * FANOUT;
-    if (excessCount >= FANOUT && !merges.containsKey(FLUSH_CLASS)) {
-      merges.put(FLUSH_CLASS, createFlush(Math.min(excessCount, MAX_MERGED_RUNS)));
+    List<Memtable> unflushed = new ArrayList<>(memtables.subList(0, excessCount));
+    flushes.values().forEach(unflushed::removeAll);
+    if (unflushed.size() >= FANOUT) {
+      flushes.put(createFlush(unflushed), unflushed);
     }
     Map<Integer, List<RunStore.Run>> runsByClass = new TreeMap<>();
     for (RunStore.Run run : runs.listRuns()) {

@@ -4,7 +4,18 @@ package org.tarnwell.replication.storage;
 final class Memtable {
   private static final int LINK_MASK = Character.MAX_VALUE;
 
-  private final IndexEntries entries = new IndexEntries(16);
+  private static final int RANGE_SLOT_BITS = 12;
+
+  /** The bits of a key's high part below its range, which for a version 7 id spans 64 ms. */
+  private static final int RANGE_SHIFT = 22;
+
+  private final IndexEntries entries;
+
+  /**
+   * A filter of the keys' ranges. Consecutive lookups of new ids test one bit of it, so they pass
+   * an older memtable without a cache miss.
+   */
+  private final long[] ranges = new long[(1 << RANGE_SLOT_BITS) / Long.SIZE];
 
   /**
    * The low half is a link to the newest entry. The high half is a Bloom filter of the keys, so
@@ -19,7 +30,8 @@ final class Memtable {
   private long minHeight = Long.MAX_VALUE;
 
   /** capacity is a power of two below 65,536. An entry uses one unit of it. */
-  Memtable(int capacity) {
+  Memtable(int capacity, int expectedEntryCount) {
+    entries = new IndexEntries(expectedEntryCount);
     buckets = new int[capacity];
     chain = new char[capacity];
     remainingWork = capacity;
@@ -37,6 +49,8 @@ final class Memtable {
 
   void addEntry(IndexKey key, int qualifier, Location location) {
     addWork(location.height(), 1);
+    int slot = getRangeSlot(key);
+    ranges[slot / Long.SIZE] |= 1L << slot;
     long keyHash = key.computeHash();
     int bucket = (int) keyHash & (buckets.length - 1);
     chain[entries.getCount()] = (char) buckets[bucket];
@@ -45,6 +59,10 @@ final class Memtable {
   }
 
   void visitEntries(IndexKey key, long keyHash, IndexEntries.Visitor visitor) {
+    int slot = getRangeSlot(key);
+    if ((ranges[slot / Long.SIZE] & 1L << slot) == 0) {
+      return;
+    }
     int bucket = buckets[(int) keyHash & (buckets.length - 1)];
     int mask = createMask(keyHash);
     if ((bucket & mask) != mask) {
@@ -55,6 +73,11 @@ final class Memtable {
         entries.visitEntry(link - 1, visitor);
       }
     }
+  }
+
+  private static int getRangeSlot(IndexKey key) {
+    return (int)
+        ((key.high() >>> RANGE_SHIFT) * 0x9e3779b97f4a7c15L >>> (Long.SIZE - RANGE_SLOT_BITS));
   }
 
   private static int createMask(long keyHash) {

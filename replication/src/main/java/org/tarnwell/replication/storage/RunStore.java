@@ -33,6 +33,9 @@ final class RunStore {
   private static final int CACHED_PAGES = 16;
   private static final int DELETED_PAGES_PER_STEP = 16;
 
+  /** After this many more misses of one page than of others, a read of the page pays off. */
+  private static final int MISSES_PER_EMPTY_RANGE = 256;
+
   /** The kinds of row in {@link Table#INDEX_FILTER}. The keys of both end with a page index. */
   private static final byte FILTER_ROW = 0;
 
@@ -51,11 +54,24 @@ final class RunStore {
   private record Directory(
       int firstPageIndex, @Nullable IndexKey previousKey, IndexEntries lastKeys) {}
 
+  /** A run has no key strictly between these. */
+  private record EmptyRange(IndexKey after, IndexKey before) {
+    boolean containsKey(IndexKey key) {
+      return key.compareTo(after) > 0 && key.compareTo(before) < 0;
+    }
+  }
+
   /** A complete run, and its cached directory blocks by last key and filters by page index. */
   static final class Run {
     final Descriptor descriptor;
     private final TreeMap<IndexKey, Directory> directories = new TreeMap<>();
     private final LinkedHashMap<Integer, ByteBuffer> filters = new LinkedHashMap<>();
+
+    /** New time-ordered ids all fall between two adjacent keys of an older run. */
+    private @Nullable EmptyRange emptyRange;
+
+    private int missedPageIndex;
+    private int missCount;
 
     private Run(Descriptor descriptor) {
       this.descriptor = descriptor;
@@ -205,7 +221,8 @@ final class RunStore {
   void visitEntries(IndexKey key, long keyHash, IndexEntries.Visitor visitor) {
     long mask = createMask(keyHash);
     for (Run run : runs) {
-      if (key.compareTo(Objects.requireNonNull(run.descriptor.lastKey())) > 0) {
+      if ((run.emptyRange != null && run.emptyRange.containsKey(key))
+          || key.compareTo(Objects.requireNonNull(run.descriptor.lastKey())) > 0) {
         continue;
       }
       Directory directory = loadDirectory(run, key);
@@ -214,16 +231,37 @@ final class RunStore {
       int wordIndex = getWordIndex(keyHash, filter.capacity() / Long.BYTES);
       if ((filter.getLong(wordIndex * Long.BYTES) & mask) == mask) {
         visitPages(run, pageIndex, key, visitor);
+      } else {
+        countMiss(run, pageIndex, key);
       }
     }
+  }
+
+  /** key is absent, and precedes the last key of the page. */
+  private void countMiss(Run run, int pageIndex, IndexKey key) {
+    if (run.missCount == 0) {
+      run.missedPageIndex = pageIndex;
+    }
+    run.missCount += pageIndex == run.missedPageIndex ? 1 : -1;
+    if (run.missCount == MISSES_PER_EMPTY_RANGE) {
+      run.missCount = 0;
+      IndexEntries page = loadPage(run, pageIndex);
+      int index = page.findLowerBound(key);
+      run.emptyRange =
+          new EmptyRange(index == 0 ? key : page.getKey(index - 1), page.getKey(index));
+    }
+  }
+
+  private IndexEntries loadPage(Run run, int pageIndex) {
+    return Objects.requireNonNull(
+        pages.loadValue(
+            new PageId(run.descriptor.id(), pageIndex), () -> readPage(store, run, pageIndex)));
   }
 
   /** The entries of one key can span several pages. */
   private void visitPages(Run run, int firstPageIndex, IndexKey key, IndexEntries.Visitor visitor) {
     for (int pageIndex = firstPageIndex; pageIndex < run.getPageCount(); pageIndex++) {
-      PageId id = new PageId(run.descriptor.id(), pageIndex);
-      IndexEntries page =
-          Objects.requireNonNull(pages.loadValue(id, () -> readPage(store, run, id.pageIndex())));
+      IndexEntries page = loadPage(run, pageIndex);
       for (int index = page.findLowerBound(key); index < page.getCount(); index++) {
         if (page.compareKey(key, index) != 0) {
           return;

@@ -7,8 +7,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,6 +75,53 @@ final class LocationIndexTest {
       addUpdate(height, random.ints(1000).mapToObj(LocationIndexTest::createKey).toList());
       assertThat(height - index.getMinUnstoredHeight()).isLessThan(150);
       assertThat(runs.listRuns().size()).isLessThan(40);
+    }
+  }
+
+  /** The first merge that leaves the thread does not return until the end. */
+  @Test
+  void boundsMemoryAndFindsEveryEntryWhileAFlushIsStuckOnAnotherThread() {
+    RunMerge stuck = null;
+    for (int height = 1; height <= 600; height++) {
+      addUpdate(height, createKeys(1000 * height, 1000));
+      stuck = stuck == null ? index.takeMerge() : stuck;
+    }
+    assertThat(runs.listRuns().stream().mapToLong(run -> run.descriptor.entryCount()).sum())
+        .isGreaterThan(450_000);
+    assertThat(index.getMinUnstoredHeight()).isOne();
+
+    index.storeMemtables();
+    assertThat(index.getMinUnstoredHeight()).isEqualTo(Long.MAX_VALUE);
+    index.returnMerge(Objects.requireNonNull(stuck).computeRows(store));
+    for (int number = 1000; number < 601_000; number += 97) {
+      assertThat(findLocations(createKey(number)))
+          .containsExactly(new Location(number / 1000, number % 1000).packBits());
+    }
+  }
+
+  private static List<IndexKey> createKeys(int firstNumber, int count) {
+    return IntStream.range(firstNumber, firstNumber + count)
+        .mapToObj(LocationIndexTest::createKey)
+        .toList();
+  }
+
+  /** The misses between two keys make a run skip that range. */
+  @Test
+  void findsTheKeysAroundARangeOfManyMisses() {
+    List<IndexKey> keys =
+        LongStream.range(0, 3 * RunStore.PAGE_ENTRIES)
+            .mapToObj(number -> new IndexKey(0, 1000 * number, 7))
+            .toList();
+    addUpdate(1, keys);
+    index.storeMemtables();
+    for (int position = 1; position < keys.size(); position++) {
+      for (long low = 1000L * position - 600; low < 1000L * position; low++) {
+        assertThat(findLocations(new IndexKey(0, low, 7))).isEmpty();
+      }
+      for (int neighbor : List.of(position - 1, position)) {
+        assertThat(findLocations(keys.get(neighbor)))
+            .containsExactly(new Location(1, neighbor).packBits());
+      }
     }
   }
 

@@ -1,10 +1,13 @@
 package org.tarnwell.server.storage;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
@@ -16,23 +19,37 @@ import org.tarnwell.protocol.Limits;
  *
  * <p>In format 3 the content's length and an LZ4 block follow. In format 4 the complement of that
  * length follows, then the stored length, the stored length of the dictionary, the CRC32C of the
- * content with its {@link DerivedHashes}, and a Zstandard frame. The dictionary is the content of
- * the groups right before this one, which have none themselves.
+ * content, the {@link Method} and the frame. The dictionary is the content of the groups right
+ * before this one, which have none themselves.
  */
 final class ArchiveGroups {
+  /** What a group's content is, and how its frame encodes it. The order is stored. */
+  enum Method {
+    /** Rows without their {@link DerivedHashes}, by Zstandard. The checksum covers the hashes. */
+    ROWS,
+    /** One value, by Zstandard. */
+    VALUE,
+    /** One result block, as {@link PackedResults}. */
+    RESULTS,
+    /** One body, as a {@link PackedBody} by Zstandard. It has a dictionary. */
+    BODY
+  }
+
   private static final int CONTENT_LENGTH_OFFSET = 4;
   private static final int STORED_LENGTH_OFFSET = 8;
   private static final int DICTIONARY_LENGTH_OFFSET = 12;
   private static final int CONTENT_CHECKSUM_OFFSET = 16;
-  private static final int HEADER_BYTES = 20;
+  private static final int METHOD_OFFSET = 20;
+  private static final int HEADER_BYTES = 21;
   private static final int LZ4_HEADER_BYTES = 8;
 
-  /**
-   * Level 3 saves under 1% of a group, but 30% of a body with a dictionary (journal/backfill.md).
-   */
+  /** Level 3 saves under 1% (journal/backfill.md). */
   private static final int GROUP_LEVEL = 1;
 
-  private static final int DICTIONARY_LEVEL = 3;
+  /** Signatures are most of a packed body, and this level does not try to code single bytes. */
+  private static final int BODY_LEVEL = -1;
+
+  private static final List<Method> METHODS = List.of(Method.values());
 
   /** A new context costs as much as the decompression of a group. */
   private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSORS =
@@ -43,26 +60,46 @@ final class ArchiveGroups {
 
   private ArchiveGroups() {}
 
-  /** content lacks its derived hashes. Thread-safe. */
-  static byte[] compressContent(byte[] content, byte[] dictionary) {
-    ZstdCompressCtx context = COMPRESSORS.get();
-    try {
-      context
-          .setLevel(dictionary.length > 0 ? DICTIONARY_LEVEL : GROUP_LEVEL)
-          .setContentSize(false);
-      if (dictionary.length > 0) {
-        context.loadDict(dictionary);
-      }
-      return context.compress(content);
-    } finally {
-      // Drops the dictionary, and keeps the tables' memory.
-      context.reset();
-    }
+  /** Modifies content. */
+  static byte[] encodeRows(byte[] content) {
+    int checksum = LogSegment.computeChecksum(content);
+    DerivedHashes.removeHashes(content);
+    return encodeGroup(
+        Method.ROWS, compressBytes(content, GROUP_LEVEL), content.length, checksum, 0);
   }
 
-  /** contentChecksum covers the derived hashes. */
-  static ByteBuffer encodeGroup(
-      byte[] frame, int contentLength, int contentChecksum, int storedDictionaryBytes) {
+  /** Passes the offset of each entry with the {@link EntryLayout} to entrySink. */
+  static byte[] encodeResults(byte[] block, IntConsumer entrySink) {
+    byte[] packed = PackedResults.packBlock(block, entrySink);
+    return encodeGroup(
+        packed == null ? Method.VALUE : Method.RESULTS,
+        packed == null ? compressBytes(block, GROUP_LEVEL) : packed,
+        block.length,
+        LogSegment.computeChecksum(block),
+        0);
+  }
+
+  /** results starts with the dictionary, and entries holds the offsets of its entries. */
+  static byte[] encodeBody(byte[] body, byte[] results, int[] entries, int storedDictionaryBytes) {
+    byte[] packed = PackedBody.packBody(body, results, entries);
+    return encodeGroup(
+        Method.BODY,
+        compressBytes(packed, BODY_LEVEL),
+        body.length,
+        LogSegment.computeChecksum(body),
+        storedDictionaryBytes);
+  }
+
+  private static byte[] compressBytes(byte[] bytes, int level) {
+    return COMPRESSORS.get().setLevel(level).compress(bytes);
+  }
+
+  private static byte[] encodeGroup(
+      Method method,
+      byte[] frame,
+      int contentLength,
+      int contentChecksum,
+      int storedDictionaryBytes) {
     ByteBuffer stored =
         ByteBuffer.allocate(HEADER_BYTES + frame.length)
             .putInt(0)
@@ -70,9 +107,10 @@ final class ArchiveGroups {
             .putInt(HEADER_BYTES + frame.length)
             .putInt(storedDictionaryBytes)
             .putInt(contentChecksum)
+            .put((byte) method.ordinal())
             .put(frame)
             .flip();
-    return stored.putInt(0, computeChecksum(stored));
+    return stored.putInt(0, computeChecksum(stored)).array();
   }
 
   static boolean isIntact(ByteBuffer stored) {
@@ -115,39 +153,40 @@ final class ArchiveGroups {
     return stored.getInt(CONTENT_CHECKSUM_OFFSET);
   }
 
-  /** Returns the content of an intact group. */
+  /** stored must be intact, and of format 4. */
+  static Method getMethod(ByteBuffer stored) {
+    return METHODS.get(stored.get(METHOD_OFFSET));
+  }
+
+  /** Returns the content of an intact group, without its derived hashes. */
   static byte[] decodeGroup(ByteBuffer stored, byte[] dictionary) {
     int length = stored.getInt(CONTENT_LENGTH_OFFSET);
+    byte[] bytes = stored.array();
     if (!isFormatFour(stored)) {
       return LZ4Factory.nativeInstance()
           .safeDecompressor()
           .decompress(
-              stored.array(),
+              bytes,
               stored.arrayOffset() + LZ4_HEADER_BYTES,
               stored.limit() - LZ4_HEADER_BYTES,
               length);
     }
-    byte[] content = new byte[~length];
-    if (dictionary.length == 0) {
-      decompressFrame(DECOMPRESSORS.get(), stored, content);
-    } else {
-      // A context keeps its copy of a dictionary, which may be large.
-      try (ZstdDecompressCtx context = new ZstdDecompressCtx()) {
-        decompressFrame(context.loadDict(dictionary), stored, content);
-      }
-    }
-    return content;
+    int frameOffset = stored.arrayOffset() + HEADER_BYTES;
+    return switch (getMethod(stored)) {
+      case ROWS, VALUE -> decompressFrame(bytes, frameOffset, stored.limit() - HEADER_BYTES);
+      case RESULTS -> PackedResults.unpackBlock(bytes, frameOffset, ~length);
+      case BODY ->
+          PackedBody.unpackBody(
+              decompressFrame(bytes, frameOffset, stored.limit() - HEADER_BYTES),
+              dictionary,
+              ~length);
+    };
   }
 
-  private static void decompressFrame(
-      ZstdDecompressCtx context, ByteBuffer stored, byte[] content) {
-    context.decompressByteArray(
-        content,
-        0,
-        content.length,
-        stored.array(),
-        stored.arrayOffset() + HEADER_BYTES,
-        stored.limit() - HEADER_BYTES);
+  private static byte[] decompressFrame(byte[] bytes, int offset, int length) {
+    byte[] content = new byte[Math.toIntExact(Zstd.getFrameContentSize(bytes, offset, length))];
+    DECOMPRESSORS.get().decompressByteArray(content, 0, content.length, bytes, offset, length);
+    return content;
   }
 
   private static int computeChecksum(ByteBuffer stored) {

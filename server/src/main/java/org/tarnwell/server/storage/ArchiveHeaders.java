@@ -24,12 +24,12 @@ final class ArchiveHeaders {
   private ArchiveHeaders() {}
 
   /**
-   * Returns {@link ArchiveFiles#ANY_LEDGER} for a file of format 3, or one with a damaged start.
+   * Returns {@link AppendOnlyFiles#ANY_LEDGER} for a file of format 3, or one with a damaged start.
    */
   static int readLedger(Path file) {
     List<Header> headers = new ArrayList<>();
     visitHeaders(file, header -> !headers.add(header));
-    return headers.isEmpty() ? ArchiveFiles.ANY_LEDGER : headers.getFirst().ledger();
+    return headers.isEmpty() ? AppendOnlyFiles.ANY_LEDGER : headers.getFirst().ledger();
   }
 
   /** Reads all of files, which are in the order of their writing. Returns nothing for damage. */
@@ -55,7 +55,7 @@ final class ArchiveHeaders {
         if (!ArchiveGroups.isIntact(stored) || !ArchiveGroups.isFormatFour(stored)) {
           return false;
         }
-        if (ArchiveGroups.getStoredDictionaryBytes(stored) == 0
+        if (ArchiveGroups.getMethod(stored) == ArchiveGroups.Method.ROWS
             && !DerivedHashes.listHeaders(ArchiveGroups.decodeGroup(stored, new byte[0])).stream()
                 .allMatch(visitor)) {
           return false;

@@ -21,10 +21,12 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.tarnwell.replication.storage.Table;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.runtime.Log;
+import org.tarnwell.server.storage.AppendOnlyFiles.FileRow;
 
 /**
- * The flushed part of a store: one RocksDB instance, and the {@link ArchiveFiles} to which its
- * second column family points. Reads are thread-safe; one thread writes at a time.
+ * The flushed part of a store: one RocksDB instance, the {@link ArchiveFiles} to which its second
+ * column family points, and the {@link BulkFiles} to which the first points. Reads are thread-safe;
+ * one thread writes at a time.
  */
 final class Database implements AutoCloseable {
   private static final long MIB = 1024 * 1024;
@@ -36,7 +38,8 @@ final class Database implements AutoCloseable {
   /** Keys of the pointer family whose first byte is that of no archived table. */
   private static final byte[] APPLIED_SEQUENCE_KEY = {0};
 
-  private static final byte FILE_ROW_PREFIX = 1;
+  private static final byte ARCHIVE_FILE_PREFIX = 1;
+  private static final byte BULK_FILE_PREFIX = 3;
 
   private static final long MIGRATION_BATCH_BYTES = 16 * MIB;
 
@@ -56,6 +59,7 @@ final class Database implements AutoCloseable {
   private final WriteOptions syncedWrite;
   private final RocksDB rocks;
   private final ArchiveFiles archive;
+  private final BulkFiles bulk;
   private final GroupCache sharedCache = new GroupCache();
 
   /** Null only in a store that is not writable. */
@@ -128,9 +132,12 @@ final class Database implements AutoCloseable {
       }
       boolean checksFiles = hasPointerFamily && mode != Mode.DAMAGED;
       batchCounter = checksFiles ? new BatchCounter(directory, rocks, families) : null;
-      archive = new ArchiveFiles(directory, checksFiles ? readFileRows() : Map.of());
+      archive =
+          new ArchiveFiles(directory, checksFiles ? readFileRows(ARCHIVE_FILE_PREFIX) : Map.of());
+      bulk = new BulkFiles(directory, checksFiles ? readFileRows(BULK_FILE_PREFIX) : Map.of());
       if (!isReadOnly) {
-        archive.deleteObsoleteFiles();
+        archive.getFiles().deleteObsoleteFiles();
+        bulk.getFiles().deleteUnknownFiles();
       }
       if (families.size() > 2 && !isReadOnly) {
         migrateOldRows(families.getLast());
@@ -171,7 +178,7 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** Reads every table file, blob and archived value. */
+  /** Reads every table file, blob, archived value and bulk value. */
   void verifyRows() throws IOException {
     try (ReadOptions readOptions = new ReadOptions().setFillCache(false)) {
       rocks.verifyChecksum();
@@ -181,6 +188,8 @@ final class Database implements AutoCloseable {
           for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
             if (isPointerFamily && Table.isArchiveKey(iterator.key())) {
               archive.readValue(iterator.key(), iterator.value(), sharedCache);
+            } else if (index == 0 && BulkFiles.isPointer(iterator.key(), iterator.value())) {
+              bulk.readValue(iterator.value());
             }
           }
           iterator.status();
@@ -285,14 +294,14 @@ final class Database implements AutoCloseable {
     }
   }
 
-  private Map<Integer, ArchiveFiles.FileRow> readFileRows() {
-    Map<Integer, ArchiveFiles.FileRow> files = new TreeMap<>();
+  private Map<Integer, FileRow> readFileRows(byte prefix) {
+    Map<Integer, FileRow> files = new TreeMap<>();
     visitFamilyRows(
         families.get(1),
-        new byte[] {FILE_ROW_PREFIX},
-        new byte[] {FILE_ROW_PREFIX + 1},
+        new byte[] {prefix},
+        new byte[] {(byte) (prefix + 1)},
         (key, value) -> {
-          files.put(ByteBuffer.wrap(key).getInt(1), ArchiveFiles.FileRow.decodeRow(value));
+          files.put(ByteBuffer.wrap(key).getInt(1), FileRow.decodeRow(value));
           return true;
         });
     return files;
@@ -333,21 +342,43 @@ final class Database implements AutoCloseable {
   }
 
   byte @Nullable [] readValue(byte[] key, GroupCache cache) {
+    byte[] stored = readStoredValue(key);
+    return stored == null ? null : resolveValue(key, stored, cache);
+  }
+
+  private byte @Nullable [] readStoredValue(byte[] key) {
     try {
-      byte[] stored = rocks.get(getFamily(key), key);
-      return stored == null ? null : resolveValue(key, stored, cache);
+      return rocks.get(getFamily(key), key);
     } catch (RocksDBException exception) {
       throw translateException(exception);
     }
   }
 
-  private byte[] resolveValue(byte[] key, byte[] stored, GroupCache cache) {
+  /** Returns null if the row was deleted after stored was read. */
+  private byte @Nullable [] resolveValue(byte[] key, byte[] stored, GroupCache cache) {
     try {
+      if (BulkFiles.isPointer(key, stored)) {
+        return readBulkValue(key, stored, cache);
+      }
       return Table.isArchiveKey(key) && !marker.isOldVersion()
           ? archive.readValue(key, stored, cache)
           : stored;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  private byte @Nullable [] readBulkValue(byte[] key, byte[] pointer, GroupCache cache)
+      throws IOException {
+    try {
+      return bulk.readValue(pointer);
+    } catch (CorruptStoreException exception) {
+      // A batch may have replaced the row and deleted its file since pointer was read.
+      byte[] current = readStoredValue(key);
+      if (Arrays.equals(current, pointer)) {
+        throw exception;
+      }
+      return current == null ? null : resolveValue(key, current, cache);
     }
   }
 
@@ -362,7 +393,10 @@ final class Database implements AutoCloseable {
   boolean visitRows(
       byte[] fromKey, byte[] toKey, GroupCache cache, BiPredicate<byte[], byte[]> visitor) {
     BiPredicate<byte[], byte[]> resolver =
-        (key, stored) -> visitor.test(key, resolveValue(key, stored, cache));
+        (key, stored) -> {
+          byte[] value = resolveValue(key, stored, cache);
+          return value == null || visitor.test(key, value);
+        };
     // A key's first byte selects its column family.
     byte[] startKey = fromKey;
     int firstByte = fromKey.length == 0 ? -1 : Byte.toUnsignedInt(fromKey[0]);
@@ -399,16 +433,28 @@ final class Database implements AutoCloseable {
     return new Batch();
   }
 
-  /** Writes that apply atomically. */
+  /** Writes that apply atomically, at most one per key. */
   final class Batch implements AutoCloseable {
     private final WriteBatch writes = new WriteBatch();
 
     void putValue(byte[] key, byte[] value) throws IOException {
       if (Table.isArchiveKey(key)) {
         archive.addValue(key, value, this::putPointer);
+      } else if (BulkFiles.isBulkKey(key)) {
+        releaseBulkValue(key);
+        putRow(families.getFirst(), key, bulk.addValue(key, value));
       } else {
         putRow(families.getFirst(), key, value);
       }
+    }
+
+    /** Returns whether the row exists. */
+    private boolean releaseBulkValue(byte[] key) {
+      byte[] stored = readStoredValue(key);
+      if (stored != null && BulkFiles.isPointer(key, stored)) {
+        bulk.releaseValue(stored);
+      }
+      return stored != null;
     }
 
     private void putPointer(byte[] key, byte[] pointer) {
@@ -423,17 +469,16 @@ final class Database implements AutoCloseable {
       }
     }
 
-    private void putFileRow(int number, ArchiveFiles.FileRow row) {
-      putPointer(
-          ByteBuffer.allocate(1 + Integer.BYTES).put(FILE_ROW_PREFIX).putInt(number).array(),
-          row.encodeRow());
+    private static byte[] createFileKey(byte prefix, int number) {
+      return ByteBuffer.allocate(1 + Integer.BYTES).put(prefix).putInt(number).array();
     }
 
-    /** The batch must hold no other write of key. */
     void deleteKey(byte[] key) {
       try {
         // Most deleted rows never left the log, and need no tombstone.
-        if (rocks.keyMayExist(getFamily(key), key, null)) {
+        if (BulkFiles.isBulkKey(key)
+            ? releaseBulkValue(key)
+            : rocks.keyMayExist(getFamily(key), key, null)) {
           writes.delete(getFamily(key), key);
         }
       } catch (RocksDBException exception) {
@@ -443,15 +488,30 @@ final class Database implements AutoCloseable {
 
     /** Makes the writes durable, as the effect of the log's records through appliedSequence. */
     void commitWrites(long appliedSequence) throws IOException {
-      archive.syncValues(this::putPointer).forEach(this::putFileRow);
+      archive
+          .syncValues(this::putPointer)
+          .forEach(
+              (number, row) ->
+                  putPointer(createFileKey(ARCHIVE_FILE_PREFIX, number), row.encodeRow()));
       putPointer(
           APPLIED_SEQUENCE_KEY, ByteBuffer.allocate(Long.BYTES).putLong(appliedSequence).array());
       try {
+        for (Map.Entry<Integer, FileRow> file : bulk.getFiles().syncFiles().entrySet()) {
+          byte[] key = createFileKey(BULK_FILE_PREFIX, file.getKey());
+          // Rows of obsolete bulk files would accumulate. A start deletes the files without a row.
+          if (file.getValue().size() == 0) {
+            writes.delete(families.get(1), key);
+          } else {
+            putPointer(key, file.getValue().encodeRow());
+          }
+        }
         Objects.requireNonNull(batchCounter).countBatch(writes);
         rocks.write(syncedWrite, writes);
       } catch (RocksDBException exception) {
         throw translateException(exception);
       }
+      archive.getFiles().deleteObsoleteFiles();
+      bulk.getFiles().deleteObsoleteFiles();
     }
 
     @Override
@@ -467,9 +527,9 @@ final class Database implements AutoCloseable {
         byte[] fromKey = table.createKey(ledger);
         batch.writes.deleteRange(getFamily(fromKey), fromKey, table.createKey(ledger + 1));
       }
-      archive.releaseFiles(ledger).forEach(batch::putFileRow);
+      archive.getFiles().releaseLedger(ledger);
+      bulk.getFiles().releaseLedger(ledger);
       batch.commitWrites(readAppliedSequence());
-      archive.deleteObsoleteFiles();
       for (Table table : Table.LEDGER_TABLES) {
         byte[] fromKey = table.createKey(ledger);
         // Compactions remove the rows of the table files that other ledgers share.
@@ -481,27 +541,29 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** Includes the bulk files, which like table files are merged into new ones. */
   long getTableBytes() {
-    return sumProperty("rocksdb.live-sst-files-size");
+    return sumProperty("rocksdb.live-sst-files-size")
+        + bulk.getFiles().getBytesByLedger().values().stream().mapToLong(Long::longValue).sum();
   }
 
-  /** Returns the size of the archive files by ledger, or by {@link ArchiveFiles#ANY_LEDGER}. */
+  /** Returns the size of the archive files by ledger, or by {@link AppendOnlyFiles#ANY_LEDGER}. */
   Map<Integer, Long> getArchiveBytes() {
-    return archive.getBytesByLedger();
+    return archive.getFiles().getBytesByLedger();
   }
 
   long getLinkedArchiveBytes() {
-    return archive.getLinkedBytes();
+    return archive.getFiles().getLinkedBytes();
   }
 
   /** An open descriptor would keep the blocks of a deleted archive file allocated. */
   void closeIdleReaders() throws IOException {
-    archive.closeIdleReaders();
+    archive.getFiles().closeIdleReaders();
   }
 
-  /** Estimates the size of ledger's rows in the table files and the write buffers. */
+  /** Estimates the size of ledger's rows in the table files, bulk files and write buffers. */
   long estimateRowBytes(int ledger) {
-    long byteCount = 0;
+    long byteCount = bulk.getFiles().getBytesByLedger().getOrDefault(ledger, 0L);
     for (Table table : Table.LEDGER_TABLES) {
       byte[] fromKey = table.createKey(ledger);
       try (Slice from = new Slice(fromKey);
@@ -525,8 +587,8 @@ final class Database implements AutoCloseable {
     } catch (RocksDBException exception) {
       throw new IOException(exception.getMessage(), exception);
     }
-    archive.endFiles();
-    archive.linkFiles(target);
+    archive.getFiles().linkFiles(target);
+    bulk.getFiles().linkFiles(target);
     SyncMarker.createFile(target.resolve(SyncMarker.FILE_NAME), readAppliedSequence());
   }
 
@@ -551,6 +613,7 @@ final class Database implements AutoCloseable {
   public void close() throws IOException {
     closeRocks();
     archive.close();
+    bulk.close();
     marker.close();
   }
 

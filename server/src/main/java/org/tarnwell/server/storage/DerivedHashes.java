@@ -131,8 +131,9 @@ final class DerivedHashes {
 
   private static Hash xorHashes(Hash left, Hash right) {
     byte[] bytes = left.getArray().clone();
+    byte[] mask = right.getArray();
     for (int index = 0; index < bytes.length; index++) {
-      bytes[index] ^= right.getArray()[index];
+      bytes[index] ^= mask[index];
     }
     return Hash.wrapArray(bytes);
   }

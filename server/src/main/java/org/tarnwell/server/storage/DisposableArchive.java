@@ -41,7 +41,7 @@ final class DisposableArchive {
       int ledger = ledgersByFile.computeIfAbsent(file, ArchiveHeaders::readLedger);
       files.computeIfAbsent(ledger, _ -> new ArrayList<>()).add(file);
     }
-    files.remove(ArchiveFiles.ANY_LEDGER);
+    files.remove(AppendOnlyFiles.ANY_LEDGER);
     files.values().forEach(list -> list.sort(Comparator.comparing(Path::getFileName)));
     return files;
   }

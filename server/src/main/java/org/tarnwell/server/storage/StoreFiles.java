@@ -45,7 +45,7 @@ public final class StoreFiles {
   /** Returns whether directory has a file that only a completely created database has. */
   static boolean hasDataFiles(Path directory) throws IOException {
     try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(directory, "{CURRENT,*.log,*.sst,*.wal,*.archive}")) {
+        Files.newDirectoryStream(directory, "{CURRENT,*.log,*.sst,*.wal,*.archive,*.bulk}")) {
       return files.iterator().hasNext();
     }
   }

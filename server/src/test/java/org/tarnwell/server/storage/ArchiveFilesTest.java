@@ -17,6 +17,8 @@ import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Factory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.encoding.Encoding;
@@ -28,6 +30,7 @@ import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.replication.storage.LedgerLog.SignedHeader;
 import org.tarnwell.replication.storage.ResultStore;
 import org.tarnwell.replication.storage.Table;
+import org.tarnwell.server.storage.AppendOnlyFiles.FileRow;
 
 /** Every value reads back, and what follows from other rows takes no space. */
 class ArchiveFilesTest {
@@ -35,7 +38,7 @@ class ArchiveFilesTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private final NavigableMap<byte[], byte[]> pointers = new TreeMap<>(Arrays::compareUnsigned);
-  private Map<Integer, ArchiveFiles.FileRow> fileRows = Map.of();
+  private Map<Integer, FileRow> fileRows = Map.of();
 
   private byte[] createValue(int length) {
     byte[] value = new byte[length];
@@ -61,7 +64,7 @@ class ArchiveFilesTest {
             .isEqualTo(row.getValue());
       }
     }
-    return fileRows.values().stream().mapToLong(ArchiveFiles.FileRow::size).sum();
+    return fileRows.values().stream().mapToLong(FileRow::size).sum();
   }
 
   private static byte[] createResultKey(int ledger, long height, int block) {
@@ -103,19 +106,16 @@ class ArchiveFilesTest {
   }
 
   @Test
-  void bodyThatRepeatsItsResultsTakesNoSpaceAndSharesTheirDamage() throws IOException {
-    byte[] body = createValue(200_000);
-    rows.put(Table.BODY.createKey(0, 1), body);
-    for (int block = 0; block < 40; block++) {
-      rows.put(
-          createResultKey(0, 1, block), Arrays.copyOfRange(body, block * 5000, (block + 1) * 5000));
-    }
-    assertThat(writeRows()).isLessThan(220_000);
+  void largeBodyOmitsWhatItsResultsHoldAndSharesTheirDamage() throws IOException {
+    PaymentUpdates updates = new PaymentUpdates(random, 1_000_000, "");
+    putUpdate(1, updates.createUpdate(1000));
+    // An entry has 116 random bytes, and every second one a request with a signature of 64.
+    assertThat(writeRows()).isLessThan(1000 * (116 + 32 + 35));
 
     Path file = directory.resolve("000001.archive");
     byte[] intact = Files.readAllBytes(file);
     byte[] key = Table.BODY.createKey(0, 1);
-    for (int offset : List.of(0, 4, 8, 9, 10, 11, 12, 16, 20, 100_000)) {
+    for (int offset : List.of(0, 4, 8, 9, 10, 11, 12, 16, 20, 21, 100_000)) {
       byte[] damaged = intact.clone();
       damaged[offset] ^= (byte) 0x80;
       Files.write(file, damaged);
@@ -124,6 +124,44 @@ class ArchiveFilesTest {
             .isInstanceOf(CorruptStoreException.class);
       }
     }
+  }
+
+  private void putUpdate(long height, PaymentUpdates.Rows update) {
+    rows.put(Table.BODY.createKey(0, height), update.body().getArray());
+    for (int block = 0; block < update.blocks().size(); block++) {
+      rows.put(createResultKey(0, height, block), update.blocks().get(block).getArray());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 128})
+  void memoIsStoredOnce(int memoLength) throws IOException {
+    putUpdate(1, new PaymentUpdates(random, 1_000_000, "m".repeat(memoLength)).createUpdate(1000));
+
+    assertThat(writeRows()).isLessThan(1000 * (116 + 32 + 35 + memoLength));
+  }
+
+  /** Changed and truncated rows stand for the layouts that the packing does not expect. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30, 1_000_000})
+  void paymentsWithAnyChangeReadBack(int walletCount) throws IOException {
+    for (int height = 1; height <= 300; height++) {
+      PaymentUpdates updates =
+          new PaymentUpdates(
+              random, walletCount, "m".repeat(random.nextInt(3) * random.nextInt(64)));
+      putUpdate(height, updates.createUpdate(random.nextInt(100)));
+    }
+    rows.replaceAll(
+        (_, value) -> {
+          for (int count = random.nextInt(3) * random.nextInt(40); count > 0; count--) {
+            value[random.nextInt(value.length)] = (byte) (random.nextInt(2) * random.nextInt());
+          }
+          return random.nextInt(4) == 0
+              ? Arrays.copyOf(value, random.nextInt(value.length))
+              : value;
+        });
+
+    assertThat(writeRows()).isPositive();
   }
 
   @Test
@@ -139,9 +177,7 @@ class ArchiveFilesTest {
           createValue(random.nextInt(1 << random.nextInt(17))));
     }
     assertThat(writeRows()).isPositive();
-    assertThat(fileRows.values())
-        .map(ArchiveFiles.FileRow::ledger)
-        .containsExactlyInAnyOrder(0, 1, 2);
+    assertThat(fileRows.values()).map(FileRow::ledger).containsExactlyInAnyOrder(0, 1, 2);
   }
 
   @Test
@@ -153,8 +189,7 @@ class ArchiveFilesTest {
     checksum.update(stored.array(), 4, stored.capacity() - 4);
     Files.write(
         directory.resolve("000001.archive"), stored.putInt(0, (int) checksum.getValue()).array());
-    ArchiveFiles.FileRow row =
-        ArchiveFiles.FileRow.decodeRow(ByteBuffer.allocate(4).putInt(stored.capacity()).array());
+    FileRow row = FileRow.decodeRow(ByteBuffer.allocate(4).putInt(stored.capacity()).array());
     byte[] pointer =
         ByteBuffer.allocate(20)
             .putInt(1)
@@ -167,7 +202,8 @@ class ArchiveFilesTest {
     try (ArchiveFiles archive = new ArchiveFiles(directory, Map.of(1, row))) {
       assertThat(archive.readValue(Table.HEADER.createKey(0, 1), pointer, new GroupCache()))
           .isEqualTo(Arrays.copyOfRange(content, 100, 300));
-      assertThat(archive.releaseFiles(0)).as("all ledgers share the file").isEmpty();
+      archive.getFiles().releaseLedger(0);
+      assertThat(archive.syncValues(pointers::put)).as("all ledgers share the file").isEmpty();
     }
   }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.replication.storage.Table;
+import org.tarnwell.server.storage.AppendOnlyFiles.FileRow;
 
 /** Intact archive files on another volume are never taken for damaged ones. */
 class ArchiveLinkTest {
@@ -23,7 +24,7 @@ class ArchiveLinkTest {
   @TempDir Path store;
   @TempDir Path volume;
   private final List<byte[]> pointers = new ArrayList<>();
-  private Map<Integer, ArchiveFiles.FileRow> fileRows = Map.of();
+  private Map<Integer, FileRow> fileRows = Map.of();
 
   @BeforeEach
   void writeLinkedFile() throws IOException {

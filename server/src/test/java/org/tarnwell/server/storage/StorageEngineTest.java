@@ -31,7 +31,7 @@ import org.tarnwell.server.config.ResourceLimits;
 /** Reads through the log, the database and the archive while segments are flushed and recycled. */
 class StorageEngineTest {
   private static final List<Table> TABLES =
-      List.of(Table.LOG_STATE, Table.HEADER, Table.BODY, Table.SNAPSHOT_CHUNK);
+      List.of(Table.LOG_STATE, Table.HEADER, Table.BODY, Table.SNAPSHOT_CHUNK, Table.INDEX_PAGE);
 
   @TempDir Path root;
   private final SplittableRandom random = new SplittableRandom(1);
