@@ -77,7 +77,7 @@ final class Memtable {
 
   private static int getRangeSlot(IndexKey key) {
     return (int)
-        ((key.high() >>> RANGE_SHIFT) * 0x9e3779b97f4a7c15L >>> (Long.SIZE - RANGE_SLOT_BITS));
+        (((key.high() >>> RANGE_SHIFT) * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - RANGE_SLOT_BITS));
   }
 
   private static int createMask(long keyHash) {

@@ -80,7 +80,7 @@ final class PackedBody {
   private int findSlot(byte[] bytes, int offset) {
     long high = (long) LONG_VIEW.get(bytes, offset);
     long low = (long) LONG_VIEW.get(bytes, offset + Long.BYTES);
-    int slot = (int) ((Long.rotateLeft(high, 29) + low) * 0x9e3779b97f4a7c15L >>> hashShift);
+    int slot = (int) (((Long.rotateLeft(high, 29) + low) * 0x9e3779b97f4a7c15L) >>> hashShift);
     for (int probe = 0; probe < 4; probe++, slot = (slot + 1) & (entryOffsets.length - 1)) {
       int entry = entryOffsets[slot];
       if (entry == 0

@@ -210,7 +210,7 @@ final class PackedResults {
     long word = (long) NUMBER_VIEW.get(packed, position);
     position += length;
     // A single shift by 64 would be one by 0.
-    return word & ~(-1L << 4 * length << 4 * length);
+    return word & ~(-1L << (4 * length) << (4 * length));
   }
 
   private void unpackKey(int offset, boolean isRepeated) {
