@@ -15,11 +15,12 @@ import org.tarnwell.protocol.wallet.Address;
 
 /**
  * Measures one replica's execution time and heap, without signature checks
- * (journal/ledger-state.md). Arguments: wallet count, transfers per update, threads.
+ * (journal/ledger-state.md). Arguments: wallet count, transfers per update, threads, and optionally
+ * "zipf" for wallets that follow Zipf 1.0 instead of a uniform distribution.
  */
 public final class LedgerBenchmark {
   private static final int TRANSFERS_PER_ROUND = 200_000;
-  private static final int ROUND_COUNT = 5;
+  private static final int ROUND_COUNT = 8;
 
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
@@ -84,6 +85,7 @@ public final class LedgerBenchmark {
   public static void main(String[] arguments) {
     int walletCount = Integer.parseInt(arguments[0]);
     int batchSize = Integer.parseInt(arguments[1]);
+    boolean isZipf = arguments.length > 3 && arguments[3].equals("zipf");
     TestChain chain = new TestChain();
     TestLedger source = new TestLedger(0, chain, walletCount, 1L << 30, 0);
     TestLedger destination = new TestLedger(1, chain, walletCount, 0, 1L << 40);
@@ -99,8 +101,8 @@ public final class LedgerBenchmark {
       for (int sent = 0; sent < TRANSFERS_PER_ROUND; sent += batchSize) {
         List<Entry> requests = new ArrayList<>();
         for (int count = 0; count < batchSize; count++) {
-          Address recipient = destination.getAddress(random.nextInt(walletCount));
-          requests.add(source.createTransfer(random.nextInt(walletCount), recipient, 1));
+          Address recipient = destination.getAddress(drawWallet(random, walletCount, isZipf));
+          requests.add(source.createTransfer(drawWallet(random, walletCount, isZipf), recipient, 1));
         }
         credits.deliverMessages(debits, debits.executeEntries(requests));
         if (!destination.operator.listDueAcknowledgements(1).isEmpty()) {
@@ -114,6 +116,13 @@ public final class LedgerBenchmark {
     }
     measureSnapshot(destination.operator);
     measureSnapshot(source.operator);
+  }
+
+  /** The multiplication by a prime scatters the ranks over the wallet table. */
+  private static int drawWallet(SplittableRandom random, int walletCount, boolean isZipf) {
+    return isZipf
+        ? (int) ((long) Math.pow(walletCount, random.nextDouble()) * 1_000_003 % walletCount)
+        : random.nextInt(walletCount);
   }
 
   private static void measureSnapshot(Ledger ledger) {
