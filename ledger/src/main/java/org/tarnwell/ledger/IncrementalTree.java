@@ -24,6 +24,10 @@ final class IncrementalTree {
   private final List<PagedArray> levels = new ArrayList<>();
 
   private int[] dirtyIndexes = NO_INDEXES;
+
+  /** A bit per leaf. BitSet would scan its words each time that the highest bit is cleared. */
+  private long[] dirtyFlags = {};
+
   private int dirtyCount;
   private int leafCount;
   private Hash root = Hash.ZERO;
@@ -35,9 +39,14 @@ final class IncrementalTree {
   /** Records that a leaf changed or was appended. */
   void markDirty(int leafIndex) {
     leafCount = Math.max(leafCount, leafIndex + 1);
-    if (dirtyCount > 0 && dirtyIndexes[dirtyCount - 1] == leafIndex) {
+    int word = leafIndex / Long.SIZE;
+    if (word >= dirtyFlags.length) {
+      dirtyFlags = Arrays.copyOf(dirtyFlags, 2 * word + 1);
+    }
+    if ((dirtyFlags[word] & 1L << leafIndex) != 0) {
       return;
     }
+    dirtyFlags[word] |= 1L << leafIndex;
     if (dirtyCount == dirtyIndexes.length) {
       dirtyIndexes = Arrays.copyOf(dirtyIndexes, Math.max(8, 2 * dirtyCount));
     }
@@ -68,6 +77,7 @@ final class IncrementalTree {
           rehashAncestors(indexes, indexes.length, 0, splitLevel);
         });
     for (int position = 0; position < dirtyCount; position++) {
+      dirtyFlags[dirtyIndexes[position] / Long.SIZE] = 0;
       dirtyIndexes[position] >>>= splitLevel;
     }
     rehashAncestors(dirtyIndexes, dirtyCount, splitLevel, depth);
@@ -100,13 +110,10 @@ final class IncrementalTree {
     return position;
   }
 
-  private void rehashLeaves(int[] sortedIndexes) {
+  private void rehashLeaves(int[] indexes) {
     PagedArray leaves = levels.getFirst();
-    for (int position = 0; position < sortedIndexes.length; position++) {
-      int index = sortedIndexes[position];
-      if (position == 0 || sortedIndexes[position - 1] != index) {
-        leaves.setBytes(index, 0, leafFunction.apply(index).getArray());
-      }
+    for (int index : indexes) {
+      leaves.setBytes32(index, 0, leafFunction.apply(index));
     }
   }
 
@@ -138,23 +145,16 @@ final class IncrementalTree {
   private void rehashParent(int childLevel, int parent) {
     PagedArray children = levels.get(childLevel);
     PagedArray parents = levels.get(childLevel + 1);
-    // Two siblings share a page, which holds an even number of rows.
-    byte[] page = children.getPage(2 * parent);
-    int offset = children.getOffset(2 * parent);
-    boolean hasRightChild = 2 * parent + 1 < children.getRowCount();
+    // Two siblings share a page, which holds an even number of rows. A missing one is zeros.
     Hashing.combineHashes(
-        page,
-        offset,
-        hasRightChild ? page : Hash.ZERO.getArray(),
-        hasRightChild ? offset + Hash.LENGTH : 0,
+        children.getPage(2 * parent),
+        children.getOffset(2 * parent),
         parents.getPage(parent),
         parents.getOffset(parent));
   }
 
   private Hash getNode(int level, int index) {
     PagedArray nodes = levels.get(level);
-    return index < nodes.getRowCount()
-        ? Hash.wrapArray(nodes.getBytes(index, 0, Hash.LENGTH))
-        : Hash.ZERO;
+    return index < nodes.getRowCount() ? nodes.getHash(index, 0) : Hash.ZERO;
   }
 }

@@ -4,6 +4,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Bytes32;
 
 /**
  * An append-only array of fixed-size binary rows. The first page grows by doubling, so a small
@@ -56,6 +59,18 @@ final class PagedArray {
 
   void setLong(int row, int fieldOffset, long value) {
     LONG_VIEW.set(getPage(row), getOffset(row) + fieldOffset, value);
+  }
+
+  Hash getHash(int row, int fieldOffset) {
+    return Hash.copyRange(getPage(row), getOffset(row) + fieldOffset);
+  }
+
+  PublicKey getKey(int row, int fieldOffset) {
+    return PublicKey.copyRange(getPage(row), getOffset(row) + fieldOffset);
+  }
+
+  void setBytes32(int row, int fieldOffset, Bytes32 value) {
+    value.copyBytes(getPage(row), getOffset(row) + fieldOffset);
   }
 
   byte[] getBytes(int row, int fieldOffset, int length) {

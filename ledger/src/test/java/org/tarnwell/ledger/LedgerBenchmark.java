@@ -102,7 +102,8 @@ public final class LedgerBenchmark {
         List<Entry> requests = new ArrayList<>();
         for (int count = 0; count < batchSize; count++) {
           Address recipient = destination.getAddress(drawWallet(random, walletCount, isZipf));
-          requests.add(source.createTransfer(drawWallet(random, walletCount, isZipf), recipient, 1));
+          requests.add(
+              source.createTransfer(drawWallet(random, walletCount, isZipf), recipient, 1));
         }
         credits.deliverMessages(debits, debits.executeEntries(requests));
         if (!destination.operator.listDueAcknowledgements(1).isEmpty()) {

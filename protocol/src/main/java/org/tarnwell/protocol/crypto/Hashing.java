@@ -1,12 +1,12 @@
 package org.tarnwell.protocol.crypto;
 
-import java.nio.ByteBuffer;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Objects;
 import java.util.UUID;
 import org.tarnwell.protocol.encoding.BinaryWriter;
+import org.tarnwell.protocol.encoding.Codec;
 import org.tarnwell.protocol.encoding.Encoding;
 
 /** Domain-separated SHA-256. Thread-safe. */
@@ -22,22 +22,25 @@ public final class Hashing {
 
   private static final ThreadLocal<Hashing> INSTANCE = ThreadLocal.withInitial(Hashing::new);
 
-  private static final ClassValue<Integer> DOMAINS =
+  private record RecordType(byte domain, Codec codec) {}
+
+  private static final ClassValue<RecordType> TYPES =
       new ClassValue<>() {
         @Override
-        protected Integer computeValue(Class<?> type) {
+        protected RecordType computeValue(Class<?> type) {
           Domain domain = type.getAnnotation(Domain.class);
           if (domain == null || domain.value() < 1 || domain.value() > 255) {
             throw new IllegalStateException(
                 "type=" + type.getName() + " needs a @Domain from 1 to 255");
           }
-          return domain.value();
+          return new RecordType((byte) domain.value(), Encoding.getCodec(type));
         }
       };
 
   private final MessageDigest digest;
   private final BinaryWriter writer = new BinaryWriter();
   private final byte[] innerNode = new byte[1 + 2 * Hash.LENGTH];
+  private final byte[] output = new byte[Hash.LENGTH];
 
   private Hashing() {
     innerNode[0] = INNER_NODE_DOMAIN;
@@ -53,56 +56,68 @@ public final class Hashing {
 
   /** Returns SHA-256(domain || encoding). The encoding has no leading tag. */
   public static Hash hashRecord(Record value) {
+    return Hash.copyRange(INSTANCE.get().digestRecord(value), 0);
+  }
+
+  /** Returns the first 128 bits of {@link #hashRecord}. */
+  public static UUID computeFingerprint(Record value) {
+    Hash hash = Hash.copyRange(INSTANCE.get().digestRecord(value), 0);
+    return new UUID(hash.getWord(0), hash.getWord(1));
+  }
+
+  /** Returns {@link #hashRecord} of the record that has this type and encoding. */
+  public static Hash hashEncoding(Class<? extends Record> type, byte[] encoding) {
     Hashing state = INSTANCE.get();
-    BinaryWriter writer = state.writer;
+    state.digest.update(TYPES.get(type).domain);
+    return Hash.copyRange(state.digestBytes(encoding, encoding.length), 0);
+  }
+
+  /** Returns plain SHA-256, without a domain. Never sign it or use it as a Merkle leaf. */
+  public static Hash hashBytes(byte[] bytes) {
+    return Hash.copyRange(INSTANCE.get().digestBytes(bytes, bytes.length), 0);
+  }
+
+  /** Returns SHA-256(0 || left || right). */
+  public static Hash combineHashes(Hash left, Hash right) {
+    Hashing state = INSTANCE.get();
+    left.copyBytes(state.innerNode, 1);
+    right.copyBytes(state.innerNode, 1 + Hash.LENGTH);
+    return Hash.copyRange(state.digestBytes(state.innerNode, state.innerNode.length), 0);
+  }
+
+  /**
+   * Combines the two hashes at childOffset into the 32 bytes at parentOffset. For trees stored in
+   * flat arrays.
+   */
+  public static void combineHashes(
+      byte[] children, int childOffset, byte[] parents, int parentOffset) {
+    Hashing state = INSTANCE.get();
+    System.arraycopy(children, childOffset, state.innerNode, 1, 2 * Hash.LENGTH);
+    state.digestBytes(state.innerNode, state.innerNode.length, parents, parentOffset);
+  }
+
+  private byte[] digestRecord(Record value) {
+    RecordType type = TYPES.get(value.getClass());
     try {
-      writer.writeByte(DOMAINS.get(value.getClass()));
-      Encoding.encodeValue(value.getClass(), value, writer);
-      state.digest.update(writer.getArray(), 0, writer.getLength());
-      return Hash.wrapArray(state.digest.digest());
+      writer.writeByte(type.domain);
+      type.codec.writeValue(writer, value);
+      return digestBytes(writer.getArray(), writer.getLength());
     } finally {
       writer.resetBuffer();
     }
   }
 
-  /** Returns {@link #hashRecord} of the record that has this type and encoding. */
-  public static Hash hashEncoding(Class<? extends Record> type, byte[] encoding) {
-    MessageDigest digest = INSTANCE.get().digest;
-    digest.update(DOMAINS.get(type).byteValue());
-    return Hash.wrapArray(digest.digest(encoding));
+  /** Returns an array that is valid until this thread's next hash. */
+  private byte[] digestBytes(byte[] input, int length) {
+    digestBytes(input, length, output, 0);
+    return output;
   }
 
-  /** Returns the first 128 bits of {@link #hashRecord}. */
-  public static UUID computeFingerprint(Record value) {
-    ByteBuffer words = ByteBuffer.wrap(hashRecord(value).getArray());
-    return new UUID(words.getLong(), words.getLong());
-  }
-
-  /** Returns plain SHA-256, without a domain. Never sign it or use it as a Merkle leaf. */
-  public static Hash hashBytes(byte[] bytes) {
-    return Hash.wrapArray(INSTANCE.get().digest.digest(bytes));
-  }
-
-  /** Returns SHA-256(0 || left || right). */
-  public static Hash combineHashes(Hash left, Hash right) {
-    byte[] output = new byte[Hash.LENGTH];
-    combineHashes(left.getArray(), 0, right.getArray(), 0, output, 0);
-    return Hash.wrapArray(output);
-  }
-
-  /**
-   * Combines two 32-byte ranges into a third, which may overlap them. For trees stored in flat
-   * arrays.
-   */
-  public static void combineHashes(
-      byte[] left, int leftOffset, byte[] right, int rightOffset, byte[] output, int outputOffset) {
-    Objects.checkFromIndexSize(outputOffset, Hash.LENGTH, output.length);
-    Hashing state = INSTANCE.get();
-    System.arraycopy(left, leftOffset, state.innerNode, 1, Hash.LENGTH);
-    System.arraycopy(right, rightOffset, state.innerNode, 1 + Hash.LENGTH, Hash.LENGTH);
-    state.digest.update(state.innerNode);
+  private void digestBytes(byte[] input, int length, byte[] target, int targetOffset) {
+    Objects.checkFromIndexSize(targetOffset, Hash.LENGTH, target.length);
+    digest.update(input, 0, length);
     try {
-      state.digest.digest(output, outputOffset, Hash.LENGTH);
+      digest.digest(target, targetOffset, Hash.LENGTH);
     } catch (DigestException exception) {
       throw new IllegalStateException(exception);
     }

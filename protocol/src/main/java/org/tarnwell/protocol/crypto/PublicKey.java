@@ -1,8 +1,8 @@
 package org.tarnwell.protocol.crypto;
 
-import java.util.Arrays;
 import java.util.HexFormat;
-import org.tarnwell.protocol.encoding.ByteValue;
+import org.tarnwell.protocol.encoding.BinaryReader;
+import org.tarnwell.protocol.encoding.Bytes32;
 import org.tarnwell.protocol.encoding.FixedBytes;
 import org.tarnwell.protocol.encoding.Shape;
 
@@ -10,16 +10,32 @@ import org.tarnwell.protocol.encoding.Shape;
  * An Ed25519 public key, not yet validated. Ordered as unsigned bytes, which also keeps hash map
  * lookups logarithmic when a client chooses colliding keys.
  */
-public final class PublicKey extends ByteValue implements Comparable<PublicKey> {
-  public static final int LENGTH = 32;
+public final class PublicKey extends Bytes32 implements Comparable<PublicKey> {
   public static final FixedBytes ENCODING =
-      new FixedBytes(Shape.Scalar.PUBLIC_KEY, LENGTH, PublicKey::new);
+      new FixedBytes(Shape.Scalar.PUBLIC_KEY, LENGTH, PublicKey::wrapArray, PublicKey::readValue);
 
   private PublicKey(byte[] array) {
-    super(array, LENGTH);
+    super(array);
   }
 
-  /** Takes ownership of {@code array} without copying. */
+  private PublicKey(byte[] array, int offset) {
+    super(array, offset);
+  }
+
+  private PublicKey(BinaryReader reader) {
+    super(reader);
+  }
+
+  public static PublicKey readValue(BinaryReader reader) {
+    return new PublicKey(reader);
+  }
+
+  /** Copies 32 bytes of {@code array}, starting at {@code offset}. */
+  public static PublicKey copyRange(byte[] array, int offset) {
+    return new PublicKey(array, offset);
+  }
+
+  /** Copies {@code array}, which must have 32 bytes. */
   public static PublicKey wrapArray(byte[] array) {
     return new PublicKey(array);
   }
@@ -31,6 +47,6 @@ public final class PublicKey extends ByteValue implements Comparable<PublicKey> 
 
   @Override
   public int compareTo(PublicKey other) {
-    return Arrays.compareUnsigned(getArray(), other.getArray());
+    return compareBytes(other);
   }
 }

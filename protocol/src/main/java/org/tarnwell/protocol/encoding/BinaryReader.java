@@ -2,6 +2,8 @@ package org.tarnwell.protocol.encoding;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Big-endian input over part of an array. Every read throws {@link MalformedException} on invalid
@@ -17,6 +19,7 @@ public final class BinaryReader {
   private int position;
   private long itemCount;
   private int depth;
+  private @Nullable BinaryReader defaultReader;
 
   public BinaryReader(byte[] array, int offset, int length) {
     this(array, offset, length, Integer.MAX_VALUE);
@@ -71,12 +74,43 @@ public final class BinaryReader {
   /** Reads the number of a list's items. */
   int readItemCount() {
     int count = readCount();
+    addItemCount(count);
+    return count;
+  }
+
+  void addItemCount(long count) {
     itemCount += count;
     if (itemCount > maxItemCount) {
       throw new MalformedException(
           "itemCount=" + itemCount + " exceeds maxItemCount=" + maxItemCount);
     }
-    return count;
+  }
+
+  long getItemCount() {
+    return itemCount;
+  }
+
+  int getDepth() {
+    return depth;
+  }
+
+  byte[] getArray() {
+    return array;
+  }
+
+  /** Returns whether the remaining input starts with bytes. */
+  boolean startsWith(byte[] bytes) {
+    return bytes.length <= getRemainingBytes()
+        && Arrays.equals(array, position, position + bytes.length, bytes, 0, bytes.length);
+  }
+
+  public UUID readUuid() {
+    return new UUID(readLong(), readLong());
+  }
+
+  public String readString() {
+    int length = readCount();
+    return length == 0 ? "" : ScalarCodecs.decodeUtf8(readRaw(length));
   }
 
   public byte[] readRaw(int length) {
@@ -86,8 +120,12 @@ public final class BinaryReader {
 
   public void enterRecord() {
     if (++depth > Encoding.MAX_DEPTH) {
-      throw new MalformedException("record nesting exceeds maxDepth=" + Encoding.MAX_DEPTH);
+      throw createDepthError();
     }
+  }
+
+  private static MalformedException createDepthError() {
+    return new MalformedException("record nesting exceeds maxDepth=" + Encoding.MAX_DEPTH);
   }
 
   public void leaveRecord() {
@@ -107,21 +145,39 @@ public final class BinaryReader {
 
   /** Returns the reader of the extension fields: this one, or one that yields their defaults. */
   public BinaryReader getExtensionReader(int prefixOffset) {
-    return prefixOffset == NO_PREFIX
-        ? new BinaryReader(DEFAULT_EXTENSION, 0, DEFAULT_EXTENSION.length)
-        : this;
+    if (prefixOffset != NO_PREFIX) {
+      return this;
+    }
+    if (defaultReader == null) {
+      defaultReader = new BinaryReader(DEFAULT_EXTENSION, 0, DEFAULT_EXTENSION.length);
+    }
+    defaultReader.position = 0;
+    return defaultReader;
   }
 
   public void endExtensible(int prefixOffset, int extensionOffset) {
-    if (prefixOffset != NO_PREFIX
-        && Encoding.isPrefixRedundant(array, prefixOffset, extensionOffset, position)) {
+    if (prefixOffset != NO_PREFIX && isPrefixRedundant(prefixOffset, extensionOffset)) {
       throw new MalformedException(
           "record has prefix 0x%x, but all its format %d fields are defaults"
               .formatted(array[prefixOffset], array[prefixOffset] & 0x7f));
     }
   }
 
-  private int consumeBytes(int count) {
+  /**
+   * Returns whether a prefixed record must use the earlier form instead: its extension fields are
+   * defaults, which encode to zeros, and that form would not itself start with the prefix.
+   */
+  private boolean isPrefixRedundant(int prefixOffset, int extensionOffset) {
+    for (int offset = extensionOffset; offset < position; offset++) {
+      if (array[offset] != 0) {
+        return false;
+      }
+    }
+    return array[prefixOffset + 1] != array[prefixOffset];
+  }
+
+  /** Skips count bytes, and returns their offset. */
+  int consumeBytes(int count) {
     int offset = position;
     if (count > limit - offset) {
       throw createTruncationError(count);

@@ -14,11 +14,21 @@ public abstract class ByteValue {
   }
 
   protected ByteValue(byte[] array, int expectedLength) {
+    this.array = requireLength(array, expectedLength);
+  }
+
+  static byte[] requireLength(byte[] array, int expectedLength) {
     if (array.length != expectedLength) {
       throw new IllegalArgumentException(
           "length=" + array.length + " bytes, expected " + expectedLength);
     }
-    this.array = array;
+    return array;
+  }
+
+  /** One step of a hash code over eight bytes. */
+  static long mixWord(long code, long word) {
+    long product = (code + word) * 0x9e3779b97f4a7c15L;
+    return product ^ (product >>> 32);
   }
 
   /** Returns the backing array without copying. The caller must not modify it. */
@@ -40,12 +50,10 @@ public abstract class ByteValue {
 
   @Override
   public final int hashCode() {
-    // Eight bytes per step: these values are the keys of the largest maps in a node.
     long code = array.length;
     int offset = 0;
     for (; offset + Long.BYTES <= array.length; offset += Long.BYTES) {
-      code = (code + (long) BinaryWriter.LONG_VIEW.get(array, offset)) * 0x9e3779b97f4a7c15L;
-      code ^= code >>> 32;
+      code = mixWord(code, (long) BinaryWriter.LONG_VIEW.get(array, offset));
     }
     for (; offset < array.length; offset++) {
       code = code * 257 + array[offset];

@@ -1,10 +1,7 @@
 package org.tarnwell.protocol.encoding;
 
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.tarnwell.protocol.encoding.Shape.EnumShape;
 import org.tarnwell.protocol.encoding.Shape.Field;
 import org.tarnwell.protocol.encoding.Shape.ListShape;
@@ -44,7 +41,10 @@ final class Codecs {
       Field field = fields.get(index);
       children[index] = createChildCodec(field.shape(), children, index);
     }
-    return RecordCodecGenerator.generateCodec(record, children);
+    Codec codec = RecordCodecGenerator.generateCodec(record, children);
+    return record.getType().isAnnotationPresent(Repeated.class)
+        ? new RepeatedRecordCodec(codec)
+        : codec;
   }
 
   /** Returns the codec to store at {@code slots[index]}. */
@@ -106,8 +106,9 @@ final class Codecs {
 
     @Override
     public void writeValue(BinaryWriter writer, Object value) {
-      List<?> items = (List<?>) value;
-      writer.writeInt(items.size());
+      // One interface call, where an iterator would take two per item.
+      Object[] items = ((List<?>) value).toArray();
+      writer.writeInt(items.length);
       for (Object item : items) {
         itemCodec[0].writeValue(writer, item);
       }
@@ -116,6 +117,9 @@ final class Codecs {
     @Override
     public Object readValue(BinaryReader reader) {
       int count = reader.readItemCount();
+      if (count == 0) {
+        return List.of();
+      }
       // Grows with the items actually read, so nested false counts cannot multiply memory use.
       Object[] items = new Object[Math.min(count, MAX_PREALLOCATED_ITEMS)];
       for (int index = 0; index < count; index++) {
@@ -158,11 +162,15 @@ final class Codecs {
   private static final class UnionCodec extends Codec {
     private final Class<?> type;
     private final Codec[] codecsByTag = new Codec[TAG_COUNT];
-    private final Map<Class<?>, Integer> tagsByType = new HashMap<>();
+    private final Class<?>[] variantTypes;
+    private final int[] variantTags;
 
     UnionCodec(UnionShape union) {
       type = union.type();
-      for (RecordShape variant : union.variants()) {
+      variantTypes = new Class<?>[union.variants().size()];
+      variantTags = new int[variantTypes.length];
+      for (int index = 0; index < variantTypes.length; index++) {
+        RecordShape variant = union.variants().get(index);
         Tag tag = variant.getType().getAnnotation(Tag.class);
         if (tag == null
             || tag.value() < 0
@@ -175,13 +183,19 @@ final class Codecs {
                   + type.getName());
         }
         codecsByTag[tag.value()] = createChildCodec(variant, codecsByTag, tag.value());
-        tagsByType.put(variant.getType(), tag.value());
+        variantTypes[index] = variant.getType();
+        variantTags[index] = tag.value();
       }
     }
 
     @Override
     public void writeValue(BinaryWriter writer, Object value) {
-      int tag = Objects.requireNonNull(tagsByType.get(value.getClass()));
+      Class<?> variantType = value.getClass();
+      int index = 0;
+      while (variantTypes[index] != variantType) {
+        index++;
+      }
+      int tag = variantTags[index];
       writer.writeByte(tag);
       codecsByTag[tag].writeValue(writer, value);
     }

@@ -24,6 +24,11 @@ public final class Encoding {
     Codecs.CACHE.get(type);
   }
 
+  /** For a caller that looks up the codec together with its own data for type. */
+  public static Codec getCodec(Class<?> type) {
+    return Codecs.CACHE.get(type);
+  }
+
   public static <T> byte[] encodeValue(Class<T> type, T value) {
     BinaryWriter writer = WRITER.get();
     try {
@@ -72,19 +77,5 @@ public final class Encoding {
       throw new MalformedException(
           "invalid " + type.getSimpleName() + ": " + exception.getMessage(), exception);
     }
-  }
-
-  /**
-   * Returns whether a prefixed record must use the earlier form instead: its extension fields are
-   * defaults, which encode to zeros, and that form would not itself start with the prefix.
-   */
-  static boolean isPrefixRedundant(
-      byte[] array, int prefixOffset, int extensionOffset, int endOffset) {
-    for (int offset = extensionOffset; offset < endOffset; offset++) {
-      if (array[offset] != 0) {
-        return false;
-      }
-    }
-    return array[prefixOffset + 1] != array[prefixOffset];
   }
 }

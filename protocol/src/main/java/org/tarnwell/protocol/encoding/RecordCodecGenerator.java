@@ -14,6 +14,7 @@ import java.lang.classfile.Label;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.tarnwell.protocol.encoding.Shape.Field;
@@ -22,11 +23,11 @@ import org.tarnwell.protocol.encoding.Shape.Scalar;
 
 /**
  * Generates the codec class of one record, so that fields are read and written without reflection
- * or boxing. For {@code record R(long a, Hash b)} the class is equivalent to:
+ * or boxing. For {@code record R(long a, S b)} the class is equivalent to:
  *
  * <pre>{@code
  * writeValue(writer, r) { writer.writeLong(r.a()); children[1].writeValue(writer, r.b()); }
- * readValue(reader)     { return new R(reader.readLong(), (Hash) children[1].readValue(reader)); }
+ * readValue(reader)     { return new R(reader.readLong(), (S) children[1].readValue(reader)); }
  * }</pre>
  */
 final class RecordCodecGenerator {
@@ -55,7 +56,7 @@ final class RecordCodecGenerator {
     this.codecClass = ClassDesc.of(shape.getType().getName().concat("$Codec"));
   }
 
-  /** {@code children} holds one codec per field; those of primitive fields are unused. */
+  /** {@code children} holds one codec per field; those of most scalar fields are unused. */
   static Codec generateCodec(RecordShape shape, Codec[] children) {
     byte[] classFile = new RecordCodecGenerator(shape).buildClassFile();
     try {
@@ -100,44 +101,99 @@ final class RecordCodecGenerator {
     code.aload(RECORD_SLOT).checkcast(recordClass).astore(RECORD_SLOT);
     code.aload(STREAM_SLOT).invokevirtual(WRITER, "enterRecord", MTD_void);
     List<Field> fields = shape.getFields();
+    Label formatEnd = code.newLabel();
     for (int index = 0; index < fields.size(); index++) {
-      emitBeginExtensible(code, WRITER, index);
-      if (beginsFormat(index)) {
-        emitEndExtensible(code, WRITER, index - 1);
-        emitStoreOffset(code, WRITER, "getLength", EXTENSION_OFFSET_SLOT);
+      for (int format : listPrefixFormats(index)) {
+        code.aload(STREAM_SLOT).loadConstant(format);
+        emitHasOnlyDefaults(code, format);
+        code.invokevirtual(
+            WRITER, "beginExtensible", MethodTypeDesc.of(CD_int, CD_int, CD_boolean));
+        code.istore(PREFIX_OFFSET_BASE_SLOT + format);
       }
-      Field field = fields.get(index);
-      String name = field.accessor().getName();
-      ClassDesc type = describeType(field.accessor().getReturnType());
-      if (type.isPrimitive()) {
-        code.aload(STREAM_SLOT)
-            .aload(RECORD_SLOT)
-            .invokevirtual(recordClass, name, MethodTypeDesc.of(type));
-        code.invokevirtual(WRITER, getMethodName("write", field), MethodTypeDesc.of(CD_void, type));
+      if (beginsFormat(index)) {
+        int format = fields.get(index).format();
+        code.labelBinding(formatEnd);
+        formatEnd = code.newLabel();
+        code.aload(STREAM_SLOT).loadConstant(format).iload(PREFIX_OFFSET_BASE_SLOT + format);
+        code.invokevirtual(WRITER, "beginExtension", MethodTypeDesc.of(CD_boolean, CD_int, CD_int));
+        code.ifeq(formatEnd);
+      }
+      emitWriteField(code, index);
+    }
+    code.labelBinding(formatEnd);
+    code.aload(STREAM_SLOT).invokevirtual(WRITER, "leaveRecord", MTD_void).return_();
+  }
+
+  /** Pushes whether all components of format have their defaults. */
+  private void emitHasOnlyDefaults(CodeBuilder code, int format) {
+    Label hasValue = code.newLabel();
+    Label end = code.newLabel();
+    for (Field field : shape.getFields()) {
+      if (field.format() != format) {
         continue;
       }
-      code.aload(RECORD_SLOT).invokevirtual(recordClass, name, MethodTypeDesc.of(type));
-      ClassDesc objects = describeType(Objects.class);
-      Label end = code.newLabel();
-      if (field.nullable()) {
-        code.astore(FIELD_SLOT).aload(STREAM_SLOT).aload(FIELD_SLOT);
-        code.invokestatic(objects, "nonNull", MethodTypeDesc.of(CD_boolean, CD_Object));
-        code.invokevirtual(WRITER, "writeBoolean", MethodTypeDesc.of(CD_void, CD_boolean));
-        code.aload(FIELD_SLOT).ifnull(end);
+      emitLoadField(code, field);
+      Class<?> type = field.accessor().getReturnType();
+      if (type == long.class) {
+        code.lconst_0().lcmp().ifne(hasValue);
+      } else if (type.isPrimitive()) {
+        code.ifne(hasValue);
+      } else if (field.nullable()) {
+        code.ifnonnull(hasValue);
       } else {
-        code.ldc(String.join(".", shape.getType().getSimpleName(), name));
-        code.invokestatic(
-                objects, "requireNonNull", MethodTypeDesc.of(CD_Object, CD_Object, CD_String))
-            .astore(FIELD_SLOT);
+        code.invokestatic(CODEC, "isDefault", MethodTypeDesc.of(CD_boolean, CD_Object));
+        code.ifeq(hasValue);
       }
-      emitLoadChild(code, index);
-      code.aload(STREAM_SLOT)
-          .aload(FIELD_SLOT)
-          .invokevirtual(CODEC, "writeValue", WRITE_VALUE)
-          .labelBinding(end);
     }
-    emitEndExtensible(code, WRITER, fields.size() - 1);
-    code.aload(STREAM_SLOT).invokevirtual(WRITER, "leaveRecord", MTD_void).return_();
+    code.iconst_1().goto_(end).labelBinding(hasValue).iconst_0().labelBinding(end);
+  }
+
+  private void emitWriteField(CodeBuilder code, int index) {
+    Field field = shape.getFields().get(index);
+    Class<?> type = field.accessor().getReturnType();
+    if (type.isPrimitive()) {
+      code.aload(STREAM_SLOT);
+      emitLoadField(code, field);
+      emitWriterCall(code, getMethodName("write", field), type);
+      return;
+    }
+    emitLoadField(code, field);
+    ClassDesc objects = describeType(Objects.class);
+    Label end = code.newLabel();
+    code.astore(FIELD_SLOT);
+    if (field.nullable()) {
+      code.aload(STREAM_SLOT).aload(FIELD_SLOT);
+      code.invokestatic(objects, "nonNull", MethodTypeDesc.of(CD_boolean, CD_Object));
+      emitWriterCall(code, "writeBoolean", boolean.class);
+      code.aload(FIELD_SLOT).ifnull(end);
+    } else {
+      code.aload(FIELD_SLOT)
+          .ldc(String.join(".", shape.getType().getSimpleName(), field.accessor().getName()))
+          .invokestatic(
+              objects, "requireNonNull", MethodTypeDesc.of(CD_Object, CD_Object, CD_String))
+          .pop();
+    }
+    if (hasStreamMethods(field)) {
+      code.aload(STREAM_SLOT).aload(FIELD_SLOT);
+      emitWriterCall(code, getMethodName("write", field), type);
+    } else if (Bytes32.class.isAssignableFrom(type)) {
+      code.aload(STREAM_SLOT).aload(FIELD_SLOT);
+      emitWriterCall(code, "writeBytes32", Bytes32.class);
+    } else {
+      emitLoadChild(code, index);
+      code.aload(STREAM_SLOT).aload(FIELD_SLOT).invokevirtual(CODEC, "writeValue", WRITE_VALUE);
+    }
+    code.labelBinding(end);
+  }
+
+  private void emitLoadField(CodeBuilder code, Field field) {
+    ClassDesc type = describeType(field.accessor().getReturnType());
+    code.aload(RECORD_SLOT)
+        .invokevirtual(recordClass, field.accessor().getName(), MethodTypeDesc.of(type));
+  }
+
+  private static void emitWriterCall(CodeBuilder code, String name, Class<?> parameterType) {
+    code.invokevirtual(WRITER, name, MethodTypeDesc.of(CD_void, describeType(parameterType)));
   }
 
   private void emitRead(CodeBuilder code) {
@@ -147,11 +203,17 @@ final class RecordCodecGenerator {
     List<Field> fields = shape.getFields();
     ClassDesc[] types = new ClassDesc[fields.size()];
     for (int index = 0; index < types.length; index++) {
-      emitBeginExtensible(code, READER, index);
+      for (int format : listPrefixFormats(index)) {
+        code.aload(STREAM_SLOT).loadConstant(format);
+        code.invokevirtual(READER, "beginExtensible", MethodTypeDesc.of(CD_int, CD_int));
+        code.istore(PREFIX_OFFSET_BASE_SLOT + format);
+      }
       if (beginsFormat(index)) {
         code.aload(OUTER_READER_SLOT).astore(STREAM_SLOT);
-        emitEndExtensible(code, READER, index - 1);
-        emitStoreOffset(code, READER, "getPosition", EXTENSION_OFFSET_SLOT);
+        emitEndExtensible(code, index - 1);
+        code.aload(STREAM_SLOT)
+            .invokevirtual(READER, "getPosition", MethodTypeDesc.of(CD_int))
+            .istore(EXTENSION_OFFSET_SLOT);
         code.aload(STREAM_SLOT)
             .iload(PREFIX_OFFSET_BASE_SLOT + fields.get(index).format())
             .invokevirtual(READER, "getExtensionReader", MethodTypeDesc.of(READER, CD_int))
@@ -159,11 +221,6 @@ final class RecordCodecGenerator {
       }
       Field field = fields.get(index);
       types[index] = describeType(field.accessor().getReturnType());
-      if (types[index].isPrimitive()) {
-        code.aload(STREAM_SLOT)
-            .invokevirtual(READER, getMethodName("read", field), MethodTypeDesc.of(types[index]));
-        continue;
-      }
       Label end = code.newLabel();
       if (field.nullable()) {
         code.aconst_null()
@@ -171,15 +228,23 @@ final class RecordCodecGenerator {
             .invokevirtual(READER, "readBoolean", MethodTypeDesc.of(CD_boolean));
         code.ifeq(end).pop();
       }
-      emitLoadChild(code, index);
-      code.aload(STREAM_SLOT)
-          .invokevirtual(CODEC, "readValue", READ_VALUE)
-          .checkcast(types[index])
-          .labelBinding(end);
+      if (hasStreamMethods(field)) {
+        code.aload(STREAM_SLOT)
+            .invokevirtual(READER, getMethodName("read", field), MethodTypeDesc.of(types[index]));
+      } else if (Bytes32.class.isAssignableFrom(field.accessor().getReturnType())) {
+        code.aload(STREAM_SLOT)
+            .invokestatic(types[index], "readValue", MethodTypeDesc.of(types[index], READER));
+      } else {
+        emitLoadChild(code, index);
+        code.aload(STREAM_SLOT)
+            .invokevirtual(CODEC, "readValue", READ_VALUE)
+            .checkcast(types[index]);
+      }
+      code.labelBinding(end);
     }
     code.invokespecial(recordClass, INIT_NAME, MethodTypeDesc.of(CD_void, types));
     code.aload(OUTER_READER_SLOT).astore(STREAM_SLOT);
-    emitEndExtensible(code, READER, fields.size() - 1);
+    emitEndExtensible(code, fields.size() - 1);
     code.aload(STREAM_SLOT).invokevirtual(READER, "leaveRecord", MTD_void).areturn();
   }
 
@@ -188,37 +253,38 @@ final class RecordCodecGenerator {
         && shape.getFields().get(index).format() > shape.getFields().get(index - 1).format();
   }
 
-  /** The prefix of the newest format comes first. */
-  private void emitBeginExtensible(CodeBuilder code, ClassDesc stream, int index) {
+  /** Returns the formats whose prefixes precede the component at index, the newest first. */
+  private List<Integer> listPrefixFormats(int index) {
     List<Field> fields = shape.getFields();
-    if (index != Shapes.findPrefixIndex(fields)) {
-      return;
-    }
-    for (int first = fields.size() - 1; first > 0; first--) {
-      if (beginsFormat(first)) {
-        int format = fields.get(first).format();
-        code.aload(STREAM_SLOT).loadConstant(format);
-        code.invokevirtual(stream, "beginExtensible", MethodTypeDesc.of(CD_int, CD_int));
-        code.istore(PREFIX_OFFSET_BASE_SLOT + format);
+    List<Integer> formats = new ArrayList<>();
+    if (index == Shapes.findPrefixIndex(fields)) {
+      for (int first = fields.size() - 1; first > 0; first--) {
+        if (beginsFormat(first)) {
+          formats.add(fields.get(first).format());
+        }
       }
     }
+    return formats;
   }
 
   /** Ends the format whose last component is at lastIndex. */
-  private void emitEndExtensible(CodeBuilder code, ClassDesc stream, int lastIndex) {
+  private void emitEndExtensible(CodeBuilder code, int lastIndex) {
     if (lastIndex >= 0 && shape.getFields().get(lastIndex).isExtension()) {
       int format = shape.getFields().get(lastIndex).format();
       code.aload(STREAM_SLOT).iload(PREFIX_OFFSET_BASE_SLOT + format).iload(EXTENSION_OFFSET_SLOT);
-      code.invokevirtual(stream, "endExtensible", MethodTypeDesc.of(CD_void, CD_int, CD_int));
+      code.invokevirtual(READER, "endExtensible", MethodTypeDesc.of(CD_void, CD_int, CD_int));
     }
-  }
-
-  private static void emitStoreOffset(CodeBuilder code, ClassDesc stream, String method, int slot) {
-    code.aload(STREAM_SLOT).invokevirtual(stream, method, MethodTypeDesc.of(CD_int)).istore(slot);
   }
 
   private void emitLoadChild(CodeBuilder code, int index) {
     code.aload(0).getfield(codecClass, CHILDREN, CODEC.arrayType()).loadConstant(index).aaload();
+  }
+
+  /** Returns whether the reader and the writer have methods for the exact type of field. */
+  private static boolean hasStreamMethods(Field field) {
+    return field.accessor().getReturnType().isPrimitive()
+        || field.shape() == Scalar.UUID
+        || field.shape() == Scalar.STRING;
   }
 
   private static String getMethodName(String verb, Field field) {
@@ -227,9 +293,10 @@ final class RecordCodecGenerator {
           case BOOLEAN -> "Boolean";
           case INT -> "Int";
           case LONG -> "Long";
+          case UUID -> "Uuid";
+          case STRING -> "String";
           default ->
-              throw new IllegalStateException(
-                  "shape=" + field.shape() + " is not a binary primitive");
+              throw new IllegalStateException("shape=" + field.shape() + " has no stream methods");
         });
   }
 

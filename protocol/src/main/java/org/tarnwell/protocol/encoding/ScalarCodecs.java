@@ -50,33 +50,31 @@ final class ScalarCodecs {
           new Codec() {
             @Override
             public void writeValue(BinaryWriter writer, Object value) {
-              writer.writeLong(((UUID) value).getMostSignificantBits());
-              writer.writeLong(((UUID) value).getLeastSignificantBits());
+              writer.writeUuid((UUID) value);
             }
 
             @Override
             public Object readValue(BinaryReader reader) {
-              return new UUID(reader.readLong(), reader.readLong());
+              return reader.readUuid();
             }
           };
       case STRING ->
           new Codec() {
             @Override
             public void writeValue(BinaryWriter writer, Object value) {
-              writeWithLength(
-                  writer, requireUnicode((String) value).getBytes(StandardCharsets.UTF_8));
+              writer.writeString((String) value);
             }
 
             @Override
             public Object readValue(BinaryReader reader) {
-              return decodeUtf8(reader.readRaw(reader.readCount()));
+              return reader.readString();
             }
           };
       case BYTES ->
           new Codec() {
             @Override
             public void writeValue(BinaryWriter writer, Object value) {
-              writeWithLength(writer, ((Bytes) value).getArray());
+              writer.writeWithLength(((Bytes) value).getArray());
             }
 
             @Override
@@ -103,18 +101,13 @@ final class ScalarCodecs {
     return text;
   }
 
-  private static String decodeUtf8(byte[] bytes) {
+  static String decodeUtf8(byte[] bytes) {
     String text = new String(bytes, StandardCharsets.UTF_8);
     // Invalid sequences decode to U+FFFD, so only text with that character needs the comparison.
     if (text.indexOf(0xfffd) >= 0 && !Arrays.equals(bytes, text.getBytes(StandardCharsets.UTF_8))) {
       throw new MalformedException("string is not valid UTF-8");
     }
     return text;
-  }
-
-  private static void writeWithLength(BinaryWriter writer, byte[] bytes) {
-    writer.writeInt(bytes.length);
-    writer.writeRaw(bytes);
   }
 
   private static final class FixedLengthCodec extends Codec {
@@ -126,12 +119,16 @@ final class ScalarCodecs {
 
     @Override
     public Object readValue(BinaryReader reader) {
-      return description.constructor().apply(reader.readRaw(description.length()));
+      return description.decoder().apply(reader);
     }
 
     @Override
     public void writeValue(BinaryWriter writer, Object value) {
-      writer.writeRaw(((ByteValue) value).getArray());
+      if (value instanceof Bytes32 bytes) {
+        writer.writeBytes32(bytes);
+      } else {
+        writer.writeRaw(((ByteValue) value).getArray());
+      }
     }
   }
 }

@@ -56,7 +56,7 @@ final class Shapes {
     if (scalar != null) {
       return scalar;
     }
-    if (ByteValue.class.isAssignableFrom(type)) {
+    if (ByteValue.class.isAssignableFrom(type) || Bytes32.class.isAssignableFrom(type)) {
       return registerFixedBytes(type);
     }
     if (type.isRecord()) {

@@ -81,10 +81,9 @@ class MerkleTreeTest {
   void combinesOverlappingRanges(@ForAll @Size(70) byte[] array) throws Exception {
     byte[] expected =
         MessageDigest.getInstance("SHA-256")
-            .digest(
-                ByteBuffer.allocate(65).put((byte) 0).put(array, 1, 32).put(array, 36, 32).array());
+            .digest(ByteBuffer.allocate(65).put((byte) 0).put(array, 1, 64).array());
     byte[] nodes = array.clone();
-    Hashing.combineHashes(nodes, 1, nodes, 36, nodes, 20);
+    Hashing.combineHashes(nodes, 1, nodes, 20);
     assertThat(Arrays.copyOfRange(nodes, 20, 52)).isEqualTo(expected);
   }
 }
