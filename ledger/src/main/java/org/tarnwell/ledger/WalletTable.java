@@ -1,6 +1,5 @@
 package org.tarnwell.ledger;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -24,7 +23,6 @@ final class WalletTable {
   private static final int BALANCE_OFFSET = PublicKey.LENGTH;
   private static final int SEQUENCE_OFFSET = BALANCE_OFFSET + Long.BYTES;
   private static final int HEAD_OFFSET = SEQUENCE_OFFSET + Long.BYTES;
-  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   /** The enrolled flags of 64 consecutive wallets. */
   @Domain(31)
@@ -36,7 +34,7 @@ final class WalletTable {
 
   private final PagedArray rows = new PagedArray(HEAD_OFFSET + Hash.LENGTH);
   private final PagedArray enrollmentWords = new PagedArray(Long.BYTES);
-  private final KeyIndex<PublicKey> keyIndex = new KeyIndex<>(WalletTable::hashKey, this::getKey);
+  private final KeyIndex<PublicKey> keyIndex = new KeyIndex<>(PublicKey::computeLongHashCode, this::getKey);
   private final IncrementalTree tree =
       new IncrementalTree(index -> Hashing.hashRecord(getState(index)));
   private final IncrementalTree enrollmentTree =
@@ -107,7 +105,7 @@ final class WalletTable {
   int appendWallet(WalletState state) {
 
     int index = rows.appendRow();
-    rows.setBytes(index, KEY_OFFSET, state.key().getArray());
+    rows.setBytes32(index, KEY_OFFSET, state.key());
     keyIndex.insertKey(state.key(), index);
     updateWallet(index, state.balance(), state.sequence());
     setHead(index, state.head());
@@ -143,7 +141,7 @@ final class WalletTable {
 
   /** Completes an {@link #updateWallet}. Threads may set the heads of different wallets at once. */
   void setHead(int index, Hash head) {
-    rows.setBytes(index, HEAD_OFFSET, head.getArray());
+    rows.setBytes32(index, HEAD_OFFSET, head);
   }
 
   /** A wallet's leaf is its neighbor's sibling, and with a zero head it would confirm a balance. */
@@ -160,7 +158,7 @@ final class WalletTable {
 
   /** During an update, it lacks the entries that the {@link ResultLog} has not yet linked. */
   Hash getHead(int index) {
-    return Hash.wrapArray(rows.getBytes(index, HEAD_OFFSET, Hash.LENGTH));
+    return rows.getHash(index, HEAD_OFFSET);
   }
 
   long getBalance(int index) {
@@ -238,17 +236,6 @@ final class WalletTable {
   }
 
   PublicKey getKey(int index) {
-    return PublicKey.wrapArray(rows.getBytes(index, KEY_OFFSET, PublicKey.LENGTH));
-  }
-
-  /** Mixes all bytes, because a deposit or an enrollment can open a wallet with any key. */
-  private static long hashKey(PublicKey key) {
-    ByteBuffer words = ByteBuffer.wrap(key.getArray());
-    long hash = 0;
-    while (words.hasRemaining()) {
-      hash = (hash ^ words.getLong()) * HASH_MULTIPLIER;
-      hash ^= hash >>> 32;
-    }
-    return hash;
+    return rows.getKey(index, KEY_OFFSET);
   }
 }

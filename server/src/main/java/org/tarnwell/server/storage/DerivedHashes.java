@@ -130,7 +130,7 @@ final class DerivedHashes {
   }
 
   private static Hash xorHashes(Hash left, Hash right) {
-    byte[] bytes = left.getArray().clone();
+    byte[] bytes = left.getArray();
     byte[] mask = right.getArray();
     for (int index = 0; index < bytes.length; index++) {
       bytes[index] ^= mask[index];
