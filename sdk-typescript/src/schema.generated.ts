@@ -8,6 +8,8 @@ export type Answer =
   | ({ kind: "problem" } & Answer_Problem)
   | ({ kind: "signed_statement" } & Answer_SignedStatement)
   | ({ kind: "proven_totals" } & Answer_ProvenTotals)
+  | ({ kind: "grants_page" } & Answer_GrantsPage)
+  | ({ kind: "proven_grant" } & Answer_ProvenGrant)
   | ({ kind: "feed_head" } & Answer_FeedHead)
   | ({ kind: "feed_page" } & Answer_FeedPage);
 export interface Answer_FeedHead {
@@ -21,6 +23,11 @@ export interface Answer_FeedPage {
   items: FeedItem[];
   anchor: ResultProof;
 }
+export interface Answer_GrantsPage {
+  page: Answer_WalletPage;
+  grants: Grant[];
+  grantsPath: MerklePath;
+}
 export interface Answer_Head {
   certificate: QuorumProof_Certificate;
 }
@@ -32,6 +39,13 @@ export interface Answer_Problem {
   code: ProblemCode;
   detail: string;
   operatorUrl?: string;
+}
+export interface Answer_ProvenGrant {
+  grant: Grant;
+  grantPath: MerklePath;
+  grantsPath: MerklePath;
+  header: HeaderProof;
+  noncePath: MerklePath;
 }
 export interface Answer_ProvenTotals {
   certificate: QuorumProof_Certificate;
@@ -76,6 +90,7 @@ export type Call =
   | ({ kind: "get_incoming" } & Call_GetIncoming)
   | ({ kind: "check_open" } & Call_CheckOpen)
   | ({ kind: "get_totals" } & Call_GetTotals)
+  | ({ kind: "get_grant" } & Call_GetGrant)
   | ({ kind: "get_feed_head" } & Call_GetFeedHead)
   | ({ kind: "get_feed_page" } & Call_GetFeedPage);
 export interface Call_CheckOpen {
@@ -101,6 +116,11 @@ export interface Call_GetFeedPage {
   after: bigint;
   waits: boolean;
 }
+export interface Call_GetGrant {
+  wallet: string;
+  grantId: string;
+  nonce: string;
+}
 export interface Call_GetHead {
 }
 export interface Call_GetIncoming {
@@ -123,6 +143,7 @@ export interface Call_Read {
   nonce?: string;
   after: bigint;
   limit: number;
+  withGrants?: boolean;
 }
 export interface Call_Submit {
   request: SignedRequest;
@@ -216,6 +237,7 @@ export interface Credential_Reader {
   node: number;
   expiry: bigint;
   signature: string;
+  grantId?: string;
 }
 export type FeedItem =
   | ({ kind: "disclosed" } & FeedItem_Disclosed)
@@ -1010,6 +1032,7 @@ export type Result =
   | ({ kind: "redacted_entry" } & Result_RedactedEntry)
   | ({ kind: "request_payment" } & Result_RequestPayment)
   | ({ kind: "row_outcomes" } & Result_RowOutcomes)
+  | ({ kind: "grant_outcome" } & Result_GrantOutcome)
   | ({ kind: "feed_segment" } & Result_FeedSegment);
 export interface Result_ChannelHead {
   destination: number;
@@ -1020,6 +1043,9 @@ export interface Result_FeedSegment {
   state: FeedState;
   previous: string;
   resultIndexes: number[];
+}
+export interface Result_GrantOutcome {
+  request: Request;
 }
 export type Result_Posting =
   | ({ kind: "wallet_entry" } & Result_WalletEntry)
@@ -1143,6 +1169,8 @@ export type Action =
   | ({ kind: "remove_view_key" } & Action_RemoveViewKey)
   | ({ kind: "cancel" } & Action_Cancel)
   | ({ kind: "multi_transfer" } & Action_MultiTransfer)
+  | ({ kind: "create_grant" } & Action_CreateGrant)
+  | ({ kind: "end_grant" } & Action_EndGrant)
   | ({ kind: "add_ledger_view_key" } & Action_AddLedgerViewKey);
 export interface Action_AddLedgerViewKey {
   key: string;
@@ -1152,10 +1180,19 @@ export interface Action_AddViewKey {
 }
 export interface Action_Cancel {
 }
+export interface Action_CreateGrant {
+  terms: GrantTerms;
+}
+export interface Action_EndGrant {
+  grantId: string;
+}
 export interface Action_Enroll {
   customer: string;
   amount: bigint;
 }
+export type Action_GrantChange =
+  | ({ kind: "create_grant" } & Action_CreateGrant)
+  | ({ kind: "end_grant" } & Action_EndGrant);
 export type Action_KeyChange =
   | ({ kind: "set_signing_key" } & Action_SetSigningKey)
   | ({ kind: "set_recovery_key" } & Action_SetRecoveryKey)
@@ -1200,12 +1237,46 @@ export interface Action_Withdraw {
   amount: bigint;
 }
 export type EntryType = "open" | "debit" | "credit" | "refund" | "deposit" | "withdrawal" | "fee" | "liquidity_release" | "signing_key_set" | "recovery_key_set" | "view_key_added" | "view_key_removed";
-export type Reason = "insufficient_funds" | "fee_too_high" | "unknown_wallet" | "unknown_recipient" | "unknown_ledger" | "no_headroom" | "amount_overflow" | "already_open" | "not_permitted" | "ledger_full" | "expired" | "request_expired" | "already_paid" | "expiry_too_far";
+export interface Grant {
+  wallet: string;
+  id: string;
+  terms: GrantTerms;
+  createdMillis: bigint;
+  periodIndex: bigint;
+  spentAmount: bigint;
+  spentFees: bigint;
+  reservedFees: bigint;
+}
+export interface GrantIds_ScopeInput {
+  wallet: string;
+  key: string;
+  grantId: string;
+}
+export interface GrantIds_SuffixInput {
+  scope: bigint;
+  id: string;
+}
+export interface GrantTerms {
+  key: string;
+  limit: bigint;
+  periodSeconds: bigint;
+  maxAmount: bigint;
+  payee?: string;
+  lifetimeSeconds: bigint;
+  isHold: boolean;
+  hashLock?: string;
+}
+export interface GrantUse {
+  grantId: string;
+  isFinal: boolean;
+}
+export type Reason = "insufficient_funds" | "fee_too_high" | "unknown_wallet" | "unknown_recipient" | "unknown_ledger" | "no_headroom" | "amount_overflow" | "already_open" | "not_permitted" | "ledger_full" | "expired" | "request_expired" | "already_paid" | "expiry_too_far" | "no_grant" | "limit_exceeded" | "too_many_grants";
 export interface Request {
   wallet: string;
   id: string;
   expiry: bigint;
   action: Action;
+  grant?: GrantUse;
 }
 export interface RequestBatch {
   root: string;
@@ -1262,9 +1333,11 @@ export interface Schema {
   "Answer": Answer;
   "Answer.FeedHead": Answer_FeedHead;
   "Answer.FeedPage": Answer_FeedPage;
+  "Answer.GrantsPage": Answer_GrantsPage;
   "Answer.Head": Answer_Head;
   "Answer.Outcome": Answer_Outcome;
   "Answer.Problem": Answer_Problem;
+  "Answer.ProvenGrant": Answer_ProvenGrant;
   "Answer.ProvenTotals": Answer_ProvenTotals;
   "Answer.SignedStatement": Answer_SignedStatement;
   "Answer.UpdatePage": Answer_UpdatePage;
@@ -1279,6 +1352,7 @@ export interface Schema {
   "Call.GetCredit": Call_GetCredit;
   "Call.GetFeedHead": Call_GetFeedHead;
   "Call.GetFeedPage": Call_GetFeedPage;
+  "Call.GetGrant": Call_GetGrant;
   "Call.GetHead": Call_GetHead;
   "Call.GetIncoming": Call_GetIncoming;
   "Call.GetOutcome": Call_GetOutcome;
@@ -1455,6 +1529,7 @@ export interface Schema {
   "Result": Result;
   "Result.ChannelHead": Result_ChannelHead;
   "Result.FeedSegment": Result_FeedSegment;
+  "Result.GrantOutcome": Result_GrantOutcome;
   "Result.Posting": Result_Posting;
   "Result.RedactedEntry": Result_RedactedEntry;
   "Result.Refusal": Result_Refusal;
@@ -1477,7 +1552,10 @@ export interface Schema {
   "Action.AddLedgerViewKey": Action_AddLedgerViewKey;
   "Action.AddViewKey": Action_AddViewKey;
   "Action.Cancel": Action_Cancel;
+  "Action.CreateGrant": Action_CreateGrant;
+  "Action.EndGrant": Action_EndGrant;
   "Action.Enroll": Action_Enroll;
+  "Action.GrantChange": Action_GrantChange;
   "Action.KeyChange": Action_KeyChange;
   "Action.MultiTransfer": Action_MultiTransfer;
   "Action.Open": Action_Open;
@@ -1489,6 +1567,11 @@ export interface Schema {
   "Action.Transfer": Action_Transfer;
   "Action.Withdraw": Action_Withdraw;
   "EntryType": EntryType;
+  "Grant": Grant;
+  "GrantIds.ScopeInput": GrantIds_ScopeInput;
+  "GrantIds.SuffixInput": GrantIds_SuffixInput;
+  "GrantTerms": GrantTerms;
+  "GrantUse": GrantUse;
   "Reason": Reason;
   "Request": Request;
   "RequestBatch": RequestBatch;
@@ -1504,7 +1587,7 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "CreditTotal" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "CreditTotal" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.GrantOutcome" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Grant" | "GrantIds.ScopeInput" | "GrantIds.SuffixInput" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
 
 export type Definition =
   | {
@@ -1519,12 +1602,14 @@ export type Definition =
   | { constants: string[] };
 
 export const DEFINITIONS: Record<keyof Schema, Definition> = {
-  "Answer": {"variants":[[1,"outcome","Answer.Outcome"],[2,"wallet_page","Answer.WalletPage"],[3,"update_page","Answer.UpdatePage"],[4,"head","Answer.Head"],[5,"problem","Answer.Problem"],[6,"signed_statement","Answer.SignedStatement"],[7,"proven_totals","Answer.ProvenTotals"],[30,"feed_head","Answer.FeedHead"],[31,"feed_page","Answer.FeedPage"]]},
+  "Answer": {"variants":[[1,"outcome","Answer.Outcome"],[2,"wallet_page","Answer.WalletPage"],[3,"update_page","Answer.UpdatePage"],[4,"head","Answer.Head"],[5,"problem","Answer.Problem"],[6,"signed_statement","Answer.SignedStatement"],[7,"proven_totals","Answer.ProvenTotals"],[20,"grants_page","Answer.GrantsPage"],[21,"proven_grant","Answer.ProvenGrant"],[30,"feed_head","Answer.FeedHead"],[31,"feed_page","Answer.FeedPage"]]},
   "Answer.FeedHead": {"fields":[["state","state","FeedState"],["statePath","state_path","MerklePath"],["header","header","HeaderProof"],["noncePath","nonce_path","MerklePath"]]},
   "Answer.FeedPage": {"fields":[["previous","previous","hash"],["items","items","FeedItem[]"],["anchor","anchor","ResultProof"]]},
+  "Answer.GrantsPage": {"fields":[["page","page","Answer.WalletPage"],["grants","grants","Grant[]"],["grantsPath","grants_path","MerklePath"]]},
   "Answer.Head": {"fields":[["certificate","certificate","QuorumProof.Certificate"]]},
   "Answer.Outcome": {"fields":[["proof","proof","ResultProof"],["credit","credit","ResultProof?"]]},
   "Answer.Problem": {"fields":[["code","code","ProblemCode"],["detail","detail","string"],["operatorUrl","operator_url","string?"]]},
+  "Answer.ProvenGrant": {"fields":[["grant","grant","Grant"],["grantPath","grant_path","MerklePath"],["grantsPath","grants_path","MerklePath"],["header","header","HeaderProof"],["noncePath","nonce_path","MerklePath"]]},
   "Answer.ProvenTotals": {"fields":[["certificate","certificate","QuorumProof.Certificate"],["credits","credits","CreditTotal.Proof?"]]},
   "Answer.SignedStatement": {"fields":[["statement","statement","Statement"],["signature","signature","NodeSignature"]]},
   "Answer.UpdatePage": {"fields":[["updates","updates","Update[]"]]},
@@ -1532,19 +1617,20 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Batch": {"fields":[["calls","calls","LedgerCall[]"]]},
   "Batch.Item": {"fields":[["index","index","int"],["answer","answer","Answer"]]},
   "BlockPage": {"fields":[["tipHeight","tip_height","long"],["blocks","blocks","SignedBlock[]"]]},
-  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"],[12,"get_totals","Call.GetTotals"],[30,"get_feed_head","Call.GetFeedHead"],[31,"get_feed_page","Call.GetFeedPage"]]},
+  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"],[12,"get_totals","Call.GetTotals"],[20,"get_grant","Call.GetGrant"],[30,"get_feed_head","Call.GetFeedHead"],[31,"get_feed_page","Call.GetFeedPage"]]},
   "Call.CheckOpen": {"fields":[["wallet","wallet","public_key"]]},
   "Call.GetAbsence": {"fields":[["wallet","wallet","public_key"],["ids","ids","uuid[]"]]},
   "Call.GetCommit": {"fields":[["height","height","long"]]},
   "Call.GetCredit": {"fields":[["source","source","int"],["channelSequence","channel_sequence","long"]]},
   "Call.GetFeedHead": {"fields":[["key","key","public_key"],["nonce","nonce","uuid"]]},
   "Call.GetFeedPage": {"fields":[["key","key","public_key"],["after","after","long"],["waits","waits","boolean"]]},
+  "Call.GetGrant": {"fields":[["wallet","wallet","public_key"],["grantId","grant_id","uuid"],["nonce","nonce","uuid"]]},
   "Call.GetHead": {"fields":[]},
   "Call.GetIncoming": {"fields":[["wallet","wallet","public_key"],["id","id","uuid"],["type","type","EntryType"],["counterparty","counterparty","Address?"]]},
   "Call.GetOutcome": {"fields":[["wallet","wallet","public_key"],["id","id","uuid"]]},
   "Call.GetTotals": {"fields":[]},
   "Call.GetUpdates": {"fields":[["fromHeight","from_height","long"]]},
-  "Call.Read": {"fields":[["wallet","wallet","public_key"],["nonce","nonce","uuid?"],["after","after","long"],["limit","limit","int"]]},
+  "Call.Read": {"fields":[["wallet","wallet","public_key"],["nonce","nonce","uuid?"],["after","after","long"],["limit","limit","int"],["withGrants","with_grants","boolean"]],"plainFieldCount":4,"formats":[1,1,1,1,4]},
   "Call.Submit": {"fields":[["request","request","SignedRequest"]]},
   "Call.Watch": {"fields":[["wallet","wallet","public_key"],["after","after","long"]]},
   "CapacityStatus": {"fields":[["chainHeight","chain_height","long"],["policy","policy","CapacityPolicy?"],["operators","operators","CapacityStatus.OperatorUsage[]"],["ledgers","ledgers","CapacityStatus.LedgerDemand[]"]]},
@@ -1559,7 +1645,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "ChainFact.Summary": {"domain":19,"fields":[["chainHeight","chain_height","long"],["blockCapacity","block_capacity","int"],["stakeAmount","stake_amount","long"],["ledgerCount","ledger_count","int"],["operatorCount","operator_count","int"],["mempoolSize","mempool_size","int"],["poolBalance","pool_balance","long"],["totalSupply","total_supply","long"],["accountBalances","account_balances","long"],["stakeBalances","stake_balances","long"],["burned","burned","long"],["parameters","parameters","NetworkParameters?"]],"plainFieldCount":10,"formats":[1,1,1,1,1,1,1,1,1,1,2,2]},
   "Credential": {"variants":[[1,"reader","Credential.Reader"],[2,"payment","Credential.Payment"]]},
   "Credential.Payment": {"fields":[["token","token","hash"]]},
-  "Credential.Reader": {"fields":[["key","key","public_key"],["node","node","int"],["expiry","expiry","long"],["signature","signature","signature"]]},
+  "Credential.Reader": {"fields":[["key","key","public_key"],["node","node","int"],["expiry","expiry","long"],["signature","signature","signature"],["grantId","grant_id","uuid?"]],"plainFieldCount":4,"formats":[1,1,1,1,4]},
   "FeedItem": {"variants":[[1,"disclosed","FeedItem.Disclosed"],[2,"withheld","FeedItem.Withheld"]]},
   "FeedItem.Disclosed": {"fields":[["entry","entry","Result.WalletEntry"]]},
   "FeedItem.Withheld": {"fields":[["wallet","wallet","public_key"],["sequence","sequence","long"],["entryHash","entry_hash","hash"]]},
@@ -1712,9 +1798,10 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "RepairStep.Checkpoint": {"fields":[["isSent","is_sent","boolean"],["head","head","hash"],["messageHashes","message_hashes","hash[]"]]},
   "RepairStep.Cursor": {"fields":[["cursor","cursor","ChannelCursor"],["signatures","signatures","NodeSignature[]"],["voidHead","void_head","ResultProof?"],["laterMessages","later_messages","hash[]"]]},
   "RepairStep.Messages": {"fields":[["sent","sent","ChannelMessage[]"],["received","received","ChannelMessage[]"]]},
-  "Result": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[2,"rejection","Result.Rejection"],[3,"refusal","Result.Refusal"],[4,"channel_head","Result.ChannelHead"],[5,"redacted_entry","Result.RedactedEntry"],[6,"request_payment","Result.RequestPayment"],[7,"row_outcomes","Result.RowOutcomes"],[20,"feed_segment","Result.FeedSegment"]]},
+  "Result": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[2,"rejection","Result.Rejection"],[3,"refusal","Result.Refusal"],[4,"channel_head","Result.ChannelHead"],[5,"redacted_entry","Result.RedactedEntry"],[6,"request_payment","Result.RequestPayment"],[7,"row_outcomes","Result.RowOutcomes"],[8,"grant_outcome","Result.GrantOutcome"],[20,"feed_segment","Result.FeedSegment"]]},
   "Result.ChannelHead": {"domain":6,"fields":[["destination","destination","int"],["sequence","sequence","long"],["head","head","hash"]]},
   "Result.FeedSegment": {"domain":183,"fields":[["state","state","FeedState"],["previous","previous","hash"],["resultIndexes","result_indexes","int[]"]]},
+  "Result.GrantOutcome": {"domain":173,"fields":[["request","request","Request"]]},
   "Result.Posting": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[5,"redacted_entry","Result.RedactedEntry"]]},
   "Result.RedactedEntry": {"domain":60,"fields":[["wallet","wallet","public_key"],["chainHeight","chain_height","long"],["timeMillis","time_millis","long"],["type","type","EntryType"],["amount","amount","long"],["fee","fee","long"],["id","id","uuid"],["counterparty","counterparty","Address?"],["channelSequence","channel_sequence","long"],["memo","memo","string"],["commitment","commitment","hash"]]},
   "Result.Refusal": {"domain":5,"fields":[["source","source","int"],["channelSequence","channel_sequence","long"],["reason","reason","Reason"]]},
@@ -1733,11 +1820,14 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "UpdateEvidence.DeliveryProof": {"fields":[["proof","proof","ResultProof"],["laterMessages","later_messages","hash[]"]]},
   "UpdateId": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["height","height","long"],["hash","hash","hash"]]},
   "AccountAddress": {"fields":[["key","key","public_key"]]},
-  "Action": {"variants":[[1,"open","Action.Open"],[2,"transfer","Action.Transfer"],[3,"withdraw","Action.Withdraw"],[4,"enroll","Action.Enroll"],[5,"release_liquidity","Action.ReleaseLiquidity"],[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"],[10,"cancel","Action.Cancel"],[11,"multi_transfer","Action.MultiTransfer"],[30,"add_ledger_view_key","Action.AddLedgerViewKey"]]},
+  "Action": {"variants":[[1,"open","Action.Open"],[2,"transfer","Action.Transfer"],[3,"withdraw","Action.Withdraw"],[4,"enroll","Action.Enroll"],[5,"release_liquidity","Action.ReleaseLiquidity"],[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"],[10,"cancel","Action.Cancel"],[11,"multi_transfer","Action.MultiTransfer"],[12,"create_grant","Action.CreateGrant"],[13,"end_grant","Action.EndGrant"],[30,"add_ledger_view_key","Action.AddLedgerViewKey"]]},
   "Action.AddLedgerViewKey": {"fields":[["key","key","public_key"]]},
   "Action.AddViewKey": {"fields":[["key","key","public_key"]]},
   "Action.Cancel": {"fields":[]},
+  "Action.CreateGrant": {"fields":[["terms","terms","GrantTerms"]]},
+  "Action.EndGrant": {"fields":[["grantId","grant_id","uuid"]]},
   "Action.Enroll": {"fields":[["customer","customer","public_key"],["amount","amount","long"]]},
+  "Action.GrantChange": {"variants":[[12,"create_grant","Action.CreateGrant"],[13,"end_grant","Action.EndGrant"]]},
   "Action.KeyChange": {"variants":[[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"],[30,"add_ledger_view_key","Action.AddLedgerViewKey"]]},
   "Action.MultiTransfer": {"fields":[["rows","rows","Action.Row[]"],["maxFee","max_fee","long"],["nonce","nonce","uuid"],["isAtomic","is_atomic","boolean"]]},
   "Action.Open": {"fields":[]},
@@ -1749,8 +1839,13 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Action.Transfer": {"fields":[["recipient","recipient","Address"],["amount","amount","long"],["maxFee","max_fee","long"],["memo","memo","string"],["terms","terms","RequestTerms?"]],"plainFieldCount":4,"formats":[1,1,1,1,3]},
   "Action.Withdraw": {"fields":[["account","account","public_key"],["amount","amount","long"]]},
   "EntryType": {"constants":["open","debit","credit","refund","deposit","withdrawal","fee","liquidity_release","signing_key_set","recovery_key_set","view_key_added","view_key_removed"]},
-  "Reason": {"constants":["insufficient_funds","fee_too_high","unknown_wallet","unknown_recipient","unknown_ledger","no_headroom","amount_overflow","already_open","not_permitted","ledger_full","expired","request_expired","already_paid","expiry_too_far"]},
-  "Request": {"domain":1,"fields":[["wallet","wallet","Address"],["id","id","uuid"],["expiry","expiry","long"],["action","action","Action"]]},
+  "Grant": {"domain":170,"fields":[["wallet","wallet","public_key"],["id","id","uuid"],["terms","terms","GrantTerms"],["createdMillis","created_millis","long"],["periodIndex","period_index","long"],["spentAmount","spent_amount","long"],["spentFees","spent_fees","long"],["reservedFees","reserved_fees","long"]]},
+  "GrantIds.ScopeInput": {"domain":171,"fields":[["wallet","wallet","public_key"],["key","key","public_key"],["grantId","grant_id","uuid"]]},
+  "GrantIds.SuffixInput": {"domain":172,"fields":[["scope","scope","long"],["id","id","uuid"]]},
+  "GrantTerms": {"fields":[["key","key","public_key"],["limit","limit","long"],["periodSeconds","period_seconds","long"],["maxAmount","max_amount","long"],["payee","payee","Address?"],["lifetimeSeconds","lifetime_seconds","long"],["isHold","is_hold","boolean"],["hashLock","hash_lock","hash?"]]},
+  "GrantUse": {"fields":[["grantId","grant_id","uuid"],["isFinal","is_final","boolean"]]},
+  "Reason": {"constants":["insufficient_funds","fee_too_high","unknown_wallet","unknown_recipient","unknown_ledger","no_headroom","amount_overflow","already_open","not_permitted","ledger_full","expired","request_expired","already_paid","expiry_too_far","no_grant","limit_exceeded","too_many_grants"]},
+  "Request": {"domain":1,"fields":[["wallet","wallet","Address"],["id","id","uuid"],["expiry","expiry","long"],["action","action","Action"],["grant","grant","GrantUse?"]],"plainFieldCount":4,"formats":[1,1,1,1,4]},
   "RequestBatch": {"domain":62,"fields":[["root","root","hash"]]},
   "RequestKey": {"domain":32,"fields":[["wallet","wallet","public_key"],["id","id","uuid"]]},
   "RequestTags": {"fields":[["session","session","TagSession"],["epoch","epoch","int"],["tags","tags","bytes"]]},

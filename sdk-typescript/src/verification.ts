@@ -100,6 +100,7 @@ function isEntryOfRequest(entry: Posting, { wallet, action }: RequestContent): b
   const counterpartyKey = entry.counterparty && parseAddress(entry.counterparty).key;
   if (action.kind === "open") return entry.type === "open";
   if (action.kind === "cancel" || action.kind === "multi_transfer") return false;
+  if (action.kind === "create_grant" || action.kind === "end_grant") return false;
   if ("key" in action)
     return entry.type === KEY_ENTRY_TYPES[action.kind] && counterpartyKey === action.key;
   if (entry.amount !== action.amount) return false;

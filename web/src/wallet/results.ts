@@ -17,6 +17,9 @@ const REASONS: Partial<Record<Reason, string>> = {
   request_expired: "The request has expired.",
   already_paid: "Another wallet has already paid this request.",
   expiry_too_far: "The request's expiry is more than 90 days away.",
+  no_grant: "The grant or hold has ended.",
+  limit_exceeded: "The payment exceeds the limit of its grant or hold.",
+  too_many_grants: "The wallet has too many open grants and holds.",
 };
 
 export function describeReason(reason: Reason): string {

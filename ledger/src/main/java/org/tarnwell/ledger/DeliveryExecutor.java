@@ -170,8 +170,11 @@ final class DeliveryExecutor {
     if (channel.removeOldest().payload() instanceof ChannelMessage.Credit credit) {
       long fee = context.ledger.fee();
       state.accounting.bookRefund(credit.amount() + fee);
+      int senderIndex = state.wallets.findIndex(credit.sender());
+      GrantExecutor.recordRefund(
+          state, senderIndex, credit.id(), credit.amount(), fee, channel.peer, creditSequence);
       context.log.postEntry(
-          state.wallets.findIndex(credit.sender()),
+          senderIndex,
           EntryType.REFUND,
           credit.amount(),
           fee,

@@ -276,8 +276,7 @@ public final class Ledger {
 
   /** Returns whether the request's signer may sign its action now. Checks no signature. */
   public boolean isAuthorized(SignedRequest signed) {
-    Request request = signed.request();
-    return state.wallets.getKeys(request.wallet().key()).canSign(signed.getSigner(), request);
+    return state.isAuthorized(signed);
   }
 
   /** Returns whether key is one of the wallet's keys, or a view key of the whole ledger. */
@@ -372,6 +371,12 @@ public final class Ledger {
   public MerklePath getFeedPath(PublicKey viewKey) {
     requireStateAtHead();
     return state.getFeedPath(viewKey);
+  }
+
+  /** Returns the grants of an existing wallet under the head's state root; null before format 4. */
+  public @Nullable GrantProof findGrantProof(PublicKey key) {
+    requireStateAtHead();
+    return state.hasFormatFourRules() ? state.createGrantProof(state.wallets.findIndex(key)) : null;
   }
 
   public Hash getInboundHead(int source) {

@@ -11,18 +11,20 @@ import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.update.CreditTotal;
+import org.tarnwell.protocol.update.GrantTree;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestKey;
+import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** Everything that the state root commits to. */
 final class LedgerState {
   static final int NEWEST_FORMAT = 4;
 
   /**
-   * The right child of the state root, together with the {@link CreditTotal} in format 4. The left
-   * child is the root of the wallet tree.
+   * The right child of the state root, together with the {@link GrantTree} and the {@link
+   * CreditTotal} in format 4. The left child is the root of the wallet tree.
    */
   @Domain(30)
   record Summary(
@@ -55,6 +57,7 @@ final class LedgerState {
   final HeldChannels heldChannels = new HeldChannels();
   final Advances advances = new Advances();
   final Feeds feeds = new Feeds();
+  final GrantTable grants = new GrantTable();
   long chainHeight;
 
   /** No hash depends on them. */
@@ -129,6 +132,19 @@ final class LedgerState {
     idHorizon.recordId(wallet, id, timeMillis);
   }
 
+  /** Returns the balance that no hold reserves. After a repair, holds may exceed the balance. */
+  long getAvailableAmount(int walletIndex) {
+    return Math.max(
+        0, wallets.getBalance(walletIndex) - grants.getHeldAmount(walletIndex, timeMillis));
+  }
+
+  /** Returns whether the signer may sign the request's action and ids now. */
+  boolean isAuthorized(SignedRequest signed) {
+    Request request = signed.request();
+    return wallets.getKeys(request.wallet().key()).canSign(signed.getSigner(), request)
+        && GrantRules.isScopeRespected(this, signed);
+  }
+
   /** Returns the liquidity that provider has posted, less what is released or advanced. */
   long getReleasableLiquidity(PublicKey provider) {
     return Math.max(0, accounting.getDebt(provider) - advances.getGuaranteedAmount(provider));
@@ -178,7 +194,7 @@ final class LedgerState {
     rightChild =
         hasFormatFourRules()
             ? Hashing.combineHashes(
-                summaryHash, Hashing.hashRecord(new CreditTotal(creditedAmount)))
+                hashSummaryAndGrants(), Hashing.hashRecord(new CreditTotal(creditedAmount)))
             : summaryHash;
     return Hashing.combineHashes(wallets.computeRoot(), rightChild);
   }
@@ -187,7 +203,22 @@ final class LedgerState {
   CreditTotal.Proof createCreditProof() {
     return new CreditTotal.Proof(
         new CreditTotal(creditedAmount),
-        new MerklePath(0b11, List.of(summaryHash, wallets.computeRoot())));
+        new MerklePath(0b11, List.of(hashSummaryAndGrants(), wallets.computeRoot())));
+  }
+
+  /** The state must be of format 4, and unchanged since {@link #computeRoot}. */
+  GrantProof createGrantProof(int walletIndex) {
+    List<Hash> siblings = grants.listSiblings(walletIndex);
+    siblings.add(summaryHash);
+    siblings.add(Hashing.hashRecord(new CreditTotal(creditedAmount)));
+    siblings.add(wallets.computeRoot());
+    return new GrantProof(
+        grants.listRows(walletIndex).stream().map(GrantRow::grant).toList(),
+        new MerklePath(GrantTree.computePathIndex(walletIndex), siblings));
+  }
+
+  private Hash hashSummaryAndGrants() {
+    return Hashing.combineHashes(summaryHash, grants.computeRoot());
   }
 
   /** The state must be unchanged since {@link #computeRoot}. */
@@ -201,8 +232,9 @@ final class LedgerState {
   MerklePath getFeedPath(PublicKey key) {
     int leafIndex = feeds.getLeafIndex(key);
     List<Hash> siblings = feeds.listSiblings(leafIndex);
-    int index = leafIndex | 0b101 << siblings.size();
+    int index = leafIndex | 0b1001 << siblings.size();
     siblings.add(summaryLeaf);
+    siblings.add(grants.computeRoot());
     siblings.add(Hashing.hashRecord(new CreditTotal(creditedAmount)));
     siblings.add(wallets.computeRoot());
     return new MerklePath(index, siblings);

@@ -8,7 +8,9 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.GrantUse;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestWork;
 import org.tarnwell.protocol.wallet.SignedRequest;
@@ -16,7 +18,7 @@ import org.tarnwell.protocol.wallet.WalletState;
 
 /**
  * Limits what a client can make the ledger store without paying: wallets that never hold money, and
- * unpaid results (rejections and key changes). See journal/rations.md.
+ * unpaid results (rejections, key changes and new grants). See journal/rations.md.
  */
 final class Quotas {
   /** Never-funded wallets that open without work, beyond one for each funded wallet. */
@@ -31,12 +33,15 @@ final class Quotas {
   /** A wallet's first entries, its opening, recovery key and view key, count as one wallet. */
   static final int SETUP_ENTRIES = 3;
 
+  /** The same for the key of each open grant, which must not use up those of its wallet. */
+  static final int GRANT_SLOTS = 2;
+
   /** Each request that a block admits past the quotas needs this much more work. */
   static final int WORK_STEP_BITS = 4;
 
   /** A slot is in use while its fingerprint is in the replay window. */
   @Domain(66)
-  record Slot(PublicKey wallet, boolean isRecovery, int index) {}
+  record Slot(PublicKey wallet, boolean isRecovery, int index, @Since(4) @Nullable UUID grantId) {}
 
   private final LedgerState state;
   int unpaidResultCount;
@@ -59,10 +64,15 @@ final class Quotas {
     return unpaidResultCount + resultCount <= FREE_RESULTS;
   }
 
-  boolean isChargedKeyChange(Request request) {
+  /**
+   * Returns whether request is unpaid although it applies. A grant pays for its end when it is
+   * created.
+   */
+  boolean isUnpaidChange(Request request) {
     if (!(request.action() instanceof Action.SetRecoveryKey
         || request.action() instanceof Action.AddViewKey)) {
-      return request.action() instanceof Action.KeyChange;
+      return request.action() instanceof Action.KeyChange
+          || request.action() instanceof Action.CreateGrant;
     }
     WalletState wallet = state.wallets.findState(request.wallet().key());
     return !state.hasFormatFourRules() || wallet == null || wallet.sequence() >= SETUP_ENTRIES;
@@ -135,10 +145,16 @@ final class Quotas {
         || !state.hasRoomForFingerprints(slotCount + state.countFingerprints(signed.request()))) {
       return null;
     }
+    GrantUse grant = signed.request().grant();
+    if (grant != null && GrantRules.findOpenGrant(state, signed.request()) == null) {
+      return null;
+    }
+    UUID grantId = grant == null ? null : grant.grantId();
+    int maxCount = grant == null ? WALLET_SLOTS : GRANT_SLOTS;
     boolean isRecovery = signed.getSigner().equals(wallet.getKeys().recoveryKey());
     List<UUID> slots = new ArrayList<>();
-    for (int index = 0; index < WALLET_SLOTS && slots.size() < slotCount; index++) {
-      UUID slot = Hashing.computeFingerprint(new Slot(wallet.key(), isRecovery, index));
+    for (int index = 0; index < maxCount && slots.size() < slotCount; index++) {
+      UUID slot = Hashing.computeFingerprint(new Slot(wallet.key(), isRecovery, index, grantId));
       if (!state.replayWindow.containsFingerprint(slot)) {
         slots.add(slot);
       }

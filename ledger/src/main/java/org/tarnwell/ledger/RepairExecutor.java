@@ -89,6 +89,8 @@ final class RepairExecutor {
     context.advances.coverShortfall(payerIndex, credit.amount() + fee, hold.guarantor());
     state.accounting.bookDebit(credit.amount() + fee);
     state.consumeRepeatedId(credit.sender(), credit.id());
+    GrantExecutor.recordDebit(
+        state, payerIndex, credit.id(), credit.amount(), fee, channel.peer, message.sequence());
     context.log.postEntry(
         payerIndex,
         EntryType.DEBIT,

@@ -10,6 +10,7 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.GrantUse;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
@@ -34,7 +35,7 @@ final class RequestExecutor {
   void executeRequest(SignedRequest signed, UUID fingerprint) {
     Request request = signed.request();
     Reason reason = context.rules.findRejection(signed);
-    if (reason != null || state.quotas.isChargedKeyChange(request)) {
+    if (reason != null || state.quotas.isUnpaidChange(request)) {
       state.quotas.chargeResults(signed, request.getWeight());
     } else if (request.action() instanceof Action.MultiTransfer) {
       chargeRows(signed);
@@ -49,14 +50,33 @@ final class RequestExecutor {
       case Action.Open _ -> openWallet(request);
       case Action.Transfer transfer -> {
         state.quotas.restoreResults(1);
-        applyTransfer(request, walletIndex, transfer);
+        long sequence = applyTransfer(request, walletIndex, transfer);
+        GrantUse grant = request.grant();
+        if (grant != null) {
+          chargeGrant(request.id(), grant, walletIndex, transfer, sequence);
+        }
       }
       case Action.MultiTransfer _ -> applyRows(request, walletIndex);
       case Action.Withdraw withdrawal -> applyWithdrawal(request, walletIndex, withdrawal);
       case Action.Enroll enrollment -> applyEnrollment(request, walletIndex, enrollment);
       case Action.ReleaseLiquidity release -> applyRelease(request, walletIndex, release.amount());
-      case Action.KeyChange change -> applyKeyChange(request, walletIndex, change);
+      case Action.KeyChange change -> applyKeyChange(signed, walletIndex, change);
+      case Action.GrantChange change -> {
+        GrantExecutor.applyChange(state, walletIndex, request, change, context.ledger.fee());
+        log.appendResult(new Result.GrantOutcome(request));
+      }
       case Action.Cancel _ -> throw new IllegalStateException("a cancellation must be rejected");
+    }
+  }
+
+  private void chargeGrant(
+      UUID id, GrantUse grant, int walletIndex, Action.Transfer transfer, long sequence) {
+    if (grant.isFinal()) {
+      state.grants.removeRow(walletIndex, id.getMostSignificantBits());
+    } else {
+      long fee = context.ledger.fee();
+      GrantExecutor.recordDebit(
+          state, walletIndex, id, transfer.amount(), fee, transfer.recipient().ledger(), sequence);
     }
   }
 
@@ -162,11 +182,16 @@ final class RequestExecutor {
     log.postEntry(walletIndex, EntryType.LIQUIDITY_RELEASE, amount, 0, request.id(), null, 0, "");
   }
 
-  private void applyKeyChange(Request request, int walletIndex, Action.KeyChange change) {
+  private void applyKeyChange(SignedRequest signed, int walletIndex, Action.KeyChange change) {
+    Request request = signed.request();
     WalletKeys keys = wallets.getKeys(request.wallet().key());
     PublicKey key = change.key();
     if (change instanceof Action.SetSigningKey && !key.equals(keys.signingKey())) {
       ReplacedKeys.recordReplacement(state, request.wallet().key(), keys.signingKey());
+    }
+    if (change instanceof Action.SetSigningKey) {
+      GrantExecutor.onSigningKeySet(
+          state, walletIndex, signed.getSigner().equals(keys.recoveryKey()));
     }
     WalletKeys newKeys =
         switch (change) {

@@ -13,6 +13,8 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Grant;
+import org.tarnwell.protocol.wallet.GrantTerms;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestKey;
@@ -53,7 +55,7 @@ final class RequestRules {
       return Admission.EXPIRY_TOO_FAR;
     }
     // A saved rejection would let anyone consume the wallet's ids.
-    if (!wallets.getKeys(request.wallet().key()).canSign(signed.getSigner(), request)) {
+    if (!state.isAuthorized(signed)) {
       return Admission.UNAUTHORIZED;
     }
     for (Action.Row row : request.listRows()) {
@@ -124,19 +126,22 @@ final class RequestRules {
     PublicKey wallet = signed.request().wallet().key();
     Action action = signed.request().action();
     int index = wallets.findIndex(wallet);
+    if (signed.request().grant() != null && !(action instanceof Action.Cancel)) {
+      return checkGranteeRequest(index, signed.request());
+    }
     if (index == WalletTable.ABSENT
         && !(action instanceof Action.Open || action instanceof Action.Cancel)) {
       return Reason.UNKNOWN_WALLET;
     }
     return switch (action) {
       case Action.Open _ -> index == WalletTable.ABSENT ? checkOpen() : Reason.ALREADY_OPEN;
-      case Action.Transfer transfer -> checkTransfer(wallets.getBalance(index), transfer);
-      case Action.MultiTransfer multi -> checkMultiTransfer(wallets.getBalance(index), multi);
+      case Action.Transfer transfer -> checkTransfer(state.getAvailableAmount(index), transfer);
+      case Action.MultiTransfer multi -> checkMultiTransfer(state.getAvailableAmount(index), multi);
       case Action.Withdraw withdrawal ->
-          checkWithdrawal(wallets.getBalance(index), withdrawal.amount());
+          checkWithdrawal(state.getAvailableAmount(index), withdrawal.amount());
       case Action.Enroll enrollment ->
           wallet.equals(epoch.getAccountKey())
-              ? checkEnrollment(wallets.getBalance(index), enrollment)
+              ? checkEnrollment(state.getAvailableAmount(index), enrollment)
               : Reason.NOT_PERMITTED;
       case Action.ReleaseLiquidity release ->
           checkRelease(wallet, wallets.getBalance(index), release.amount());
@@ -150,8 +155,35 @@ final class RequestRules {
           isPermitted(wallets.getKeys(wallet), signed.getSigner(), change)
               ? null
               : Reason.NOT_PERMITTED;
+      case Action.CreateGrant(GrantTerms terms) ->
+          checkGrantCreation(index, signed.request(), terms);
+      case Action.EndGrant(UUID grantId) -> GrantRules.checkRevocation(state, index, grantId);
       case Action.Cancel _ -> Reason.EXPIRED;
     };
+  }
+
+  /** Checks a transfer or an EndGrant. Without a grant, the reason shows nothing of the wallet. */
+  private @Nullable Reason checkGranteeRequest(int walletIndex, Request request) {
+    Grant grant = GrantRules.findOpenGrant(state, request);
+    if (grant == null) {
+      return Reason.NO_GRANT;
+    }
+    if (!(request.action() instanceof Action.Transfer transfer)) {
+      return null;
+    }
+    Reason reason = GrantRules.checkPayment(grant, transfer, ledger.fee());
+    return reason != null
+        ? reason
+        : checkTransfer(
+            GrantRules.getSpendableAmount(state, walletIndex, grant, transfer.amount()), transfer);
+  }
+
+  private @Nullable Reason checkGrantCreation(int walletIndex, Request request, GrantTerms terms) {
+    Address payee = terms.payee();
+    Reason reason = payee == null ? null : checkRecipient(payee);
+    return reason != null
+        ? reason
+        : GrantRules.checkCreation(state, walletIndex, request, terms, ledger.fee());
   }
 
   /**
@@ -194,7 +226,7 @@ final class RequestRules {
       return true;
     }
     Action action = signed.request().action();
-    if (quotas.isChargedKeyChange(signed.request()) || findRejection(signed) != null) {
+    if (quotas.isUnpaidChange(signed.request()) || findRejection(signed) != null) {
       return quotas.canStoreResults(signed, fingerprint, signed.request().getWeight());
     }
     if (action instanceof Action.MultiTransfer) {

@@ -65,6 +65,10 @@ record SnapshotChunk(int version, List<Item> items) {
   @Tag(14)
   record Deficit(long amount) implements Item {}
 
+  /** Follows the {@link Wallet} that it names. */
+  @Tag(20)
+  record StoredGrant(GrantRow row) implements Item {}
+
   @Tag(30)
   record Feed(FeedState state) implements Item {}
 

@@ -56,6 +56,7 @@ public final class SnapshotReader {
     state.wallets.computeRoot();
     state.feeds.computeRoot();
     state.idHorizon.computeDigest();
+    state.grants.computeRoot();
     state.replayWindow.computeDigest();
   }
 
@@ -110,6 +111,7 @@ public final class SnapshotReader {
         requireFormatFour();
         state.feeds.setLedgerViewKeys(keys.value());
       }
+      case SnapshotChunk.StoredGrant(GrantRow row) -> readGrant(row);
       case SnapshotChunk.PaidRows paid -> readPaidRows(paid);
       case SnapshotChunk.Debt debt -> state.accounting.setDebt(debt.provider(), debt.amount());
       case SnapshotChunk.Wallet wallet -> readWallet(wallet);
@@ -143,6 +145,19 @@ public final class SnapshotReader {
       state.wallets.markEnrolled(index);
     }
     balanceSum += wallet.state().balance();
+  }
+
+  private void readGrant(GrantRow row) {
+    requireFormatFour();
+    int walletIndex = state.wallets.findIndex(row.grant().wallet());
+    if (walletIndex == WalletTable.ABSENT
+        || state.grants.containsScope(walletIndex, row.grant().computeScope())
+        || state.grants.listRows(walletIndex).size() == GrantRules.MAX_WALLET_ROWS
+        || state.grants.getRowCount() == GrantRules.MAX_LEDGER_ROWS) {
+      throw new MalformedException(
+          "snapshot has a repeated, excess or ownerless grant id=" + row.grant().id());
+    }
+    state.grants.putRow(walletIndex, row);
   }
 
   private void readPaidRows(SnapshotChunk.PaidRows paid) {

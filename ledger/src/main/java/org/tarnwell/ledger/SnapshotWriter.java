@@ -60,6 +60,7 @@ public final class SnapshotWriter {
       addSource(
           Stream.ofNullable(state.feeds.findLedgerViewKeys())
               .map(SnapshotChunk.LedgerViewKeys::new));
+      addSource(state.grants.listAllRows().stream().map(SnapshotChunk.StoredGrant::new));
       if (state.advances.getDeficit() != 0) {
         addSource(Stream.of(new SnapshotChunk.Deficit(state.advances.getDeficit())));
       }
@@ -139,6 +140,8 @@ public final class SnapshotWriter {
           ROW_BYTES + formatFour.idTimes().buckets().size() * 2 * Long.BYTES;
       case SnapshotChunk.Hold(HeldChannels.Hold hold) ->
           CHANNEL_ITEM_BYTES + (hold.sent().size() + hold.received().size()) * CHECKPOINT_BYTES;
+      case SnapshotChunk.StoredGrant(GrantRow row) ->
+          CHANNEL_ITEM_BYTES + row.firstDebits().size() * 2 * Long.BYTES;
       case SnapshotChunk.PaidRows paid ->
           ROW_BYTES + paid.rows().size() * SnapshotChunk.PAID_ROW_BYTES;
       case SnapshotChunk.ChannelStart _, SnapshotChunk.Message _ -> CHANNEL_ITEM_BYTES;

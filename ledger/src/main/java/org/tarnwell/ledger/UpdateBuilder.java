@@ -25,6 +25,7 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletState;
 
@@ -67,6 +68,7 @@ public final class UpdateBuilder {
     }
     state.timeMillis = start.timeMillis();
     state.paidRequests.removeExpired(state.timeMillis);
+    state.grants.removeExpired(state.timeMillis);
     state.replayWindow.removeExpired(start.chainHeight());
     log = new ResultLog(state, start.salt());
     int epoch = start.epoch();
@@ -284,7 +286,7 @@ public final class UpdateBuilder {
   }
 
   private Admission applyRequest(UpdateContext context, SignedRequest request) {
-    if (request.request().action() instanceof Action.MultiTransfer && !state.hasFormatFourRules()) {
+    if (!state.hasFormatFourRules() && needsFormatFour(request.request())) {
       return Admission.INVALID;
     }
     UUID fingerprint = ReplayWindow.computeFingerprint(request.request());
@@ -296,6 +298,12 @@ public final class UpdateBuilder {
       new RequestExecutor(context).executeRequest(request, fingerprint);
     }
     return admission;
+  }
+
+  private static boolean needsFormatFour(Request request) {
+    return request.grant() != null
+        || request.action() instanceof Action.MultiTransfer
+        || request.action() instanceof Action.GrantChange;
   }
 
   private Admission applyDelivery(UpdateContext context, Entry.Delivery delivery) {

@@ -57,7 +57,7 @@ public record RequestReport(
 
   String describeStatus() {
     String summary = (id == null ? "" : id + " ") + status.name().toLowerCase(Locale.ROOT);
-    if (status != RequestResult.Status.COMPLETED) {
+    if (status != RequestResult.Status.COMPLETED || amount == null) {
       return summary;
     }
     return from != null
@@ -90,6 +90,11 @@ public record RequestReport(
           case AMOUNT_OVERFLOW -> "the amount would overflow 64 bits; use a smaller one";
           case ALREADY_OPEN -> "the wallet is open already";
           case NOT_PERMITTED -> "this key may not do that";
+          case NO_GRANT -> "the grant or hold has ended, or was never created for this key";
+          case LIMIT_EXCEEDED ->
+              "the payment exceeds what the grant or hold allows now; see: tarnwell wallet grant list, or hold list";
+          case TOO_MANY_GRANTS ->
+              "the wallet or its ledger has its maximum of open grants and holds; end one";
           case EXPIRED -> "the request expired and its id was cancelled; use a new id";
           case LEDGER_FULL ->
               "the ledger holds its maximum of wallets or of paid requests, or awaits a repair; retry later or choose another ledger";

@@ -13,6 +13,7 @@ import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.wallet.Grant;
 import org.tarnwell.protocol.wallet.WalletState;
 
 /** A node's answer to a {@link Call}. Nothing in it is trusted before it is verified. */
@@ -71,6 +72,29 @@ public sealed interface Answer {
    */
   @Tag(7)
   record ProvenTotals(QuorumProof.Certificate certificate, CreditTotal.@Nullable Proof credits)
+      implements Answer {}
+
+  /**
+   * A wallet's page, and all its grants and holds at the page's header. Some may have expired.
+   *
+   * @param grantsPath from the Merkle root of grants to the header's stateRoot
+   */
+  @Tag(20)
+  record GrantsPage(WalletPage page, List<Grant> grants, MerklePath grantsPath) implements Answer {}
+
+  /**
+   * One grant, without anything else of its wallet.
+   *
+   * @param grantPath from grant to the Merkle root of its wallet's grants
+   * @param grantsPath from there to the header's stateRoot
+   */
+  @Tag(21)
+  record ProvenGrant(
+      Grant grant,
+      MerklePath grantPath,
+      MerklePath grantsPath,
+      HeaderProof header,
+      MerklePath noncePath)
       implements Answer {}
 
   /** A feed's state in the update that holds the call's nonce. */

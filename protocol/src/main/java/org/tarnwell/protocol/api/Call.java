@@ -5,6 +5,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
@@ -17,6 +18,7 @@ public sealed interface Call {
     return switch (this) {
       case Read read -> read.nonce();
       case GetFeedHead get -> get.nonce();
+      case GetGrant get -> get.nonce();
       default -> null;
     };
   }
@@ -46,10 +48,17 @@ public sealed interface Call {
    * @param nonce random, for a linearizable read; null allows a cached one
    * @param after the cursor: entries with a greater sequence are returned; LATEST for the newest
    * @param limit 0 reads only the balance
+   * @param withGrants asks for an {@link Answer.GrantsPage}
    */
   @Tag(4)
-  record Read(PublicKey wallet, @Nullable UUID nonce, long after, int limit) implements Call {
+  record Read(
+      PublicKey wallet, @Nullable UUID nonce, long after, int limit, @Since(4) boolean withGrants)
+      implements Call {
     public static final long LATEST = -1;
+
+    public Read(PublicKey wallet, @Nullable UUID nonce, long after, int limit) {
+      this(wallet, nonce, after, limit, false);
+    }
 
     public Read {
       if (after < LATEST || limit < 0 || limit > Limits.MAX_HISTORY_PAGE_ENTRIES) {
@@ -131,6 +140,15 @@ public sealed interface Call {
   /** Answered with an {@link Answer.ProvenTotals} by any replica. */
   @Tag(12)
   record GetTotals() implements Call {}
+
+  /**
+   * Answered to the key of an open grant with a {@link Answer.ProvenGrant}, and otherwise with
+   * NOT_FOUND, which proves nothing.
+   *
+   * @param nonce random, since the read is linearizable
+   */
+  @Tag(20)
+  record GetGrant(PublicKey wallet, UUID grantId, UUID nonce) implements Call {}
 
   /**
    * A linearizable read of a view key's feed, answered with an {@link Answer.FeedHead}, or with

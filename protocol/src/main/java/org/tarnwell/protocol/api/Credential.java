@@ -1,6 +1,7 @@
 package org.tarnwell.protocol.api;
 
 import java.util.Base64;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -9,6 +10,7 @@ import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Result;
@@ -35,13 +37,24 @@ public sealed interface Credential {
    * @param node the registry id of the node that receives the call
    * @param expiry the last chain height at which that node accepts it
    * @param signature by key, over the {@link ReadGrant}
+   * @param grantId with it, key reads only the outcomes of the ids in the scope of that grant
    */
   @Tag(1)
-  record Reader(PublicKey key, int node, long expiry, Signature signature) implements Credential {
+  record Reader(
+      PublicKey key, int node, long expiry, Signature signature, @Since(4) @Nullable UUID grantId)
+      implements Credential {
     private static final int PERIOD_BLOCKS = 180;
 
     /** How far expiry may exceed a node's chain height. It allows for a node that lags. */
     public static final int MAX_LIFETIME_BLOCKS = 3 * PERIOD_BLOCKS;
+
+    public Reader(PublicKey key, int node, long expiry, Signature signature) {
+      this(key, node, expiry, signature, null);
+    }
+
+    public Reader withGrantId(@Nullable UUID id) {
+      return new Reader(key, node, expiry, signature, id);
+    }
 
     /** Rounds, so that separate processes sign the same bytes and a node checks them once. */
     public static long computeExpiry(long chainHeight) {

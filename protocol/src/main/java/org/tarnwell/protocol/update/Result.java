@@ -28,11 +28,12 @@ public sealed interface Result {
     return this;
   }
 
-  /** Returns the request that a {@link Rejection} or {@link RowOutcomes} holds, or null. */
+  /** Returns the request that this result holds, or null. */
   default @Nullable Request findRequest() {
     return switch (this) {
       case Rejection rejection -> rejection.request();
       case RowOutcomes outcomes -> outcomes.request();
+      case GrantOutcome outcome -> outcome.request();
       default -> null;
     };
   }
@@ -220,6 +221,11 @@ public sealed interface Result {
    * @param channelSequence that of the row's DEBIT; 0 unless it crosses ledgers
    */
   record RowOutcome(@Nullable Reason reason, long channelSequence) {}
+
+  /** A request that has created or ended a grant. It is in no history. */
+  @Tag(8)
+  @Domain(173)
+  record GrantOutcome(Request request) implements Result {}
 
   /**
    * Consecutive entries of a view key's feed. It follows all entries of their update.

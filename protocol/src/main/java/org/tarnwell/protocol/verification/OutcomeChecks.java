@@ -89,7 +89,7 @@ public final class OutcomeChecks {
           entry.type() == change.getEntryType()
               && new Address(ledger, change.key()).equals(counterparty);
       case Action.Cancel _ -> true;
-      case Action.MultiTransfer _ -> false;
+      case Action.MultiTransfer _, Action.GrantChange _ -> false;
     };
   }
 

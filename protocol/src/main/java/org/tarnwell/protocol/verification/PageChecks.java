@@ -3,12 +3,14 @@ package org.tarnwell.protocol.verification;
 import static org.tarnwell.protocol.verification.VerificationException.requireEqual;
 
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
@@ -23,14 +25,7 @@ public final class PageChecks {
       ProofVerifier proofs, int ledger, Call.Read read, Answer.WalletPage page) {
     UUID nonce = read.nonce();
     if (nonce != null) {
-      MerklePath noncePath = page.noncePath();
-      if (noncePath == null) {
-        throw new VerificationException("page has no noncePath for nonce=" + nonce);
-      }
-      requireEqual(
-          "root of noncePath",
-          page.header().getHeader().readsRoot(),
-          noncePath.computeRoot(Hashing.hashRecord(new ReadNonce(nonce))));
+      verifyNonce(nonce, page.noncePath(), page.header());
     }
     long sequence = page.state().sequence();
     long after =
@@ -38,6 +33,17 @@ public final class PageChecks {
     requireEqual(
         "entry count", Math.clamp(sequence - after, 0, read.limit()), page.entries().size());
     verifyPage(proofs, ledger, read.wallet(), after, page);
+  }
+
+  /** Verifies that the header commits to nonce, and so is newer than the read. */
+  static void verifyNonce(UUID nonce, @Nullable MerklePath noncePath, HeaderProof header) {
+    if (noncePath == null) {
+      throw new VerificationException("page has no noncePath for nonce=" + nonce);
+    }
+    requireEqual(
+        "root of noncePath",
+        header.getHeader().readsRoot(),
+        noncePath.computeRoot(Hashing.hashRecord(new ReadNonce(nonce))));
   }
 
   /** Verifies that page has at least one entry, and starts right after the watch's cursor. */

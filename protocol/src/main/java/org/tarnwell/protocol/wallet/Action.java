@@ -172,6 +172,17 @@ public sealed interface Action {
     }
   }
 
+  /** Creates or ends a {@link Grant}. It changes no balance, so it has no history entry. */
+  sealed interface GrantChange extends Action {}
+
+  /** Creates a grant or hold, whose id is that of the request. */
+  @Tag(12)
+  record CreateGrant(GrantTerms terms) implements GrantChange {}
+
+  /** Ends a grant. Its own key may sign this, and the signing key unless it is a hold. */
+  @Tag(13)
+  record EndGrant(UUID grantId) implements GrantChange {}
+
   /** One transfer of a {@link MultiTransfer}. */
   record Row(UUID id, Address recipient, long amount, String memo) {
     public Row {

@@ -19,5 +19,11 @@ public enum Reason {
   /** Another payment has paid the payment request. */
   ALREADY_PAID,
   /** The payment request expires more than 90 days after the ledger's time. */
-  EXPIRY_TOO_FAR
+  EXPIRY_TOO_FAR,
+  /** The grant or hold has ended, or has never existed. */
+  NO_GRANT,
+  /** The payment or its fee exceeds what the grant or hold has left, or allows per payment. */
+  LIMIT_EXCEEDED,
+  /** The wallet or its ledger has no room for another grant or hold. */
+  TOO_MANY_GRANTS
 }

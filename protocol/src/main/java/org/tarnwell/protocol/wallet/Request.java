@@ -3,15 +3,23 @@ package org.tarnwell.protocol.wallet;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Domain;
+import org.tarnwell.protocol.encoding.Since;
 
 /**
  * An instruction from a wallet. (wallet, id) applies at most once.
  *
  * @param expiry the last chain height of a header that may contain the request
+ * @param grant null unless the key of a grant signs the request
  */
 @Domain(1)
-public record Request(Address wallet, UUID id, long expiry, Action action) {
+public record Request(
+    Address wallet, UUID id, long expiry, Action action, @Since(4) @Nullable GrantUse grant) {
+  public Request(Address wallet, UUID id, long expiry, Action action) {
+    this(wallet, id, expiry, action, null);
+  }
+
   public Request {
     if (action instanceof Action.MultiTransfer multi
         && multi.rows().stream().anyMatch(row -> row.id().equals(id))) {

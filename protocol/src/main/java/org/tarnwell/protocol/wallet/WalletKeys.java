@@ -23,7 +23,14 @@ public record WalletKeys(
     return new UUID(id.getMostSignificantBits() | RECOVERY_ID_PREFIX, id.getLeastSignificantBits());
   }
 
+  /** Any key may sign in a scope of its own. The ledger rejects that if there is no such grant. */
   public boolean canSign(PublicKey key, Request request) {
+    GrantUse grant = request.grant();
+    if (grant != null) {
+      return canGranteeSign(grant.grantId(), request.action())
+          && GrantIds.isInScope(
+              GrantIds.computeScope(request.wallet().key(), key, grant.grantId()), request.id());
+    }
     if (key.equals(recoveryKey)) {
       return request.action() instanceof Action.SetSigningKey
           || request.action() instanceof Action.SetRecoveryKey;
@@ -31,6 +38,12 @@ public record WalletKeys(
     return key.equals(signingKey)
         && (recoveryKey == null
             || request.listIds().stream().noneMatch(id -> id.equals(createRecoveryId(id))));
+  }
+
+  private static boolean canGranteeSign(UUID grantId, Action action) {
+    return action instanceof Action.Transfer
+        || action instanceof Action.Cancel
+        || action.equals(new Action.EndGrant(grantId));
   }
 
   public boolean canRead(PublicKey key) {

@@ -17,6 +17,8 @@ import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.GrantIds;
+import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletState;
 import org.tarnwell.replication.channel.DivergedChannels;
@@ -139,6 +141,9 @@ public final class Escalations {
             && (entry.type() == EntryType.SIGNING_KEY_SET
                 || entry.type() == EntryType.RECOVERY_KEY_SET)) {
           restartTimers(entry);
+        } else if (result instanceof Result.GrantOutcome(Request request)
+            && request.action() instanceof Action.CreateGrant) {
+          restartUnauthorizedTimers(request);
         }
       }
     }
@@ -161,6 +166,26 @@ public final class Escalations {
                     && !signed.getSigner().equals(unaffectedKey)
                 ? 0L
                 : micros);
+  }
+
+  /**
+   * Restarts the timers of the requests whose id the new grant has taken into its scope. The leader
+   * rightly dropped them, even if the grant ends before the next tick.
+   */
+  private void restartUnauthorizedTimers(Request creation) {
+    PublicKey key = ((Action.CreateGrant) creation.action()).terms().key();
+    long scope = GrantIds.computeScope(creation.wallet().key(), key, creation.id());
+    requests.replaceAll(
+        (signed, micros) -> {
+          Request request = signed.request();
+          boolean isOwn =
+              request.grant() != null
+                  && request.grant().grantId().equals(creation.id())
+                  && signed.getSigner().equals(key);
+          return !isOwn && request.listIds().stream().anyMatch(id -> GrantIds.isInScope(scope, id))
+              ? 0L
+              : micros;
+        });
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.GrantProof;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.crypto.MerklePath;
@@ -34,7 +35,8 @@ final class PageBuilder {
       Call.Read read,
       WalletState state,
       MerklePath statePath,
-      @Nullable MerklePath noncePath) {
+      @Nullable MerklePath noncePath,
+      @Nullable GrantProof grants) {
     long getAfter() {
       return read.after() == Call.Read.LATEST
           ? Math.max(0, state.sequence() - read.limit())
@@ -181,12 +183,20 @@ final class PageBuilder {
       return CallGate.createUnavailable(
           "this node is fetching the history of ledger=" + log.getLedgerId());
     }
-    return new Answer.WalletPage(
-        capture.state(),
-        capture.statePath(),
-        header,
-        capture.noncePath(),
-        rows.stream().map(HistoryRow::entry).toList(),
-        anchor);
+    Answer.WalletPage page =
+        new Answer.WalletPage(
+            capture.state(),
+            capture.statePath(),
+            header,
+            capture.noncePath(),
+            rows.stream().map(HistoryRow::entry).toList(),
+            anchor);
+    if (!capture.read().withGrants()) {
+      return page;
+    }
+    GrantProof grants = capture.grants();
+    return grants == null
+        ? CallGate.createUnavailable("ledger=" + log.getLedgerId() + " has no update of format 4")
+        : new Answer.GrantsPage(page, grants.grants(), grants.path());
   }
 }

@@ -10,6 +10,8 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.Execution;
+import org.tarnwell.ledger.GrantProof;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -147,9 +149,11 @@ public final class PendingCalls {
   /** Captures state, which an open wallet has at the head, and answers once that is committed. */
   void readAtHead(
       Call.Read read, WalletState state, Consumer<Answer> reply, @Nullable MerklePath noncePath) {
-    MerklePath statePath = Objects.requireNonNull(log.findLedger()).getWalletPath(read.wallet());
+    Ledger ledger = Objects.requireNonNull(log.findLedger());
+    MerklePath statePath = ledger.getWalletPath(read.wallet());
+    GrantProof grants = read.withGrants() ? ledger.findGrantProof(read.wallet()) : null;
     long height = log.getHeight();
-    CapturedRead capture = new CapturedRead(height, read, state, statePath, noncePath);
+    CapturedRead capture = new CapturedRead(height, read, state, statePath, noncePath, grants);
     if (height <= log.getCertifiedHeight()) {
       reply.accept(pages.buildPage(capture));
     } else {

@@ -94,6 +94,7 @@ final class QueryHandler {
     Ledger ledger = Objects.requireNonNull(log.findLedger());
     switch (call) {
       case Call.Submit _ -> throw new IllegalArgumentException("a submission is no query");
+      case Call.GetGrant _ -> throw new IllegalArgumentException("a grant is read with its wallet");
       case Call.GetOutcome get -> getOutcome(new RequestKey(get.wallet(), get.id()), reply);
       case Call.GetCredit get -> getCredit(ledger, get, reply);
       case Call.Read read -> readWallet(ledger, read, reply);

@@ -65,6 +65,7 @@ public final class ReadAuthorizer {
       case Call.GetFeedHead get -> readFeed(client, call, verifier, get.key(), reply);
       case Call.GetFeedPage get -> readFeed(client, call, verifier, get.key(), reply);
       case Call.GetCredit _ -> readCredit(client, call, reply);
+      case Call.GetGrant get -> readGrant(client, call, verifier, get, reply);
       case Call.GetUpdates _ -> readUpdates(client, call, verifier, reply);
     }
   }
@@ -144,6 +145,22 @@ public final class ReadAuthorizer {
             .equals(Credential.Payment.findCredential(call.ledger(), outcome.proof().result()));
   }
 
+  private void readGrant(
+      Object client,
+      LedgerCall call,
+      ReaderVerifier verifier,
+      Call.GetGrant get,
+      Consumer<Answer> reply) {
+    LedgerCall read = new LedgerCall(call.ledger(), call.escalate(), GranteeReads.createRead(get));
+    verifyReader(
+        call,
+        verifier,
+        reply,
+        key ->
+            node.onCall(
+                client, read, page -> reply.accept(GranteeReads.extractGrant(get, key, page))));
+  }
+
   /** Checks the key again for the answer, so that a revocation also ends the calls that wait. */
   private void readWallet(
       Object client,
@@ -156,6 +173,14 @@ public final class ReadAuthorizer {
         verifier,
         reply,
         key -> {
+          if (call.credential() instanceof Credential.Reader reader && reader.grantId() != null) {
+            if (GranteeReads.isInScope(call.call(), wallet, key, reader.grantId())) {
+              node.onCall(client, call, reply);
+            } else {
+              reply.accept(DENIED);
+            }
+            return;
+          }
           Consumer<Answer> checkAgain =
               answer -> {
                 if (DenialCheck.isUnanswered(answer)) {

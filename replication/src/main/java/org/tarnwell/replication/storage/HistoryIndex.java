@@ -54,6 +54,7 @@ public final class HistoryIndex {
       return switch (result) {
         case Result.Rejection rejection -> createKey(rejection.request());
         case Result.RowOutcomes outcomes -> createKey(outcomes.request());
+        case Result.GrantOutcome outcome -> createKey(outcome.request());
         case Result.WalletEntry entry when entry.type().isRequestOutcome() ->
             new RequestKey(entry.wallet(), entry.id());
         case Result.RequestPayment payment ->

@@ -164,7 +164,8 @@ final class CallAdmission {
           outcome.proof().result() instanceof Result.RowOutcomes rows
               ? rows.request().getWeight()
               : 1;
-      case Answer.Problem _, Answer.Head _ -> 1;
+      case Answer.Problem _, Answer.Head _, Answer.ProvenGrant _ -> 1;
+      case Answer.GrantsPage all -> countItems(all.page()) + all.grants().size();
       case Answer.WalletPage page -> 1 + page.entries().size();
       // Their size has no small bound.
       default -> MAX_UNENCODED_ITEMS + 1;

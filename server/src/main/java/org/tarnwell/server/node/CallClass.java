@@ -19,7 +19,12 @@ enum CallClass {
     return switch (call.call()) {
       case Call.Submit _ -> call.escalate() ? ESCALATION : SUBMISSION;
       case Call.GetAbsence _ -> ESCALATION;
-      case Call.Read _, Call.GetUpdates _, Call.GetFeedHead _, Call.GetFeedPage _ -> READ;
+      case Call.Read _,
+          Call.GetGrant _,
+          Call.GetUpdates _,
+          Call.GetFeedHead _,
+          Call.GetFeedPage _ ->
+          READ;
       default -> COMPLETION;
     };
   }

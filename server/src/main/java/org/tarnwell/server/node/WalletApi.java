@@ -72,7 +72,12 @@ final class WalletApi {
     router.addRoute(
         "GET",
         "/v1/wallets/{address}/balance",
-        exchange -> handleRead(exchange, Call.Read.LATEST, 0));
+        exchange -> handleRead(exchange, Call.Read.LATEST, 0, false));
+    router.addRoute(
+        "GET",
+        "/v1/wallets/{address}/grants",
+        exchange -> handleRead(exchange, Call.Read.LATEST, 0, true));
+    router.addRoute("GET", "/v1/wallets/{address}/grants/{id}", this::handleGrant);
     router.addRoute(
         "GET",
         "/v1/wallets/{address}/history",
@@ -82,7 +87,8 @@ final class WalletApi {
                 exchange.parseQueryParameter("after", Long::parseLong).orElse(0L),
                 exchange
                     .parseQueryParameter("limit", Integer::parseInt)
-                    .orElse(DEFAULT_HISTORY_LIMIT)));
+                    .orElse(DEFAULT_HISTORY_LIMIT),
+                false));
     router.addRoute(
         "GET",
         "/v1/wallets/{address}/events",
@@ -175,13 +181,22 @@ final class WalletApi {
         });
   }
 
-  private void handleRead(Exchange exchange, long after, int limit) {
+  private void handleGrant(Exchange exchange) {
+    Address address = parseAddress(exchange);
+    UUID grantId = exchange.parsePathParameter("id", WalletApi::parseUuid);
+    UUID nonce =
+        exchange.parseQueryParameter("nonce", WalletApi::parseUuid).orElseGet(UUID::randomUUID);
+    answerCall(exchange, address.ledger(), new Call.GetGrant(address.key(), grantId, nonce));
+  }
+
+  private void handleRead(Exchange exchange, long after, int limit, boolean withGrants) {
     Address address = parseAddress(exchange);
     UUID nonce = exchange.parseQueryParameter("nonce", WalletApi::parseUuid).orElse(null);
     answerCall(
         exchange,
         address.ledger(),
-        ApiException.parseInput("query", () -> new Call.Read(address.key(), nonce, after, limit)));
+        ApiException.parseInput(
+            "query", () -> new Call.Read(address.key(), nonce, after, limit, withGrants)));
   }
 
   private void handleFeedPage(Exchange exchange) {

@@ -1,0 +1,63 @@
+package org.tarnwell.ledger;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Grant;
+import org.tarnwell.protocol.wallet.GrantTerms;
+import org.tarnwell.protocol.wallet.Request;
+
+/** Applies to grants and holds what {@link GrantRules} allows. */
+final class GrantExecutor {
+  private GrantExecutor() {}
+
+  static void applyChange(
+      LedgerState state, int walletIndex, Request request, Action.GrantChange change, long fee) {
+    switch (change) {
+      case Action.CreateGrant(GrantTerms terms) -> {
+        Grant grant = GrantRules.createGrant(request, terms, fee, state.timeMillis);
+        state.grants.putRow(walletIndex, new GrantRow(grant, false, List.of()));
+      }
+      case Action.EndGrant(UUID grantId) ->
+          state.grants.removeRow(
+              walletIndex,
+              request.grant() != null
+                  ? request.id().getMostSignificantBits()
+                  : Objects.requireNonNull(GrantRules.findOpenGrant(state, walletIndex, grantId))
+                      .computeScope());
+    }
+  }
+
+  /** Counts a debit against the grant in whose scope its id is, if there is one. */
+  static void recordDebit(
+      LedgerState state, int walletIndex, UUID id, long amount, long fee, int peer, long sequence) {
+    GrantRow row = state.grants.findRow(walletIndex, id);
+    if (row != null) {
+      state.grants.putRow(walletIndex, row.addDebit(amount, fee, peer, sequence, state.timeMillis));
+    }
+  }
+
+  /** Returns a refunded debit to its grant, if that is open and in the debit's period. */
+  static void recordRefund(
+      LedgerState state, int walletIndex, UUID id, long amount, long fee, int peer, long sequence) {
+    GrantRow row = state.grants.findRow(walletIndex, id);
+    if (row != null) {
+      state.grants.putRow(walletIndex, row.addRefund(amount, fee, peer, sequence));
+    }
+  }
+
+  /**
+   * Revokes the grants, which a thief of the old signing key may have created. Holds stay, or a
+   * payer could cancel them. A thief gains nothing from one that a payment would not give.
+   */
+  static void onSigningKeySet(LedgerState state, int walletIndex, boolean isRecovery) {
+    for (GrantRow row : state.grants.listRows(walletIndex)) {
+      if (!row.grant().terms().isHold()) {
+        state.grants.removeRow(walletIndex, row.grant().computeScope());
+      } else if (isRecovery) {
+        state.grants.putRow(walletIndex, new GrantRow(row.grant(), true, row.firstDebits()));
+      }
+    }
+  }
+}

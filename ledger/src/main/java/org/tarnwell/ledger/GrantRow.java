@@ -1,0 +1,55 @@
+package org.tarnwell.ledger;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.tarnwell.protocol.crypto.Domain;
+import org.tarnwell.protocol.wallet.Grant;
+
+/**
+ * A grant, and what only the ledger needs to know of it.
+ *
+ * @param predatesRecovery whether the recovery key has replaced the signing key since the creation
+ * @param firstDebits for each other ledger that the grant has paid in its current period
+ */
+@Domain(174)
+record GrantRow(Grant grant, boolean predatesRecovery, List<FirstDebit> firstDebits) {
+  /** The grant's debits to peer from this channel sequence on belong to its current period. */
+  record FirstDebit(int peer, long sequence) {}
+
+  /** channelSequence is 0 for a local payment, which cannot be refunded. */
+  GrantRow addDebit(long amount, long fee, int peer, long channelSequence, long timeMillis) {
+    Grant current = grant.advancePeriod(timeMillis);
+    List<FirstDebit> debits =
+        current.periodIndex() == grant.periodIndex() ? firstDebits : List.of();
+    if (channelSequence != 0 && debits.stream().noneMatch(first -> first.peer() == peer)) {
+      debits =
+          Stream.concat(debits.stream(), Stream.of(new FirstDebit(peer, channelSequence))).toList();
+    }
+    long reservedFees =
+        amount >= current.getRemainingAmount() ? 0 : Math.max(0, current.reservedFees() - fee);
+    return new GrantRow(addSpending(current, amount, fee, reservedFees), predatesRecovery, debits);
+  }
+
+  /** The refund of an earlier period's debit must not raise what the current period can spend. */
+  GrantRow addRefund(long amount, long fee, int peer, long channelSequence) {
+    if (firstDebits.stream()
+        .noneMatch(first -> first.peer() == peer && first.sequence() <= channelSequence)) {
+      return this;
+    }
+    long reservedFees = grant.terms().isHold() ? grant.reservedFees() + fee : 0;
+    return new GrantRow(
+        addSpending(grant, -amount, -fee, reservedFees), predatesRecovery, firstDebits);
+  }
+
+  private static Grant addSpending(Grant grant, long amount, long fee, long reservedFees) {
+    return new Grant(
+        grant.wallet(),
+        grant.id(),
+        grant.terms(),
+        grant.createdMillis(),
+        grant.periodIndex(),
+        Math.max(0, grant.spentAmount() + Math.min(amount, Long.MAX_VALUE - grant.spentAmount())),
+        grant.spentFees() + fee,
+        reservedFees);
+  }
+}

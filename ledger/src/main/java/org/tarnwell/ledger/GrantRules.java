@@ -1,0 +1,134 @@
+package org.tarnwell.ledger;
+
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Grant;
+import org.tarnwell.protocol.wallet.GrantIds;
+import org.tarnwell.protocol.wallet.GrantTerms;
+import org.tarnwell.protocol.wallet.GrantUse;
+import org.tarnwell.protocol.wallet.Reason;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/** Decides, without effect, what grants and holds allow (docs/grants.md). */
+final class GrantRules {
+  /** A hold reserves the fees of this many captures, and any period may spend this many. */
+  static final int RESERVED_FEE_COUNT = 4;
+
+  /** Per wallet, without the holds that predate a recovery. */
+  static final int MAX_WALLET_GRANTS = 256;
+
+  /** With those holds. A thief can therefore not use up the grants of a recovered wallet. */
+  static final int MAX_WALLET_ROWS = 2 * MAX_WALLET_GRANTS;
+
+  static final int MAX_LEDGER_ROWS = 1 << 18;
+
+  /** Replaces MAX_WALLET_GRANTS once half of MAX_LEDGER_ROWS is used. */
+  static final int MIN_WALLET_GRANTS = 4;
+
+  private GrantRules() {}
+
+  /** Returns false if an id is in the scope of a grant under which signed is not signed. */
+  static boolean isScopeRespected(LedgerState state, SignedRequest signed) {
+    Request request = signed.request();
+    for (Action.Row transferRow : request.listRows()) {
+      if (findRow(state, request, transferRow.id()) != null) {
+        return false;
+      }
+    }
+    GrantRow row = findRow(state, request, request.id());
+    GrantUse use = request.grant();
+    // A wallet can find two grant ids with one scope in 2^30 hashes, so the scope does not suffice.
+    return row == null
+        || (use != null
+            && use.grantId().equals(row.grant().id())
+            && signed.getSigner().equals(row.grant().terms().key()));
+  }
+
+  /** Returns the grant, in its current period, under which an authorized request is signed. */
+  static @Nullable Grant findOpenGrant(LedgerState state, Request request) {
+    GrantRow row = findRow(state, request, request.id());
+    return row != null && row.grant().isOpenAt(state.timeMillis)
+        ? row.grant().advancePeriod(state.timeMillis)
+        : null;
+  }
+
+  static @Nullable Grant findOpenGrant(LedgerState state, int walletIndex, UUID grantId) {
+    return state.grants.listRows(walletIndex).stream()
+        .map(GrantRow::grant)
+        .filter(grant -> grant.id().equals(grantId) && grant.isOpenAt(state.timeMillis))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static @Nullable GrantRow findRow(LedgerState state, Request request, UUID id) {
+    return GrantIds.mayBeInScope(id)
+        ? state.grants.findRow(state.wallets.findIndex(request.wallet().key()), id)
+        : null;
+  }
+
+  /** Returns why the terms of grant forbid transfer, or null. */
+  static @Nullable Reason checkPayment(Grant grant, Action.Transfer transfer, long fee) {
+    GrantTerms terms = grant.terms();
+    if ((terms.payee() != null && !terms.payee().equals(transfer.recipient()))
+        || !terms.isUnlockedBy(transfer.memo())) {
+      return Reason.NOT_PERMITTED;
+    }
+    // Otherwise many small payments would pass the wallet's balance to the operator.
+    boolean isFeeAllowed =
+        grant.spentFees() <= terms.limit() - fee || grant.spentFees() / RESERVED_FEE_COUNT < fee;
+    return isFeeAllowed
+            && transfer.amount() <= grant.getRemainingAmount()
+            && (terms.maxAmount() == 0 || transfer.amount() <= terms.maxAmount())
+        ? null
+        : Reason.LIMIT_EXCEEDED;
+  }
+
+  /** Returns the available balance and what grant reserves, as far as the balance covers them. */
+  static long getSpendableAmount(LedgerState state, int walletIndex, Grant grant, long amount) {
+    long reservedAmount = grant.terms().isHold() ? amount + grant.reservedFees() : 0;
+    long availableAmount = state.getAvailableAmount(walletIndex);
+    return availableAmount
+        + Math.min(reservedAmount, state.wallets.getBalance(walletIndex) - availableAmount);
+  }
+
+  static @Nullable Reason checkCreation(
+      LedgerState state, int walletIndex, Request request, GrantTerms terms, long fee) {
+    if (terms.isHold() && fee > (Long.MAX_VALUE - terms.limit()) / RESERVED_FEE_COUNT) {
+      return Reason.AMOUNT_OVERFLOW;
+    }
+    Grant grant = createGrant(request, terms, fee, state.timeMillis);
+    if (state.wallets.getState(walletIndex).awaitsFunds()
+        || grant.getHeldAmount(state.timeMillis) > state.getAvailableAmount(walletIndex)) {
+      return Reason.INSUFFICIENT_FUNDS;
+    }
+    if (state.grants.containsScope(walletIndex, grant.computeScope())) {
+      return Reason.ALREADY_OPEN;
+    }
+    List<GrantRow> rows = state.grants.listRows(walletIndex);
+    int ledgerCount = state.grants.getRowCount();
+    int maxCount = ledgerCount < MAX_LEDGER_ROWS / 2 ? MAX_WALLET_GRANTS : MIN_WALLET_GRANTS;
+    return ledgerCount < MAX_LEDGER_ROWS
+            && rows.size() < MAX_WALLET_ROWS
+            && rows.stream().filter(row -> !row.predatesRecovery()).count() < maxCount
+        ? null
+        : Reason.TOO_MANY_GRANTS;
+  }
+
+  static Grant createGrant(Request request, GrantTerms terms, long fee, long timeMillis) {
+    long reservedFees = terms.isHold() ? fee * Math.min(RESERVED_FEE_COUNT, terms.limit()) : 0;
+    return new Grant(
+        request.wallet().key(), request.id(), terms, timeMillis, 0, 0, 0, reservedFees);
+  }
+
+  /** Returns why the signing key cannot end the grant, or null. */
+  static @Nullable Reason checkRevocation(LedgerState state, int walletIndex, UUID grantId) {
+    Grant grant = findOpenGrant(state, walletIndex, grantId);
+    if (grant == null) {
+      return Reason.NO_GRANT;
+    }
+    return grant.terms().isHold() ? Reason.NOT_PERMITTED : null;
+  }
+}

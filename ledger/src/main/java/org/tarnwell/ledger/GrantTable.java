@@ -1,0 +1,160 @@
+package org.tarnwell.ledger;
+
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.MerkleTree;
+import org.tarnwell.protocol.update.GrantTree;
+import org.tarnwell.protocol.wallet.Grant;
+import org.tarnwell.protocol.wallet.GrantIds;
+
+/** The grants and holds of all wallets, by wallet index and scope, and their {@link GrantTree}. */
+final class GrantTable {
+  /** Expiry takes effect by time alone, so the removal of the rows can lag. */
+  static final int MAX_REMOVALS_PER_UPDATE = 256;
+
+  private record Expiry(long timeMillis, int walletIndex, long scope) {}
+
+  /** A row, and its hashes once a root has needed them. */
+  private static final class HashedRow {
+    final GrantRow row;
+    private @Nullable Hash grantHash;
+    private @Nullable Hash rowHash;
+
+    HashedRow(GrantRow row) {
+      this.row = row;
+    }
+
+    Hash getGrantHash() {
+      if (grantHash == null) {
+        grantHash = Hashing.hashRecord(row.grant());
+      }
+      return grantHash;
+    }
+
+    Hash getRowHash() {
+      if (rowHash == null) {
+        rowHash = Hashing.hashRecord(row);
+      }
+      return rowHash;
+    }
+  }
+
+  /** A wallet's rows are in order of creation. */
+  private final Map<Integer, Map<Long, HashedRow>> rowsByWallet = new TreeMap<>();
+
+  /** The keys of rowsByWallet, so that a payment from any other wallet costs no lookup. */
+  private final BitSet grantors = new BitSet(0);
+
+  private final NavigableSet<Expiry> expiries =
+      new TreeSet<>(
+          Comparator.comparingLong(Expiry::timeMillis)
+              .thenComparingInt(Expiry::walletIndex)
+              .thenComparingLong(Expiry::scope));
+  private final Set<Integer> dirtyWallets = new TreeSet<>();
+  private final SparseTree tree = new SparseTree(GrantTree.DEPTH);
+  private int rowCount;
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the row in whose scope id is, even if it has expired. The wallet may be absent. */
+  @Nullable GrantRow findRow(int walletIndex, UUID id) {
+    HashedRow hashed =
+        GrantIds.mayBeInScope(id) ? getRows(walletIndex).get(id.getMostSignificantBits()) : null;
+    return hashed == null ? null : hashed.row;
+  }
+
+  boolean containsScope(int walletIndex, long scope) {
+    return getRows(walletIndex).containsKey(scope);
+  }
+
+  List<GrantRow> listRows(int walletIndex) {
+    return getRows(walletIndex).values().stream().map(hashed -> hashed.row).toList();
+  }
+
+  List<GrantRow> listAllRows() {
+    return rowsByWallet.keySet().stream().map(this::listRows).flatMap(List::stream).toList();
+  }
+
+  long getHeldAmount(int walletIndex, long timeMillis) {
+    long heldAmount = 0;
+    if (grantors.get(walletIndex)) {
+      for (HashedRow hashed : getRows(walletIndex).values()) {
+        heldAmount +=
+            Math.min(hashed.row.grant().getHeldAmount(timeMillis), Long.MAX_VALUE - heldAmount);
+      }
+    }
+    return heldAmount;
+  }
+
+  /** Adds row, or replaces the row of its scope. */
+  void putRow(int walletIndex, GrantRow row) {
+    long scope = row.grant().computeScope();
+    Map<Long, HashedRow> rows =
+        rowsByWallet.computeIfAbsent(walletIndex, _ -> LinkedHashMap.newLinkedHashMap(1));
+    if (rows.put(scope, new HashedRow(row)) == null) {
+      rowCount++;
+      grantors.set(walletIndex);
+      expiries.add(new Expiry(row.grant().getExpiryMillis(), walletIndex, scope));
+    }
+    dirtyWallets.add(walletIndex);
+  }
+
+  void removeRow(int walletIndex, long scope) {
+    Map<Long, HashedRow> rows = getRows(walletIndex);
+    Grant grant = Objects.requireNonNull(rows.remove(scope)).row.grant();
+    rowCount--;
+    expiries.remove(new Expiry(grant.getExpiryMillis(), walletIndex, scope));
+    if (rows.isEmpty()) {
+      rowsByWallet.remove(walletIndex);
+      grantors.clear(walletIndex);
+    }
+    dirtyWallets.add(walletIndex);
+  }
+
+  void removeExpired(long timeMillis) {
+    for (int count = 0; count < MAX_REMOVALS_PER_UPDATE && !expiries.isEmpty(); count++) {
+      Expiry expiry = expiries.first();
+      if (expiry.timeMillis() > timeMillis) {
+        return;
+      }
+      removeRow(expiry.walletIndex(), expiry.scope());
+    }
+  }
+
+  Hash computeRoot() {
+    for (int walletIndex : dirtyWallets) {
+      tree.setLeaf(2 * walletIndex, hashRows(walletIndex, HashedRow::getGrantHash));
+      tree.setLeaf(2 * walletIndex + 1, hashRows(walletIndex, HashedRow::getRowHash));
+    }
+    dirtyWallets.clear();
+    return tree.computeRoot();
+  }
+
+  /** Returns the siblings from the wallet's grants to the root, as of {@link #computeRoot}. */
+  List<Hash> listSiblings(int walletIndex) {
+    return tree.listSiblings(2 * walletIndex);
+  }
+
+  private Hash hashRows(int walletIndex, Function<HashedRow, Hash> getHash) {
+    return new MerkleTree(getRows(walletIndex).values().stream().map(getHash).toList()).getRoot();
+  }
+
+  private Map<Long, HashedRow> getRows(int walletIndex) {
+    return rowsByWallet.getOrDefault(walletIndex, Map.of());
+  }
+}

@@ -1,0 +1,347 @@
+package org.tarnwell.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Grant;
+import org.tarnwell.protocol.wallet.GrantIds;
+import org.tarnwell.protocol.wallet.GrantTerms;
+import org.tarnwell.protocol.wallet.GrantUse;
+import org.tarnwell.protocol.wallet.Reason;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/** Each update is also executed by a member that was restored from the previous snapshot. */
+class GrantTest {
+  private static final long FEE = TestChain.FEE;
+  private static final long HOLD_FEES = GrantRules.RESERVED_FEE_COUNT * FEE;
+  private static final PublicKey KEY = TestChain.createKey("grantee");
+  private static final PublicKey OTHER_KEY = TestChain.createKey("other");
+  private static final PublicKey RECOVERY_KEY = TestChain.createKey("recovery");
+  private static final Duration DAY = Duration.ofDays(1);
+
+  private final TestChain chain = new TestChain();
+  private final TestLedger ledger = new TestLedger(0, chain, 4, 1000, 5000);
+  private final TestLedger peer = new TestLedger(1, chain, 1, 0, 5000);
+  private final Address wallet = ledger.getAddress(0);
+  private final Address payee = ledger.getAddress(1);
+  private final Address absentPayee = peer.getAddress(9);
+  private long idCount;
+
+  private static Action.Transfer createTransfer(Address recipient, long amount) {
+    return new Action.Transfer(recipient, amount, FEE, "");
+  }
+
+  private UUID createId(PublicKey key, UUID grantId) {
+    return new UUID(GrantIds.computeScope(wallet.key(), key, grantId), ++idCount);
+  }
+
+  private Entry.Submission signRequest(PublicKey key, UUID id, Action action, GrantUse use) {
+    Request request = new Request(wallet, id, chain.getHeight(), action, use);
+    return new Entry.Submission(
+        new SignedRequest(
+            request, TestLedger.NO_SIGNATURE, key.equals(wallet.key()) ? null : key, null));
+  }
+
+  private Entry.Submission signAsGrantee(UUID grantId, Action action, boolean isFinal) {
+    return signRequest(KEY, createId(KEY, grantId), action, new GrantUse(grantId, isFinal));
+  }
+
+  /** Returns the reason of the rejection, or null. */
+  private Reason applyEntry(Entry entry) {
+    List<Result> results = ledger.applyEntries(entry);
+    ledger.restoreMember();
+    return results.getFirst() instanceof Result.Rejection rejection ? rejection.reason() : null;
+  }
+
+  private Reason applyAsOwner(Action action) {
+    return applyEntry(ledger.createRequest(wallet, action));
+  }
+
+  private Reason payAsGrantee(UUID grantId, Address recipient, long amount) {
+    return applyEntry(signAsGrantee(grantId, createTransfer(recipient, amount), false));
+  }
+
+  private UUID createGrant(GrantTerms terms) {
+    Entry.Submission entry = ledger.createRequest(wallet, new Action.CreateGrant(terms));
+    assertThat(applyEntry(entry)).isNull();
+    return entry.request().request().id();
+  }
+
+  private UUID createHold(Address recipient, long amount) {
+    return createGrant(GrantTerms.createHold(KEY, recipient, amount, DAY));
+  }
+
+  private long getAvailableAmount() {
+    LedgerState state = ledger.member.getState();
+    return state.getAvailableAmount(state.wallets.findIndex(wallet.key()));
+  }
+
+  private List<Grant> listGrants() {
+    return ledger.member.findGrantProof(wallet.key()).grants();
+  }
+
+  private void refundDebits() {
+    peer.clockMillis = ledger.clockMillis;
+    peer.applyEntries(ledger.createDelivery(peer));
+    applyEntry(peer.createDelivery(ledger));
+  }
+
+  @Test
+  void grantLimitsEachPaymentEachPeriodAndItsLifetime() {
+    UUID id =
+        createGrant(
+            GrantTerms.createGrant(KEY, 100)
+                .withPeriod(DAY)
+                .withMaxAmount(60)
+                .withPayee(payee)
+                .withLifetime(DAY.multipliedBy(2)));
+    assertThat(getAvailableAmount()).isEqualTo(1000);
+    assertThat(payAsGrantee(id, payee, 61)).isEqualTo(Reason.LIMIT_EXCEEDED);
+    assertThat(payAsGrantee(id, ledger.getAddress(2), 1)).isEqualTo(Reason.NOT_PERMITTED);
+    assertThat(payAsGrantee(id, payee, 60)).isNull();
+    assertThat(payAsGrantee(id, payee, 41)).isEqualTo(Reason.LIMIT_EXCEEDED);
+    assertThat(payAsGrantee(id, payee, 40)).isNull();
+    ledger.clockMillis += DAY.toMillis() - 1;
+    assertThat(payAsGrantee(id, payee, 1)).isEqualTo(Reason.LIMIT_EXCEEDED);
+    ledger.clockMillis++;
+    assertThat(payAsGrantee(id, payee, 50)).isNull();
+    ledger.clockMillis += DAY.toMillis();
+    assertThat(payAsGrantee(id, payee, 1)).isEqualTo(Reason.NO_GRANT);
+    assertThat(ledger.getBalance(wallet)).isEqualTo(1000 - 150 - 3 * FEE);
+  }
+
+  @Test
+  void smallPaymentsCannotSpendTheBalanceOnFees() {
+    UUID id = createGrant(GrantTerms.createGrant(KEY, 20));
+    for (int count = 0; count < 20 / FEE; count++) {
+      assertThat(payAsGrantee(id, payee, 1)).isNull();
+    }
+    assertThat(payAsGrantee(id, payee, 1)).isEqualTo(Reason.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void onlyItsKeySpendsOrEndsAHold() {
+    UUID id = createHold(payee, 600);
+    long available = 400 - HOLD_FEES;
+    assertThat(getAvailableAmount()).isEqualTo(available);
+    UUID grantId = createGrant(GrantTerms.createGrant(KEY, 1000));
+    assertThat(
+            List.of(
+                applyAsOwner(createTransfer(payee, available - FEE + 1)),
+                applyAsOwner(new Action.Withdraw(KEY, available + 1)),
+                applyEntry(ledger.createMultiTransfer(List.of(payee, payee), available / 2, false)),
+                applyAsOwner(
+                    new Action.CreateGrant(GrantTerms.createHold(KEY, payee, available, DAY))),
+                payAsGrantee(grantId, payee, available)))
+        .containsOnly(Reason.INSUFFICIENT_FUNDS);
+    assertThat(applyAsOwner(new Action.EndGrant(id))).isEqualTo(Reason.NOT_PERMITTED);
+
+    assertThat(applyAsOwner(new Action.Withdraw(KEY, available))).isNull();
+    assertThat(payAsGrantee(id, payee, 200)).isNull();
+    assertThat(payAsGrantee(id, payee, 401)).isEqualTo(Reason.LIMIT_EXCEEDED);
+    assertThat(getAvailableAmount()).isZero();
+    assertThat(applyEntry(signAsGrantee(id, createTransfer(payee, 100), true))).isNull();
+    assertThat(payAsGrantee(id, payee, 1)).isEqualTo(Reason.NO_GRANT);
+    assertThat(getAvailableAmount()).isEqualTo(300 + HOLD_FEES - 2 * FEE);
+  }
+
+  @Test
+  void captureNeverTakesItsFeeFromAnotherHold() {
+    UUID id = createHold(payee, 100);
+    createHold(payee, 900 - 2 * HOLD_FEES);
+    for (int count = 0; count < GrantRules.RESERVED_FEE_COUNT; count++) {
+      assertThat(payAsGrantee(id, payee, 1)).isNull();
+    }
+    assertThat(payAsGrantee(id, payee, 1)).isEqualTo(Reason.INSUFFICIENT_FUNDS);
+    assertThat(applyEntry(signAsGrantee(id, new Action.EndGrant(id), false))).isNull();
+    assertThat(getAvailableAmount()).isEqualTo(96);
+  }
+
+  @Test
+  void hashLockNeedsThePreimageInTheMemo() {
+    byte[] preimage = Hashing.hashBytes(new byte[3]).getArray();
+    UUID id =
+        createGrant(
+            GrantTerms.createHold(KEY, payee, 50, DAY).withHashLock(Hashing.hashBytes(preimage)));
+    for (String memo : List.of("", "z".repeat(64), "0".repeat(64))) {
+      assertThat(applyEntry(signAsGrantee(id, new Action.Transfer(payee, 5, FEE, memo), true)))
+          .isEqualTo(Reason.NOT_PERMITTED);
+    }
+    String memo = HexFormat.of().formatHex(preimage) + " order 7";
+    assertThat(applyEntry(signAsGrantee(id, new Action.Transfer(payee, 5, FEE, memo), true)))
+        .isNull();
+  }
+
+  @Test
+  void eachIdHasOneSigner() {
+    UUID id = createHold(payee, 100);
+    UUID otherId = createGrant(GrantTerms.createGrant(OTHER_KEY, 100));
+    GrantUse use = new GrantUse(id, false);
+    Action.Row row = new Action.Row(createId(KEY, id), payee, 1, "");
+    for (Entry entry :
+        List.of(
+            signRequest(KEY, new UUID(7, 7), new Action.Cancel(), use),
+            signRequest(KEY, createId(OTHER_KEY, otherId), new Action.Cancel(), use),
+            signRequest(KEY, createId(KEY, id), createTransfer(payee, 1), null),
+            signRequest(OTHER_KEY, createId(KEY, id), new Action.Cancel(), use),
+            signRequest(wallet.key(), createId(KEY, id), new Action.Cancel(), null),
+            signRequest(wallet.key(), createId(KEY, id), new Action.Cancel(), use),
+            ledger.createRequest(wallet, new Action.MultiTransfer(List.of(row), FEE, id, false)),
+            signAsGrantee(id, new Action.Withdraw(KEY, 1), false),
+            signAsGrantee(id, new Action.SetSigningKey(KEY), false),
+            signAsGrantee(id, new Action.CreateGrant(GrantTerms.createGrant(KEY, 1)), false),
+            signAsGrantee(id, new Action.EndGrant(otherId), false))) {
+      assertThat(ledger.offerEntry(entry)).as("%s", entry).isEqualTo(Admission.UNAUTHORIZED);
+    }
+    assertThat(payAsGrantee(otherId, payee, 1)).isEqualTo(Reason.NO_GRANT);
+    assertThat(ledger.member.canRead(wallet.key(), KEY)).isFalse();
+  }
+
+  @Test
+  void refundReturnsToAnOpenHoldAndOtherwiseToTheWallet() {
+    UUID id = createHold(absentPayee, 100);
+    assertThat(payAsGrantee(id, absentPayee, 70)).isNull();
+    refundDebits();
+    assertThat(getAvailableAmount()).isEqualTo(900 - HOLD_FEES);
+    assertThat(applyEntry(signAsGrantee(id, createTransfer(absentPayee, 100), true))).isNull();
+    refundDebits();
+    assertThat(getAvailableAmount()).isEqualTo(1000);
+    assertThat(listGrants()).isEmpty();
+  }
+
+  @Test
+  void refundOfAnEarlierPeriodDoesNotRaiseTheLimit() {
+    UUID id = createGrant(GrantTerms.createGrant(KEY, 100).withPeriod(DAY));
+    assertThat(payAsGrantee(id, absentPayee, 80)).isNull();
+    ledger.clockMillis += DAY.toMillis();
+    assertThat(payAsGrantee(id, absentPayee, 10)).isNull();
+    assertThat(payAsGrantee(id, payee, 90)).isNull();
+    refundDebits();
+    assertThat(payAsGrantee(id, payee, 11)).isEqualTo(Reason.LIMIT_EXCEEDED);
+    assertThat(payAsGrantee(id, payee, 10)).isNull();
+  }
+
+  @Test
+  void recoveryRevokesGrantsKeepsHoldsAndLeavesRoomForNewOnes() {
+    applyAsOwner(new Action.SetRecoveryKey(RECOVERY_KEY));
+    UUID grantId = createGrant(GrantTerms.createGrant(KEY, 10));
+    UUID holdId = createHold(payee, 10);
+    Action smallHold = new Action.CreateGrant(GrantTerms.createHold(KEY, payee, 1, DAY));
+    ledger.applyEntries(ledger.createTransfer(2, wallet, 900));
+    for (int count = 2; count < GrantRules.MAX_WALLET_GRANTS; count++) {
+      ledger.applyEntries(ledger.createRequest(wallet, smallHold));
+    }
+    assertThat(applyAsOwner(smallHold)).isEqualTo(Reason.TOO_MANY_GRANTS);
+
+    applyEntry(ledger.createRequest(wallet, RECOVERY_KEY, new Action.SetSigningKey(OTHER_KEY)));
+
+    assertThat(payAsGrantee(grantId, payee, 1)).isEqualTo(Reason.NO_GRANT);
+    assertThat(payAsGrantee(holdId, payee, 10)).isNull();
+    for (int count = 0; count < 3; count++) {
+      assertThat(applyEntry(ledger.createRequest(wallet, OTHER_KEY, smallHold))).isNull();
+    }
+  }
+
+  @Test
+  void expiryFreesAllHoldsAtOnceAndRemovesABoundedNumber() {
+    Action hold = new Action.CreateGrant(GrantTerms.createHold(KEY, payee, 1, DAY));
+    for (int walletIndex = 3; walletIndex >= 0; walletIndex--) {
+      Address payer = ledger.getAddress(walletIndex);
+      ledger.applyEntries(
+          Stream.generate(() -> ledger.createRequest(payer, hold))
+              .limit(100)
+              .toArray(Entry[]::new));
+      ledger.clockMillis++;
+    }
+    ledger.clockMillis += DAY.toMillis();
+    assertThat(payAsGrantee(listGrants().getLast().id(), payee, 1)).isEqualTo(Reason.NO_GRANT);
+    assertThat(ledger.member.getState().grants.getRowCount())
+        .isEqualTo(400 - GrantTable.MAX_REMOVALS_PER_UPDATE);
+    assertThat(listGrants()).hasSize(100);
+    assertThat(getAvailableAmount()).isEqualTo(1000);
+    ledger.applyEntries();
+    assertThat(ledger.member.getState().grants.getRowCount()).isZero();
+  }
+
+  @Test
+  void walletThatNeverHeldMoneyCannotCreateState() {
+    Address unfunded = ledger.getAddress(9);
+    ledger.applyEntries(ledger.createRequest(unfunded, new Action.Open()));
+    assertThat(
+            applyEntry(
+                ledger.createRequest(
+                    unfunded, new Action.CreateGrant(GrantTerms.createGrant(KEY, 1)))))
+        .isEqualTo(Reason.INSUFFICIENT_FUNDS);
+  }
+
+  @Test
+  void exhaustedQuotaDelaysNeitherARevocationNorTheOwnerAfterItsGrantee() {
+    UUID id = createGrant(GrantTerms.createGrant(KEY, 1));
+    UpdateBuilder builder = ledger.beginUpdate();
+    Quotas quotas = ledger.operator.getState().quotas;
+    quotas.unpaidResultCount = Quotas.FREE_RESULTS;
+    quotas.workCount = 30;
+    Action excess = createTransfer(payee, 2);
+    assertThat(builder.addEntry(signAsGrantee(new UUID(9, 9), excess, false)))
+        .isEqualTo(Admission.RATIONED);
+    for (int count = 0; count < Quotas.GRANT_SLOTS; count++) {
+      assertThat(builder.addEntry(signAsGrantee(id, excess, false))).isEqualTo(Admission.APPLIED);
+    }
+    assertThat(builder.addEntry(signAsGrantee(id, excess, false))).isEqualTo(Admission.RATIONED);
+    Action creation = new Action.CreateGrant(GrantTerms.createGrant(KEY, 1));
+    for (int count = 0; count < Quotas.WALLET_SLOTS; count++) {
+      assertThat(builder.addEntry(ledger.createRequest(wallet, creation)))
+          .isEqualTo(Admission.APPLIED);
+    }
+    assertThat(builder.addEntry(ledger.createRequest(wallet, creation)))
+        .isEqualTo(Admission.RATIONED);
+    assertThat(builder.addEntry(ledger.createRequest(wallet, new Action.EndGrant(id))))
+        .isEqualTo(Admission.APPLIED);
+  }
+
+  @Test
+  void earlierFormatsHaveNoGrants() {
+    ledger.format = 3;
+    assertThat(
+            ledger.offerEntry(
+                ledger.createRequest(
+                    wallet, new Action.CreateGrant(GrantTerms.createGrant(KEY, 1)))))
+        .isEqualTo(Admission.INVALID);
+    assertThat(ledger.offerEntry(signAsGrantee(new UUID(1, 1), new Action.Cancel(), false)))
+        .isEqualTo(Admission.INVALID);
+  }
+
+  @Test
+  void repairCountsALostCaptureAgainstItsHold() {
+    Address remotePayee = peer.getAddress(0);
+    UUID holdId = createHold(remotePayee, 100);
+    UUID grantId = createGrant(GrantTerms.createGrant(KEY, 100));
+    long baseHeight = ledger.updates.size();
+    assertThat(payAsGrantee(holdId, remotePayee, 70)).isNull();
+    peer.applyEntries(ledger.createDelivery(peer));
+    ledger.rollBackTo(baseHeight);
+    chain.declareBase(ledger.id);
+    ledger.applyEntries();
+    chain.advanceBlocks(4);
+    assertThat(ledger.offerEntry(signAsGrantee(grantId, createTransfer(payee, 1), false)))
+        .isEqualTo(Admission.DESTINATION_UNAVAILABLE);
+
+    TestRepairs.repairChannel(ledger, peer);
+
+    assertThat(payAsGrantee(holdId, remotePayee, 31)).isEqualTo(Reason.LIMIT_EXCEEDED);
+    assertThat(payAsGrantee(holdId, remotePayee, 30)).isNull();
+    assertThat(getAvailableAmount()).isEqualTo(900 - 2 * FEE);
+  }
+}

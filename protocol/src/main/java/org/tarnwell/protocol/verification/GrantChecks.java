@@ -1,0 +1,45 @@
+package org.tarnwell.protocol.verification;
+
+import static org.tarnwell.protocol.verification.VerificationException.requireEqual;
+
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.MerklePath;
+import org.tarnwell.protocol.update.GrantTree;
+import org.tarnwell.protocol.wallet.Grant;
+
+/** Verifies reads of grants and holds. Failures throw {@link VerificationException}. */
+public final class GrantChecks {
+  private GrantChecks() {}
+
+  /** Verifies the page, and that answer has exactly the grants of its wallet. */
+  public static void verifyGrants(
+      ProofVerifier proofs, int ledger, Call.Read read, Answer.GrantsPage answer) {
+    Answer.WalletPage page = answer.page();
+    PageChecks.verifyRead(proofs, ledger, read, page);
+    // An empty list names no wallet, so only the position shows that it is this wallet's.
+    MerklePath path = answer.grantsPath();
+    requireEqual("length of grantsPath", GrantTree.PATH_LENGTH, path.siblings().size());
+    requireEqual(
+        "index of grantsPath", GrantTree.computePathIndex(page.statePath().index()), path.index());
+    requireEqual(
+        "root of grantsPath",
+        page.header().getHeader().stateRoot(),
+        path.computeRoot(GrantTree.createWalletTree(answer.grants()).getRoot()));
+  }
+
+  /** Verifies that answer has the grant that call asks of ledger, as of a time after the call. */
+  public static void verifyGrant(
+      ProofVerifier proofs, int ledger, Call.GetGrant call, Answer.ProvenGrant answer) {
+    Grant grant = answer.grant();
+    requireEqual("grant.wallet", call.wallet(), grant.wallet());
+    requireEqual("grant.id", call.grantId(), grant.id());
+    requireEqual(
+        "root of grantsPath",
+        answer.header().getHeader().stateRoot(),
+        answer.grantsPath().computeRoot(answer.grantPath().computeRoot(Hashing.hashRecord(grant))));
+    PageChecks.verifyNonce(call.nonce(), answer.noncePath(), answer.header());
+    proofs.verifyHeader(ledger, answer.header());
+  }
+}
