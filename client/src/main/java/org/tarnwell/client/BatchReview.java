@@ -10,6 +10,7 @@ import org.tarnwell.protocol.wallet.Reason;
  * The state of a batch on the ledger.
  *
  * @param requiredAmount the amounts and fees of the rows that {@link Wallet#sendBatch} would send
+ * @param balance without what holds reserve
  */
 public record BatchReview(List<Row> rows, BigInteger requiredAmount, long balance) {
   public enum Status {

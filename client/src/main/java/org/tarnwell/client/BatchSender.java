@@ -108,6 +108,19 @@ final class BatchSender implements BatchReader.Listener {
 
   List<RequestResult> sendRows(Consumer<BatchReview> checkReview) throws InterruptedException {
     requireApproval(readBatch(false), checkReview);
+    return sendOpenRows();
+  }
+
+  /** Reads no history and leaves the balance to the ledger, so its cost is that of its rows. */
+  List<RequestResult> sendUnreviewedRows() throws InterruptedException {
+    reader.readPayments();
+    if (plan.hasOpenRows()) {
+      refuseReplacedRows();
+    }
+    return sendOpenRows();
+  }
+
+  private List<RequestResult> sendOpenRows() throws InterruptedException {
     isReviewed = true;
     for (int rowIndex = 0; keepsProofs && rowIndex < results.length; rowIndex++) {
       RequestResult result = results[rowIndex];
@@ -220,12 +233,23 @@ final class BatchSender implements BatchReader.Listener {
           new BatchReview.Row(status, result, similar, isOpen, reason, firstEqualIndex));
     }
     earlierFailures.clear();
+    long heldAmount = plan.hasOpenRows() ? readHeldAmount() : 0;
     BatchReview review =
         new BatchReview(
-            List.copyOf(reviewedRows), requiredAmount, reader.getFirstView().getBalance());
+            List.copyOf(reviewedRows),
+            requiredAmount,
+            Math.max(0, reader.getFirstView().getBalance() - heldAmount));
     return review.hasSufficientBalance()
         ? review
-        : new BatchReview(review.rows(), requiredAmount, reader.readNewEntries());
+        : new BatchReview(
+            review.rows(), requiredAmount, Math.max(0, reader.readNewEntries() - heldAmount));
+  }
+
+  private long readHeldAmount() throws InterruptedException {
+    GrantsView view =
+        Scheduler.awaitResult(
+            client.getGrantReader().readGrants(payer.wallet(), client.computeDeadlineNs()));
+    return view.getBalance() - view.getAvailable();
   }
 
   private void requireApproval(BatchReview review, Consumer<BatchReview> checkReview)

@@ -1,5 +1,6 @@
 package org.tarnwell.client;
 
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hash;
@@ -14,19 +15,32 @@ import org.tarnwell.protocol.wallet.Address;
  * @param seed the 32-byte Ed25519 secret
  * @param ledger the wallet's ledger; null for a key that is not a wallet's
  * @param walletKey the key in the wallet's address; null if that is this key
+ * @param grantId the grant or hold that the key spends; null unless role is GRANT
  */
 public record KeyFile(
-    Bytes seed, @Nullable Integer ledger, @Nullable PublicKey walletKey, Role role) {
+    Bytes seed,
+    @Nullable Integer ledger,
+    @Nullable PublicKey walletKey,
+    Role role,
+    @Nullable UUID grantId) {
   public static final int SEED_BYTES = 32;
 
   /** What the key may do for its wallet. The ledger enforces it. */
   public enum Role {
     SIGNING,
     VIEW,
-    RECOVERY
+    RECOVERY,
+    GRANT
+  }
+
+  public KeyFile(Bytes seed, @Nullable Integer ledger, @Nullable PublicKey walletKey, Role role) {
+    this(seed, ledger, walletKey, role, null);
   }
 
   public KeyFile {
+    if ((role == Role.GRANT) != (grantId != null)) {
+      throw new IllegalArgumentException("grantId must be present exactly if role=GRANT");
+    }
     if (seed.getLength() != SEED_BYTES) {
       throw new IllegalArgumentException(
           "seed has " + seed.getLength() + " bytes; expected " + SEED_BYTES);
@@ -45,6 +59,16 @@ public record KeyFile(
   public static KeyFile generateKey(Address wallet, Role role) {
     return new KeyFile(
         Bytes.wrapArray(KeyFiles.generateSeed()), wallet.ledger(), wallet.key(), role);
+  }
+
+  /** Generates the key of the grant or hold that wallet will create under grantId. */
+  public static KeyFile generateGrantKey(Address wallet, UUID grantId) {
+    return new KeyFile(
+        Bytes.wrapArray(KeyFiles.generateSeed()),
+        wallet.ledger(),
+        wallet.key(),
+        Role.GRANT,
+        grantId);
   }
 
   public Signer createSigner(Hash networkId) {

@@ -10,6 +10,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,7 +38,17 @@ public final class KeyFiles {
       @Nullable PublicKey walletKey,
       PublicKey publicKey,
       Role role,
-      boolean encrypted) {
+      boolean encrypted,
+      @Nullable UUID grantId) {
+    public PublicPart(
+        @Nullable Integer ledger,
+        @Nullable PublicKey walletKey,
+        PublicKey publicKey,
+        Role role,
+        boolean encrypted) {
+      this(ledger, walletKey, publicKey, role, encrypted, null);
+    }
+
     /** Returns the wallet's address, or null if the key names no ledger. */
     public @Nullable Address getAddress() {
       return ledger == null ? null : new Address(ledger, walletKey == null ? publicKey : walletKey);
@@ -52,7 +63,8 @@ public final class KeyFiles {
       @Nullable PublicKey walletKey,
       @Nullable Role role,
       @Nullable PublicKey publicKey,
-      PassphraseCipher.@Nullable Sealed encryptedSeed) {
+      PassphraseCipher.@Nullable Sealed encryptedSeed,
+      @Nullable UUID grantId) {
     Document {
       boolean isValid =
           switch (version) {
@@ -67,6 +79,7 @@ public final class KeyFiles {
             default -> false;
           };
       if (!isValid
+          || (role == Role.GRANT) != (grantId != null)
           || (ledger != null && ledger < 0)
           || (seed != null && seed.getLength() != KeyFile.SEED_BYTES)) {
         throw new IllegalArgumentException("the fields do not match version=" + version);
@@ -75,7 +88,7 @@ public final class KeyFiles {
 
     KeyFile createKey(Bytes plainSeed) {
       return new KeyFile(
-          plainSeed, ledger, walletKey, Objects.requireNonNullElse(role, Role.SIGNING));
+          plainSeed, ledger, walletKey, Objects.requireNonNullElse(role, Role.SIGNING), grantId);
     }
   }
 
@@ -223,7 +236,8 @@ public final class KeyFiles {
             document.publicKey,
             () -> document.createKey(Objects.requireNonNull(document.seed)).getPublicKey()),
         Objects.requireNonNullElse(document.role, Role.SIGNING),
-        document.encryptedSeed != null);
+        document.encryptedSeed != null,
+        document.grantId);
   }
 
   private static Document readDocument(Path file) throws IOException {
@@ -257,11 +271,16 @@ public final class KeyFiles {
   private static byte[] encodeKey(KeyFile key, char @Nullable [] passphrase) {
     Document document;
     if (passphrase == null && key.walletKey() == null && key.role() == Role.SIGNING) {
-      document = new Document(1, key.seed(), key.ledger(), null, null, null, null);
+      document = new Document(1, key.seed(), key.ledger(), null, null, null, null, null);
     } else {
       PublicPart part =
           new PublicPart(
-              key.ledger(), key.walletKey(), key.getPublicKey(), key.role(), passphrase != null);
+              key.ledger(),
+              key.walletKey(),
+              key.getPublicKey(),
+              key.role(),
+              passphrase != null,
+              key.grantId());
       document =
           new Document(
               2,
@@ -273,7 +292,8 @@ public final class KeyFiles {
               passphrase == null
                   ? null
                   : PassphraseCipher.encryptBytes(
-                      key.seed().getArray(), passphrase, encodeAssociatedData(part)));
+                      key.seed().getArray(), passphrase, encodeAssociatedData(part)),
+              part.grantId);
     }
     return Json.writeIndented(document).getBytes(StandardCharsets.UTF_8);
   }
@@ -285,7 +305,7 @@ public final class KeyFiles {
             Objects.toString(part.ledger, ""),
             Objects.toString(part.walletKey, ""),
             part.role.name().toLowerCase(Locale.ROOT),
-            part.publicKey.toString())
+            part.publicKey + (part.grantId == null ? "" : ":" + part.grantId))
         .getBytes(StandardCharsets.US_ASCII);
   }
 }

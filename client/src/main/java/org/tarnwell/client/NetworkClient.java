@@ -191,6 +191,25 @@ public final class NetworkClient implements AutoCloseable {
     return registerWallet(address, signer, null);
   }
 
+  /** Returns the grant or hold that payer has created for key under grantId. Contacts nobody. */
+  public Grantee getGrantee(Address payer, UUID grantId, Signer key) {
+    requireNetwork(key);
+    WalletReader reader =
+        new WalletReader(caller, payer, new ReadKey(key, payer.ledger(), grantId));
+    return new Grantee(this, reader, grantId, new Wallet(this, reader, key, null));
+  }
+
+  /** As above, for a key file with the role GRANT. */
+  public Grantee getGrantee(KeyFile key) {
+    Address payer = key.getAddress();
+    UUID grantId = key.grantId();
+    if (payer == null || grantId == null) {
+      throw new IllegalArgumentException(
+          "key has role=" + key.role() + "; expected GRANT with a ledger");
+    }
+    return getGrantee(payer, grantId, key.createSigner(network.networkId()));
+  }
+
   private Wallet registerWallet(Address address, Signer signer, @Nullable PendingRequests pending) {
     requireNetwork(signer);
     WalletReader reader = new WalletReader(caller, address, new ReadKey(signer, address.ledger()));
@@ -384,7 +403,9 @@ public final class NetworkClient implements AutoCloseable {
     }
     Address address = request.request().wallet();
     Map<PublicKey, Signer> heldKeys = Map.copyOf(signers.getOrDefault(address, Map.of()));
-    if (heldKeys.isEmpty() || !RequestSender.isPayment(request.request().action())) {
+    if (heldKeys.isEmpty()
+        || request.request().grant() != null
+        || !RequestSender.isPayment(request.request().action())) {
       return CompletableFuture.completedFuture(result);
     }
     WalletReader reader = getReader(address);
@@ -671,6 +692,10 @@ public final class NetworkClient implements AutoCloseable {
 
   IncomingPayments createIncomingPayments(WalletReader wallet) {
     return new IncomingPayments(this, caller, requests, wallet);
+  }
+
+  GrantReader getGrantReader() {
+    return new GrantReader(caller);
   }
 
   HistoryReader getHistoryReader() {

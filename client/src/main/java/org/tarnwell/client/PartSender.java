@@ -26,8 +26,13 @@ import org.tarnwell.protocol.wallet.SignedRequest;
  * block a virtual thread.
  */
 final class PartSender {
-  /** What one run needs to sign. */
-  record Payer(WalletReader wallet, Signer signer, RequestSender sender, long fee) {}
+  /**
+   * What one run needs to sign.
+   *
+   * @param isAtomic whether all open rows go into one atomic part
+   */
+  record Payer(
+      WalletReader wallet, Signer signer, RequestSender sender, long fee, boolean isAtomic) {}
 
   /** Bounds the memory of their proofs. */
   private static final int MAX_PENDING_FAILURES = 8192;
@@ -98,18 +103,19 @@ final class PartSender {
             .orElse(plan.listOpenLedgers().findFirst().orElseThrow());
     boolean isDeferred = deferredLedgers.contains(ledger);
     IntPredicate isSelected = candidate -> !separatesLedgers || candidate == ledger;
-    List<Action.Row> rows = plan.planPart(maxRowCount, isSelected);
+    List<Action.Row> rows =
+        plan.planPart(payer.isAtomic ? Limits.MAX_TRANSFER_ROWS : maxRowCount, isSelected);
 
     // A problem proves nothing. So one ends the call only if the next attempt then differs, or no
     // longer ends at that problem.
     Set<ProblemCode> finalCodes = EnumSet.noneOf(ProblemCode.class);
-    if (!isDeferred) {
+    if (!isDeferred && !payer.isAtomic) {
       finalCodes.add(ProblemCode.DESTINATION_UNAVAILABLE);
     }
     if (!isConflictRefuted) {
       finalCodes.add(ProblemCode.CONFLICT);
     }
-    if (rows.size() > 1) {
+    if (rows.size() > 1 && !payer.isAtomic) {
       finalCodes.add(ProblemCode.TOO_LARGE);
     }
     ResultProof outcome;
@@ -156,8 +162,11 @@ final class PartSender {
     }
     UUID id = RequestIds.derivePartId(batchUuid, reader.getPartCount());
     List<Action.Row> claimedRows = new ArrayList<>(rows);
-    claimedRows.add(reader.getClaims().createClaimRow(wallet.address(), nonce));
-    Action part = new Action.MultiTransfer(claimedRows, payer.fee, nonce, false);
+    // A claim is a rejected row, which would reject an atomic part.
+    if (!payer.isAtomic) {
+      claimedRows.add(reader.getClaims().createClaimRow(wallet.address(), nonce));
+    }
+    Action part = new Action.MultiTransfer(claimedRows, payer.fee, nonce, payer.isAtomic);
     while (true) {
       long expiry =
           Scheduler.awaitResult(client.chooseExpiry(wallet.address().ledger(), deadlineNs));

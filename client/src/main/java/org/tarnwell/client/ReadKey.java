@@ -1,5 +1,6 @@
 package org.tarnwell.client;
 
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.crypto.Signer;
@@ -8,9 +9,16 @@ import org.tarnwell.protocol.crypto.Signer;
 final class ReadKey implements CredentialSource {
   private final Signer signer;
   private final int ledger;
+  private final @Nullable UUID grantId;
   private volatile Credential.@Nullable Reader latest;
 
   ReadKey(Signer signer, int ledger) {
+    this(signer, ledger, null);
+  }
+
+  /** With grantId, the credentials are those of that grant's key. */
+  ReadKey(Signer signer, int ledger, @Nullable UUID grantId) {
+    this.grantId = grantId;
     this.signer = signer;
     this.ledger = ledger;
   }
@@ -21,7 +29,9 @@ final class ReadKey implements CredentialSource {
     if (credential == null
         || credential.node() != node
         || credential.expiry() != Credential.Reader.computeExpiry(chainHeight)) {
-      credential = Credential.Reader.createCredential(signer, ledger, node, chainHeight);
+      credential =
+          Credential.Reader.createCredential(signer, ledger, node, chainHeight)
+              .withGrantId(grantId);
       latest = credential;
     }
     return credential;

@@ -19,6 +19,7 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.GrantUse;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
@@ -38,10 +39,22 @@ final class RequestSender {
   private final PublicKey publicKey;
   private final RequestSigner signer;
   private final @Nullable PendingRequests pending;
+  private final @Nullable GrantUse grant;
   private final AtomicInteger storedSendCount = new AtomicInteger();
 
   RequestSender(
       NetworkClient client, WalletReader wallet, Signer signer, @Nullable PendingRequests pending) {
+    this(client, wallet, signer, pending, null);
+  }
+
+  /** With grant, every request is signed under it. */
+  RequestSender(
+      NetworkClient client,
+      WalletReader wallet,
+      Signer signer,
+      @Nullable PendingRequests pending,
+      @Nullable GrantUse grant) {
+    this.grant = grant;
     this.client = client;
     this.tracker = client.getRequestTracker();
     this.wallet = wallet;
@@ -462,6 +475,6 @@ final class RequestSender {
   }
 
   private Request createRequest(UUID id, long expiry, Action action) {
-    return new Request(wallet.address(), id, expiry, action);
+    return new Request(wallet.address(), id, expiry, action, grant);
   }
 }

@@ -291,7 +291,8 @@ final class RequestTracker {
   CompletableFuture<RequestResult> finishOutcome(
       WalletReader wallet, UUID id, Answer.Outcome outcome, long deadlineNs) {
     ResultProof proof = outcome.proof();
-    if (proof.result() instanceof Result.RowOutcomes) {
+    if (proof.result() instanceof Result.GrantOutcome
+        || proof.result() instanceof Result.RowOutcomes) {
       return CompletableFuture.completedFuture(
           new RequestResult(id, Status.COMPLETED, proof, null, ""));
     }

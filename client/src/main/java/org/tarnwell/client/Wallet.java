@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -44,6 +45,7 @@ public final class Wallet {
   private final PaymentWatcher watcher;
   private final StatusFallback fallback;
   private final @Nullable Long maxFee;
+  private final boolean hasAtomicBatches;
 
   Wallet(
       NetworkClient client, WalletReader reader, Signer signer, @Nullable PendingRequests pending) {
@@ -56,9 +58,10 @@ public final class Wallet {
     this.watcher = new PaymentWatcher(client, incoming, reader);
     this.fallback = new StatusFallback(client, reader, incoming, attempts);
     this.maxFee = null;
+    this.hasAtomicBatches = false;
   }
 
-  private Wallet(Wallet original, long maxFee) {
+  private Wallet(Wallet original, @Nullable Long maxFee, boolean hasAtomicBatches) {
     this.client = original.client;
     this.reader = original.reader;
     this.signer = original.signer;
@@ -68,6 +71,7 @@ public final class Wallet {
     this.watcher = original.watcher;
     this.fallback = original.fallback;
     this.maxFee = maxFee;
+    this.hasAtomicBatches = hasAtomicBatches;
   }
 
   public Address getAddress() {
@@ -92,7 +96,18 @@ public final class Wallet {
     if (maxFee < 0) {
       throw new IllegalArgumentException("maxFee=" + maxFee + " must not be negative");
     }
-    return new Wallet(this, maxFee);
+    return new Wallet(this, maxFee, hasAtomicBatches);
+  }
+
+  /**
+   * Returns this wallet, but a batch has at most 256 rows, and debits all its unpaid rows or none.
+   */
+  public Wallet withAtomicBatches() {
+    return new Wallet(this, maxFee, true);
+  }
+
+  public WalletGrants getGrants() {
+    return new WalletGrants(client, this, reader);
   }
 
   /** Signs a request with a chosen expiry. Sends nothing. */
@@ -260,6 +275,15 @@ public final class Wallet {
     return runBatch(batchId, rows, false, (_, _) -> {}, batch -> batch.readBatch(true));
   }
 
+  /**
+   * Debits all of at most 256 rows or none. On another ledger, each credit completes or is refunded
+   * by itself. It is a batch without a review: a repeat of id retries only the failed rows.
+   */
+  public CompletableFuture<List<RequestResult>> sendSplit(UUID id, List<Payment> rows) {
+    return withAtomicBatches()
+        .runBatch(id.toString(), rows, true, (_, _) -> {}, BatchSender::sendUnreviewedRows);
+  }
+
   private interface BatchOperation<T> {
     T runOperation(BatchSender batch) throws InterruptedException;
   }
@@ -276,13 +300,20 @@ public final class Wallet {
         () -> {
           long fee = Scheduler.awaitResult(getFee());
           requireValidRows(rows, fee);
-          PartSender.Payer payer = new PartSender.Payer(reader, signer, sender, fee);
+          PartSender.Payer payer =
+              new PartSender.Payer(reader, signer, sender, fee, hasAtomicBatches);
           return operation.runOperation(
               new BatchSender(client, payer, uuid, rows, keepsProofs, onResult));
         });
   }
 
   private void requireValidRows(List<Payment> rows, long fee) {
+    if (hasAtomicBatches && rows.size() > Limits.MAX_TRANSFER_ROWS) {
+      throw new InvalidRowException(
+          Limits.MAX_TRANSFER_ROWS,
+          ProblemCode.TOO_LARGE,
+          "an atomic batch has at most " + Limits.MAX_TRANSFER_ROWS + " rows");
+    }
     for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
       Payment row = rows.get(rowIndex);
       try {

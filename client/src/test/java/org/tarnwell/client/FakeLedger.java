@@ -1,6 +1,7 @@
 package org.tarnwell.client;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +19,12 @@ import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.GrantTree;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.NodeSignature;
@@ -348,6 +351,25 @@ final class FakeLedger {
       }
     }
     return proofs;
+  }
+
+  /** Answers a read without entries, of a wallet without grants. */
+  synchronized Answer.GrantsPage readGrants(Call.Read read) {
+    WalletState state = getState(read.wallet());
+    Hash stateHash = Hashing.hashRecord(state);
+    int index = GrantTree.computePathIndex(0);
+    List<Hash> siblings =
+        new ArrayList<>(Collections.nCopies(GrantTree.PATH_LENGTH - 1, NETWORK_ID));
+    Hash rightChild =
+        new MerklePath(index - (1 << siblings.size()), siblings).computeRoot(Hash.ZERO);
+    siblings.add(stateHash);
+    MerkleTree states = new MerkleTree(List.of(stateHash, rightChild));
+    MerkleTree nonces = new MerkleTree(List.of(Hashing.hashRecord(new ReadNonce(read.nonce()))));
+    HeaderProof header = saveHeader(Hash.ZERO, states.getRoot(), nonces.getRoot());
+    return new Answer.GrantsPage(
+        new Answer.WalletPage(state, states.getPath(0), header, nonces.getPath(0), List.of(), null),
+        List.of(),
+        new MerklePath(index, siblings));
   }
 
   synchronized Answer.WalletPage readPage(Call.Read read) {

@@ -206,7 +206,7 @@ final class FakeNetwork implements AutoCloseable {
               ? ledger.outcomes.get(get.id())
               : createProblem(ProblemCode.NOT_FOUND);
       case Call.GetCredit get -> ledger.decisions.get(get.channelSequence());
-      case Call.Read read -> ledger.readPage(read);
+      case Call.Read read -> read.withGrants() ? ledger.readGrants(read) : ledger.readPage(read);
       case Call.Watch watch ->
           ledger.getState(watch.wallet()).sequence() > watch.after()
               ? ledger.readPage(new Call.Read(watch.wallet(), null, watch.after(), 2))

@@ -73,6 +73,12 @@ final class BatchCommand extends WalletSubcommand {
   private boolean allowsSimilarRows;
 
   @Option(
+      names = "--atomic",
+      description =
+          "Debit all unpaid rows or none; at most 256. A credit on another ledger can still be refunded.")
+  private boolean isAtomic;
+
+  @Option(
       names = "--dry-run",
       description =
           "Check the file, the recipients and the balance, show which rows are paid, and send nothing.")
@@ -96,7 +102,8 @@ final class BatchCommand extends WalletSubcommand {
 
   @Override
   int runCommand(NetworkClient client, Wallet unlimitedWallet) throws IOException {
-    Wallet wallet = feeLimit.applyLimit(unlimitedWallet);
+    Wallet wallet =
+        feeLimit.applyLimit(isAtomic ? unlimitedWallet.withAtomicBatches() : unlimitedWallet);
     UUID uuid = parseBatchId();
     BatchFile batch = readBatchFile();
     BatchResults output =

@@ -2,6 +2,7 @@ package org.tarnwell.cli.wallet;
 
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.Arguments;
+import org.tarnwell.client.Grantee;
 import org.tarnwell.client.Wallet;
 import picocli.CommandLine.Option;
 
@@ -17,5 +18,9 @@ final class FeeOption {
 
   Wallet applyLimit(Wallet wallet) {
     return maxFee == null ? wallet : wallet.withMaxFee(maxFee);
+  }
+
+  Grantee applyLimit(Grantee grantee) {
+    return maxFee == null ? grantee : grantee.withMaxFee(maxFee);
   }
 }

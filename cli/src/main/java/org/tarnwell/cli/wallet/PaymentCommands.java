@@ -3,6 +3,7 @@ package org.tarnwell.cli.wallet;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +12,14 @@ import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.IdOption;
 import org.tarnwell.cli.common.RequestReport;
 import org.tarnwell.cli.common.TextArgument;
+import org.tarnwell.client.Grantee;
+import org.tarnwell.client.GrantsView;
+import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Payment;
 import org.tarnwell.client.PaymentRequest;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
-import org.tarnwell.client.WalletView;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import picocli.CommandLine.Command;
@@ -58,6 +61,7 @@ final class PaymentCommands {
             "A payment request, in place of --to, --amount, --memo and --id. It is paid at most once.")
     private @Nullable PaymentRequest request;
 
+    @Mixin private GranteeOptions granteeOptions;
     @Mixin private FeeOption feeLimit;
     @Mixin private ReceiptOption receipt;
 
@@ -95,7 +99,36 @@ final class PaymentCommands {
     }
 
     @Override
+    Set<KeyFile.Role> getRoles() {
+      return Set.of(KeyFile.Role.SIGNING, KeyFile.Role.GRANT);
+    }
+
+    private int payUnderGrant(Grantee grantee) throws IOException {
+      if (request != null || dryRun) {
+        throw createUsageError(
+            "a grant's key supports neither --request nor --dry-run. See what is left with: tarnwell wallet grant list");
+      }
+      UUID paymentId = grantee.deriveId(id.getId());
+      receipt.checkPath(debit -> debit.id().equals(paymentId));
+      Payment payment = getPayment();
+      printDiagnostic(
+          "Paying %d to %s from %s. Its id is %s."
+              .formatted(payment.amount(), payment.recipient(), grantee.getPayer(), paymentId));
+      RequestResult result =
+          waitForRequest(
+              paymentId,
+              grantee.sendPayment(
+                  paymentId, payment.recipient(), payment.amount(), payment.memo()));
+      receipt.saveReceiptOrWarn(result, this::printDiagnostic);
+      return printRequestResult(result);
+    }
+
+    @Override
     int runCommand(NetworkClient client, Wallet unlimited) throws IOException {
+      Grantee grantee = granteeOptions.findGrantee(client, unlimited, key.getFile());
+      if (grantee != null) {
+        return payUnderGrant(feeLimit.applyLimit(grantee));
+      }
       UUID paymentId = request != null ? request.id() : id.getId();
       // The id of an attempt differs from that of its request only in the last byte.
       receipt.checkPath(
@@ -149,7 +182,7 @@ final class PaymentCommands {
         if (hasOption("--max-fee")) {
           var _ = wallet.createTransfer(payment).join();
         }
-        WalletView view = wallet.getBalance().join();
+        GrantsView view = wallet.getGrants().readGrants().join();
         if (request != null) {
           refuseFinishedRequest(wallet, request, view.header().timeMillis());
         } else if (id.isChosen()) {
@@ -158,7 +191,7 @@ final class PaymentCommands {
             return previewRepeat(payment, fee, earlier.get());
           }
         }
-        long balance = view.getBalance();
+        long balance = view.getAvailable();
         if (payment.amount() > balance - fee) {
           throw new CommandException(
               "balance=%d does not cover amount=%d and fee=%d"
@@ -216,10 +249,18 @@ final class PaymentCommands {
 
     @Mixin private ReceiptOption receipt;
 
+    @Mixin private GranteeOptions granteeOptions;
+
+    @Override
+    Set<KeyFile.Role> getRoles() {
+      return Set.of(KeyFile.Role.values());
+    }
+
     @Override
     int runCommand(NetworkClient client, Wallet wallet) throws IOException {
       receipt.checkPath();
-      RequestResult result = getStatus(wallet).join();
+      Grantee grantee = granteeOptions.findGrantee(client, wallet, key.getFile());
+      RequestResult result = (grantee == null ? getStatus(wallet) : getStatus(grantee)).join();
       receipt.saveReceipt(result);
       return printReport(
           RequestReport.createReport(result),
@@ -229,6 +270,13 @@ final class PaymentCommands {
                   id != null && payer == null
                       ? " For a received payment, add --from PAYER. For a deposit, repeat wallet deposit with this id."
                       : ""));
+    }
+
+    private CompletableFuture<RequestResult> getStatus(Grantee grantee) {
+      if (id == null || request != null || payer != null) {
+        throw createUsageError("with a grant's key, give --id without --request and --from");
+      }
+      return grantee.getStatus(id);
     }
 
     private CompletableFuture<RequestResult> getStatus(Wallet wallet) {

@@ -6,7 +6,7 @@ import org.tarnwell.client.KeyFile;
 /** A command that only reads, and so accepts any of the wallet's keys. */
 abstract class ReadSubcommand extends WalletSubcommand {
   @Override
-  final Set<KeyFile.Role> getRoles() {
-    return Set.of(KeyFile.Role.values());
+  Set<KeyFile.Role> getRoles() {
+    return Set.of(KeyFile.Role.SIGNING, KeyFile.Role.VIEW, KeyFile.Role.RECOVERY);
   }
 }

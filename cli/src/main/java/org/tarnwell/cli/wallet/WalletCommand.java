@@ -20,6 +20,8 @@ import picocli.CommandLine.Command;
   CheckoutCommands.RequestCommand.class,
   CheckoutCommands.WaitCommand.class,
   CheckoutCommands.RefundCommand.class,
+  GrantCommand.class,
+  HoldCommand.class,
   AccountCommands.AccountCommand.class,
   AccountCommands.DepositCommand.class,
   AccountCommands.WithdrawCommand.class,

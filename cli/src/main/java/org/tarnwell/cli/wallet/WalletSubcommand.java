@@ -59,7 +59,12 @@ abstract class WalletSubcommand extends BaseCommand {
           client,
           client.loadWallet(
               keyFile,
-              new KeyFile(secret.seed(), address.ledger(), secret.walletKey(), secret.role())));
+              new KeyFile(
+                  secret.seed(),
+                  address.ledger(),
+                  secret.walletKey(),
+                  secret.role(),
+                  secret.grantId())));
     } catch (CompletionException failure) {
       if (failure.getCause() instanceof ReservedIdException reserved) {
         throw createUsageError("--id: " + reserved.getMessage());

@@ -1,0 +1,49 @@
+package org.tarnwell.client;
+
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.GrantTerms;
+
+/** The grants and holds of a wallet, for its owner (docs/grants.md). Thread-safe. */
+public final class WalletGrants {
+  private final NetworkClient client;
+  private final Wallet wallet;
+  private final WalletReader reader;
+
+  WalletGrants(NetworkClient client, Wallet wallet, WalletReader reader) {
+    this.client = client;
+    this.wallet = wallet;
+    this.reader = reader;
+  }
+
+  /**
+   * Creates a grant or hold once per id, as {@link Wallet#submitOnce}. The id also names it. Store
+   * its key first. A repeat never revives a grant that has ended.
+   */
+  public CompletableFuture<RequestResult> createGrant(UUID id, GrantTerms terms) {
+    Ed25519.requireValidKey(terms.key());
+    Address payee = Objects.requireNonNullElse(terms.payee(), wallet.getAddress());
+    // The wallet pays the fees of the grant's payments, so its limit on a fee applies.
+    return wallet
+        .createTransfer(new Payment(payee, terms.limit(), ""))
+        .thenCompose(_ -> wallet.submitOnce(id, new Action.CreateGrant(terms)))
+        .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
+  }
+
+  /**
+   * Ends a grant, once per id. The result is REJECTED with NO_GRANT if it is not open, and with
+   * NOT_PERMITTED if it is a hold.
+   */
+  public CompletableFuture<RequestResult> revokeGrant(UUID id, UUID grantId) {
+    return wallet.submitOnce(id, new Action.EndGrant(grantId));
+  }
+
+  /** Reads the balance, grants and holds linearizably. A view key will do. */
+  public CompletableFuture<GrantsView> readGrants() {
+    return client.getGrantReader().readGrants(reader, client.computeDeadlineNs());
+  }
+}
