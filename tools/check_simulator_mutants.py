@@ -68,6 +68,24 @@ MUTANTS = {
     "a witness forgets its lock": [
         Edit("Witness", "new State(epoch.ledger(), epoch.epoch(), lock, false)", "state"),
     ],
+    # Grants and holds.
+    "grant: the limit applies per payment": [
+        Edit("GrantRules", "transfer.amount() <= grant.getRemainingAmount()", "transfer.amount() <= terms.limit()"),
+    ],
+    "grant: a final capture keeps the hold": [Edit("RequestExecutor", "if (grant.isFinal()) {", "if (false) {")],
+    "grant: a withdrawal spends held money": [
+        Edit("RequestRules", "checkWithdrawal(state.getAvailableAmount(index),", "checkWithdrawal(wallets.getBalance(index),"),
+    ],
+    "grant: rows spend held money": [
+        Edit("RequestRules", "checkMultiTransfer(state.getAvailableAmount(index),", "checkMultiTransfer(wallets.getBalance(index),"),
+    ],
+    "grant: a late refund raises the next period": [Edit("GrantRow", "if (firstDebits.stream()", "if (false && firstDebits.stream()")],
+    "grant: a refund does not return": [Edit("GrantRow", "if (firstDebits.stream()", "if (true || firstDebits.stream()")],
+    "grant: the payer ends a hold": [Edit("GrantRules", "grant.terms().isHold() ? Reason.NOT_PERMITTED : null", "null")],
+    "grant: a new signing key ends holds": [Edit("GrantExecutor", "if (!row.grant().terms().isHold()) {", "if (true) {")],
+    "grant: a new signing key keeps grants": [Edit("GrantExecutor", "if (!row.grant().terms().isHold()) {", "if (false) {")],
+    "grant: the payer signs a hold's ids": [Edit("GrantRules", "return row == null ||", "return row == null || use == null ||")],
+    "grant: a snapshot omits grants": [Edit("SnapshotWriter", "state.grants.listAllRows().stream()", "state.grants.listAllRows().stream().skip(1)")],
     # Signing rules that no test once covered.
     "vote with signatures unchecked": [
         Edit("SigningRules", "Math.min(voteHeight, log.getCheckedHeight())", "voteHeight"),

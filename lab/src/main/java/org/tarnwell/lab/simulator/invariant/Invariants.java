@@ -34,7 +34,13 @@ public final class Invariants {
             world,
             model,
             List.of(
-                linearHistory, atomicity, solvency, noSilentLoss, progress, new PaymentRequests()));
+                linearHistory,
+                atomicity,
+                solvency,
+                noSilentLoss,
+                progress,
+                new PaymentRequests(),
+                new GrantLimits()));
     seatRetention = new SeatRetention(world, model);
     honestNodeSafety = new HonestNodeSafety(world, model);
     world

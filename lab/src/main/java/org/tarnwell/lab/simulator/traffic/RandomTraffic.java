@@ -38,6 +38,14 @@ public final class RandomTraffic {
     }
   }
 
+  /**
+   * In half of the calls, creates a few grants and holds within the next blocks block intervals.
+   */
+  public void scheduleGrants(double blocks) {
+    new GrantTraffic(world, wallets)
+        .scheduleGrants(random.nextBoolean() ? 0 : random.nextInt(1, 6), blocks);
+  }
+
   /** Gives ledger enough updates that its replicas replace their genesis snapshot. */
   public void scheduleLongHistory(int ledger, double blocks) {
     for (int count = random.nextInt(80, 160); count > 0; count--) {

@@ -25,6 +25,7 @@ import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.AbsenceBound;
+import org.tarnwell.protocol.verification.GrantChecks;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.verification.PageChecks;
 import org.tarnwell.protocol.verification.ProofVerifier;
@@ -146,6 +147,24 @@ public final class SimulatedWallets {
     return pending;
   }
 
+  /** Sends a request that the ledger may refuse without a result, until any node answers. */
+  void submitOnce(SignedRequest signed) {
+    calls.startCall(signed.request().wallet().ledger(), new Call.Submit(signed), (_, _) -> true);
+  }
+
+  void readGrants(Address wallet) {
+    Call.Read read = new Call.Read(wallet.key(), createId(), Call.Read.LATEST, 0, true);
+    calls.startCall(
+        wallet.ledger(),
+        read,
+        (node, answer) ->
+            answer instanceof Answer.GrantsPage all
+                && acceptAnswer(
+                    node,
+                    all.page().header(),
+                    () -> GrantChecks.verifyGrants(proofs, wallet.ledger(), read, all)));
+  }
+
   /** Reads the whole history in pages of pageSize, and passes it on with the last page's header. */
   public void readHistory(
       Address wallet, int pageSize, BiConsumer<List<Result.WalletEntry>, Header> consumer) {
@@ -236,6 +255,8 @@ public final class SimulatedWallets {
       Signer signer = Objects.requireNonNull(signers.get(rows.request().wallet()));
       Request row = rows.request().listRowRequests().getLast();
       submitRequest(SignedRequest.signRequest(signer, row));
+    } else if (outcome.proof().result() instanceof Result.GrantOutcome) {
+      pending.setState(SimulatedRequest.State.COMPLETED);
     } else if (!(outcome.proof().result() instanceof Result.Posting entry)) {
       pending.setState(SimulatedRequest.State.REJECTED);
     } else if (entry.type() == EntryType.WITHDRAWAL) {

@@ -1,0 +1,226 @@
+package org.tarnwell.lab.simulator.invariant;
+
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.runtime.InvariantViolation;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.GrantIds;
+import org.tarnwell.protocol.wallet.GrantTerms;
+import org.tarnwell.protocol.wallet.GrantUse;
+import org.tarnwell.protocol.wallet.Reason;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestKey;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/**
+ * Follows grants and holds through the committed results alone. No payment exceeds its grant's
+ * terms, nobody else spends held money or uses a grant's ids, and a payee gets what is held.
+ */
+final class GrantLimits implements CommittedUpdateListener {
+  private static final int GUARANTEED_PAYMENT_COUNT = 4;
+
+  private record Payment(long period, long amount) {}
+
+  private static final class OpenGrant {
+    final GrantTerms terms;
+    final long createdMillis;
+
+    /** By id, without the refunded ones. */
+    final Map<UUID, Payment> payments = new HashMap<>();
+
+    int debitCount;
+
+    OpenGrant(GrantTerms terms, long createdMillis) {
+      this.terms = terms;
+      this.createdMillis = createdMillis;
+    }
+
+    long getPeriod(long timeMillis) {
+      return terms.periodSeconds() == 0
+          ? 0
+          : (timeMillis - createdMillis) / 1000 / terms.periodSeconds();
+    }
+
+    long getRemainingAmount(long timeMillis) {
+      return terms.limit()
+          - payments.values().stream()
+              .filter(payment -> payment.period == getPeriod(timeMillis))
+              .mapToLong(Payment::amount)
+              .sum();
+    }
+
+    boolean allowsTransfer(Action.Transfer transfer, long timeMillis) {
+      return transfer.amount() <= getRemainingAmount(timeMillis)
+          && (terms.maxAmount() == 0 || transfer.amount() <= terms.maxAmount())
+          && (terms.payee() == null || terms.payee().equals(transfer.recipient()))
+          && (terms.hashLock() == null
+              || terms
+                  .hashLock()
+                  .equals(Hashing.hashBytes(HexFormat.of().parseHex(transfer.memo()))));
+    }
+  }
+
+  private final Map<Address, Map<UUID, OpenGrant>> grantsByWallet = new HashMap<>();
+  private final Map<Address, Long> balances = new HashMap<>();
+
+  @Override
+  public void onCommitted(Update update, List<Result> results) {
+    int ledger = update.header().ledger();
+    long timeMillis = update.header().timeMillis();
+    Map<RequestKey, SignedRequest> requests = new HashMap<>();
+    for (Entry entry : update.body().entries()) {
+      if (entry instanceof Entry.Submission(SignedRequest signed)) {
+        Request request = signed.request();
+        request
+            .listIds()
+            .forEach(id -> requests.put(new RequestKey(request.wallet().key(), id), signed));
+      }
+    }
+    for (Result result : results) {
+      Request request = result.findRequest();
+      if (result instanceof Result.WalletEntry entry) {
+        SignedRequest signed =
+            entry.type().isRequestOutcome()
+                ? requests.get(new RequestKey(entry.wallet(), entry.id()))
+                : null;
+        addEntry(new Address(ledger, entry.wallet()), entry, signed);
+      } else if (request != null) {
+        SignedRequest signed =
+            Objects.requireNonNull(
+                requests.get(new RequestKey(request.wallet().key(), request.id())));
+        Map<UUID, OpenGrant> grants = getOpenGrants(request.wallet(), timeMillis);
+        checkScope(grants, signed, request.id());
+        if (result instanceof Result.Rejection rejection) {
+          checkRejection(grants, signed, rejection.reason(), timeMillis);
+        } else if (result instanceof Result.GrantOutcome) {
+          applyChange(grants, signed, timeMillis);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onVoided(Update update, List<Result> results) {
+    if (!grantsByWallet.values().stream().allMatch(Map::isEmpty)) {
+      throw new IllegalStateException("a script that voids commits must create no grant");
+    }
+  }
+
+  private Map<UUID, OpenGrant> getOpenGrants(Address wallet, long timeMillis) {
+    Map<UUID, OpenGrant> grants = grantsByWallet.computeIfAbsent(wallet, _ -> new HashMap<>());
+    grants
+        .values()
+        .removeIf(
+            grant ->
+                grant.terms.lifetimeSeconds() > 0
+                    && (timeMillis - grant.createdMillis) / 1000 >= grant.terms.lifetimeSeconds());
+    return grants;
+  }
+
+  private void addEntry(Address wallet, Result.WalletEntry entry, @Nullable SignedRequest signed) {
+    long timeMillis = entry.timeMillis();
+    Map<UUID, OpenGrant> grants = getOpenGrants(wallet, timeMillis);
+    balances.put(wallet, entry.balance());
+    if (entry.type() == EntryType.REFUND) {
+      grants.values().forEach(grant -> grant.payments.remove(entry.id()));
+    } else if (entry.type() == EntryType.SIGNING_KEY_SET) {
+      grants.values().removeIf(grant -> !grant.terms.isHold());
+    }
+    if (signed != null) {
+      checkScope(grants, signed, entry.id());
+      GrantUse use = signed.request().grant();
+      if (use != null) {
+        OpenGrant grant = findGrant(grants, signed);
+        if (grant == null
+            || !(signed.request().action() instanceof Action.Transfer transfer)
+            || !grant.allowsTransfer(transfer, timeMillis)) {
+          throw new InvariantViolation(
+              "GrantsKeepTheirTerms", "request=%s has entry=%s", signed, entry);
+        }
+        grant.payments.put(entry.id(), new Payment(grant.getPeriod(timeMillis), entry.amount()));
+        grant.debitCount++;
+        if (use.isFinal()) {
+          grants.remove(use.grantId());
+        }
+      }
+    }
+    checkHeldAmount(wallet, timeMillis);
+  }
+
+  private void applyChange(Map<UUID, OpenGrant> grants, SignedRequest signed, long timeMillis) {
+    Request request = signed.request();
+    if (request.action() instanceof Action.CreateGrant(GrantTerms terms)) {
+      grants.put(request.id(), new OpenGrant(terms, timeMillis));
+      checkHeldAmount(request.wallet(), timeMillis);
+    } else if (request.action() instanceof Action.EndGrant(UUID grantId)) {
+      OpenGrant grant = grants.remove(grantId);
+      if (grant == null
+          || (grant.terms.isHold() && !grant.terms.key().equals(signed.getSigner()))) {
+        throw new InvariantViolation(
+            "HoldsAreHonored", "request=%s has ended a hold, or no grant", signed);
+      }
+    }
+  }
+
+  private void checkHeldAmount(Address wallet, long timeMillis) {
+    long heldAmount =
+        getOpenGrants(wallet, timeMillis).values().stream()
+            .filter(grant -> grant.terms.isHold())
+            .mapToLong(grant -> grant.getRemainingAmount(timeMillis))
+            .sum();
+    // A wallet without an entry has its opening balance, which the next entry checks.
+    long balance = balances.getOrDefault(wallet, heldAmount);
+    if (balance < heldAmount) {
+      throw new InvariantViolation(
+          "HoldsAreHonored",
+          "wallet=%s has balance=%d below heldAmount=%d",
+          wallet,
+          balance,
+          heldAmount);
+    }
+  }
+
+  private static void checkRejection(
+      Map<UUID, OpenGrant> grants, SignedRequest signed, Reason reason, long timeMillis) {
+    OpenGrant grant = findGrant(grants, signed);
+    if (grant != null
+        && grant.debitCount < GUARANTEED_PAYMENT_COUNT
+        && signed.request().action() instanceof Action.Transfer transfer
+        && grant.allowsTransfer(transfer, timeMillis)
+        && (grant.terms.isHold() || reason != Reason.INSUFFICIENT_FUNDS)
+        && reason != Reason.UNKNOWN_RECIPIENT) {
+      throw new InvariantViolation(
+          "HoldsAreHonored", "request=%s is within its terms, but has reason=%s", signed, reason);
+    }
+  }
+
+  private static void checkScope(Map<UUID, OpenGrant> grants, SignedRequest signed, UUID id) {
+    grants.forEach(
+        (grantId, grant) -> {
+          long scope =
+              GrantIds.computeScope(signed.request().wallet().key(), grant.terms.key(), grantId);
+          if (id.getMostSignificantBits() == scope
+              && !signed.getSigner().equals(grant.terms.key())) {
+            throw new InvariantViolation(
+                "GrantsKeepTheirTerms", "request=%s has used an id of grant=%s", signed, grantId);
+          }
+        });
+  }
+
+  private static @Nullable OpenGrant findGrant(Map<UUID, OpenGrant> grants, SignedRequest signed) {
+    GrantUse use = signed.request().grant();
+    OpenGrant grant = use == null ? null : grants.get(use.grantId());
+    return grant != null && grant.terms.key().equals(signed.getSigner()) ? grant : null;
+  }
+}

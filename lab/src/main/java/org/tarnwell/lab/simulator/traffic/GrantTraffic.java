@@ -1,0 +1,139 @@
+package org.tarnwell.lab.simulator.traffic;
+
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.GrantIds;
+import org.tarnwell.protocol.wallet.GrantTerms;
+import org.tarnwell.protocol.wallet.GrantUse;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
+
+/** Draws grants and holds, and the requests that race for their limits and reserved money. */
+final class GrantTraffic {
+  private static final int EXPIRY_BLOCKS = Limits.MAX_EXPIRY_BLOCKS / 2;
+  private static final byte[] PREIMAGE = new byte[Hash.LENGTH];
+
+  private final World world;
+  private final SplittableRandom random;
+  private final SimulatedWallets wallets;
+
+  GrantTraffic(World world, SimulatedWallets wallets) {
+    this.world = world;
+    this.wallets = wallets;
+    random = world.getRandom();
+  }
+
+  /** Creates grantCount grants and holds during the next blocks block intervals. */
+  void scheduleGrants(int grantCount, double blocks) {
+    for (int count = 0; count < grantCount; count++) {
+      world.getLoop().scheduleAfterBlocks(random.nextDouble(blocks), this::startGrant);
+    }
+  }
+
+  private void startGrant() {
+    Address wallet =
+        wallets.getAddress(
+            random.nextBoolean() ? 0 : random.nextInt(world.getLedgerCount()),
+            random.nextInt(Topology.WALLETS_PER_LEDGER));
+    Signer key = world.createWalletSigner(wallet.ledger(), 100 + random.nextInt(2));
+    GrantTerms terms = drawTerms(key.getPublicKey());
+    SignedRequest creation =
+        wallets.signRequest(wallet, new Action.CreateGrant(terms), EXPIRY_BLOCKS);
+    wallets.submitRequest(creation);
+    for (int burstCount = random.nextInt(1, 5); burstCount > 0; burstCount--) {
+      // A burst starts just before a period ends, so that its refunds arrive in the next one.
+      long startMicros = 1_000_000L * random.nextInt(1, 12) - random.nextLong(100_000);
+      for (int count = random.nextInt(1, 7); count > 0; count--) {
+        world
+            .getLoop()
+            .scheduleTask(
+                startMicros + random.nextLong(200_000),
+                () -> startOperation(creation.request(), terms, key));
+      }
+    }
+  }
+
+  private GrantTerms drawTerms(PublicKey key) {
+    Duration lifetime = Duration.ofSeconds(random.nextInt(3, 30));
+    GrantTerms terms;
+    if (random.nextBoolean()) {
+      terms =
+          GrantTerms.createHold(
+              key, drawPayee(), random.nextLong(100, Topology.OPENING_BALANCE * 2 / 3), lifetime);
+    } else {
+      terms = GrantTerms.createGrant(key, random.nextLong(100, 1000));
+      terms = random.nextInt(4) == 0 ? terms : terms.withPeriod(Duration.ofSeconds(1));
+      terms = random.nextBoolean() ? terms : terms.withLifetime(lifetime);
+      terms = random.nextInt(4) > 0 ? terms : terms.withPayee(drawPayee());
+      terms = random.nextInt(4) > 0 ? terms : terms.withMaxAmount(terms.limit() / 2);
+    }
+    return random.nextInt(8) > 0 ? terms : terms.withHashLock(Hashing.hashBytes(PREIMAGE));
+  }
+
+  private void startOperation(Request creation, GrantTerms terms, Signer key) {
+    Address wallet = creation.wallet();
+    UUID id =
+        new UUID(
+            GrantIds.computeScope(wallet.key(), terms.key(), creation.id()), random.nextLong());
+    long largeAmount =
+        random.nextLong(Topology.OPENING_BALANCE / 3, Topology.OPENING_BALANCE * 2 / 3);
+    Action end = new Action.EndGrant(creation.id());
+    switch (random.nextInt(24)) {
+      case 0 -> wallets.submitRequest(wallets.signRequest(wallet, end, EXPIRY_BLOCKS));
+      case 1 -> wallets.submitRequest(signAsGrantee(creation, key, id, end));
+      case 2 ->
+          wallets.submitRequest(
+              wallets.signRequest(wallet, new Action.SetSigningKey(wallet.key()), EXPIRY_BLOCKS));
+      case 3 -> wallets.sendPayment(wallet, drawPayee(), largeAmount);
+      case 4 -> wallets.withdrawFunds(wallet, largeAmount);
+      case 5 ->
+          wallets.submitRequest(
+              wallets.signMultiTransfer(
+                  wallet, List.of(drawPayee(), drawPayee()), largeAmount / 2, true));
+      case 6 -> wallets.submitOnce(wallets.signRequest(wallet, id, new Action.Cancel(), 1));
+      case 7 -> wallets.readGrants(wallet);
+      default -> {
+        Address payee =
+            terms.payee() == null || random.nextInt(8) == 0 ? drawPayee() : terms.payee();
+        long amount = random.nextLong(terms.limit() / 4, terms.limit() * 3 / 4);
+        String memo =
+            terms.hashLock() == null || random.nextInt(3) == 0
+                ? ""
+                : HexFormat.of().formatHex(PREIMAGE);
+        Action payment = new Action.Transfer(payee, amount, SimulatedWallets.MAX_FEE, memo);
+        wallets.submitRequest(signAsGrantee(creation, key, id, payment));
+        if (random.nextInt(6) == 0) {
+          world
+              .getLoop()
+              .scheduleAfterBlocks(
+                  random.nextDouble(2),
+                  () -> wallets.submitRequest(signAsGrantee(creation, key, id, payment)));
+        }
+      }
+    }
+  }
+
+  private SignedRequest signAsGrantee(Request creation, Signer key, UUID id, Action action) {
+    GrantUse use = new GrantUse(creation.id(), random.nextInt(10) == 0);
+    return SignedRequest.signRequest(
+        key, new Request(creation.wallet(), id, creation.expiry(), action, use));
+  }
+
+  /** One in four is not open, so that a payment to another ledger is refunded. */
+  private Address drawPayee() {
+    return wallets.getAddress(
+        random.nextInt(world.getLedgerCount()), random.nextInt(Topology.WALLETS_PER_LEDGER + 1));
+  }
+}
