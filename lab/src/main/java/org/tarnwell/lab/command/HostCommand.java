@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.LocalCluster;
 import org.tarnwell.lab.fault.FaultPlan;
@@ -20,6 +21,7 @@ import org.tarnwell.lab.report.ReportText;
 import org.tarnwell.lab.workload.Section;
 import org.tarnwell.lab.workload.Workload;
 import org.tarnwell.lab.workload.WorkloadParser;
+import org.tarnwell.protocol.chain.Block;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -60,9 +62,10 @@ public final class HostCommand implements Callable<Integer> {
 
   @Option(
       names = "--start-at",
-      paramLabel = "EPOCH_MS",
-      description = "When the first phase starts.")
-  private @Nullable Long startAtMs;
+      paramLabel = StartTime.LABEL,
+      converter = StartTime.Converter.class,
+      description = StartTime.DESCRIPTION)
+  private @Nullable StartTime startTime;
 
   @Option(
       names = "--out",
@@ -102,30 +105,41 @@ public final class HostCommand implements Callable<Integer> {
       return 0;
     }
     LocalCluster cluster =
-        SharedFiles.openFiles(workload, sharedDirectory)
-            .installProcesses(workload, indexes, directory);
+        SharedFiles.installProcesses(workload, sharedDirectory, indexes, directory);
+    System.err.println("installed");
     Host host = new Host(workload, cluster, indexes);
     host.startProcesses(Duration.ofSeconds(timeoutS));
-    if (startAtMs == null) {
+    if (startTime == null) {
       output.printResult(Map.of("state", "ready"), "ready\n");
       return 0;
     }
-    RunClock clock = new RunClock(startAtMs);
+    HostReport report;
     if (workload.faults().isEmpty()) {
       // Without selectors to resolve, a small machine is spared the chain client.
-      clock.requireBeforeStart();
-      host.runSchedule(new FaultPlan(workload, startAtMs, List::of), clock);
+      report = runSchedule(workload, host, startTime, List::of);
     } else {
       try (ChainObserver observer = ChainObserver.startObserver(cluster.getNetwork())) {
-        clock.requireBeforeStart();
-        host.runSchedule(new FaultPlan(workload, startAtMs, observer::listBlocks), clock);
+        report = runSchedule(workload, host, startTime, observer::listBlocks);
       }
     }
-    HostReport report = host.createReport(clock);
     Path reportFile = outputDirectory.resolve(processes.getFirst() + ReportFiles.HOST_SUFFIX);
     ReportFiles.writePartialReport(reportFile, report);
     output.printResult(
         report, ReportText.formatViolations(report.violations()) + "wrote " + reportFile + "\n");
     return report.violations().isEmpty() ? 0 : 1;
+  }
+
+  private static HostReport runSchedule(
+      Workload workload, Host host, StartTime startTime, Supplier<List<Block>> blockSource)
+      throws IOException, InterruptedException {
+    RunClock clock = new RunClock(startTime.readEpochMs());
+    // Before the first timed phase and the first fault, a host has nothing to measure or apply.
+    clock.requireBefore(
+        workload.phases().stream()
+            .filter(phase -> !phase.warmup())
+            .mapToDouble(Workload.Phase::startS)
+            .reduce(FaultPlan.listEventTimes(workload).first(), Math::min));
+    host.runSchedule(new FaultPlan(workload, clock.getStartAtMs(), blockSource), clock);
+    return host.createReport(clock);
   }
 }

@@ -41,10 +41,11 @@ public final class LoadCommand implements Callable<Integer> {
 
   @Option(
       names = "--start-at",
-      paramLabel = "EPOCH_MS",
+      paramLabel = StartTime.LABEL,
+      converter = StartTime.Converter.class,
       required = true,
-      description = "When the first phase starts.")
-  private long startAtMs;
+      description = StartTime.DESCRIPTION)
+  private StartTime startTime;
 
   @Option(
       names = "--run",
@@ -78,8 +79,9 @@ public final class LoadCommand implements Callable<Integer> {
         LoadShard load =
             new LoadShard(workload, shared, shard, loadOptions.maxInFlight, observer)) {
       load.readOpeningState();
+      long startAtMs = startTime.readEpochMs();
       RunClock clock = new RunClock(startAtMs);
-      clock.requireBeforeStart();
+      clock.requireBefore(0);
       System.err.printf("%6.1f s  ready%n", clock.getTimeS());
       report =
           load.runLoad(

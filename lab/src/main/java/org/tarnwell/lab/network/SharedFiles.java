@@ -31,15 +31,15 @@ import org.tarnwell.settlement.Genesis;
 import org.tarnwell.settlement.GenesisAccount;
 
 /**
- * The files that every host and load shard of a network reads: a cluster directory, the public keys
- * of all wallets, and a manifest.
+ * The files that every host and load shard of a network reads: a cluster directory and a manifest.
+ * The wallets' public keys are derived from the seed, which is faster than copying them to hundreds
+ * of machines.
  */
 public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long genesisSupply) {
   /** The chain accounts that spam_chain pays from. */
   public static final int SPAM_ACCOUNT_COUNT = 256;
 
   private static final long SPAM_ACCOUNT_BALANCE = 1_000_000_000;
-  private static final String WALLETS_FILE = "wallets.bin";
   private static final String MANIFEST_FILE = "lab.json";
 
   /** genesis describes every workload key that the network's first state depends on. */
@@ -61,7 +61,12 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
     WalletDirectory wallets = WalletDirectory.deriveKeys(seeds, WalletLayout.createLayout(network));
     List<LedgerSpec> ledgers =
         IntStream.range(0, network.operators())
-            .mapToObj(ledger -> createLedgerSpec(network, wallets, ledger, quorums.get(ledger)))
+            .mapToObj(
+                ledger ->
+                    createLedgerSpec(
+                        network,
+                        listWallets(wallets.getLayout(), ledger).mapToObj(wallets::getKey),
+                        quorums.get(ledger)))
             .toList();
     List<GenesisAccount> spamAccounts =
         IntStream.range(0, SPAM_ACCOUNT_COUNT)
@@ -86,15 +91,24 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
             + ledgers.stream().mapToLong(LedgerSpec::liquidity).sum()
             + network.operators() * (spec.stakeAmount() + spec.getOperatorAccountBalance())
             + SPAM_ACCOUNT_COUNT * SPAM_ACCOUNT_BALANCE;
-    wallets.writeFile(directory.resolve(WALLETS_FILE));
     Files.write(
         directory.resolve(MANIFEST_FILE),
         Json.writeValue(new Manifest(Manifest.VERSION, describeGenesis(workload), genesisSupply)));
     return new SharedFiles(cluster, wallets, genesisSupply);
   }
 
-  /** Opens a prepared directory, and refuses a workload that describes another network. */
+  /** Opens a prepared directory, and derives the public keys of all wallets. */
   public static SharedFiles openFiles(Workload workload, Path directory) throws IOException {
+    Manifest manifest = readManifest(workload, directory);
+    return new SharedFiles(
+        LocalCluster.openCluster(directory),
+        WalletDirectory.deriveKeys(
+            new Seeds(workload.seed()), WalletLayout.createLayout(workload.network())),
+        manifest.genesisSupply());
+  }
+
+  /** Refuses a workload that describes another network. */
+  private static Manifest readManifest(Workload workload, Path directory) throws IOException {
     if (!Files.exists(directory.resolve(MANIFEST_FILE))) {
       throw new IOException(
           directory + " has no " + MANIFEST_FILE + "; create it with tarnwell-lab prepare");
@@ -108,11 +122,7 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
               .formatted(
                   directory, manifest.version(), manifest.genesis(), describeGenesis(workload)));
     }
-    return new SharedFiles(
-        LocalCluster.openCluster(directory),
-        WalletDirectory.mapFile(
-            directory.resolve(WALLETS_FILE), WalletLayout.createLayout(workload.network())),
-        manifest.genesisSupply());
+    return manifest;
   }
 
   /** Deletes the nodes' genesis updates, which are large and which each host can derive. */
@@ -128,10 +138,14 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
   }
 
   /**
-   * Makes directory a cluster that holds the given processes. It keeps any that it holds already.
+   * Makes directory a cluster that holds the given processes of sharedDirectory. It keeps any that
+   * it holds already.
    */
-  public LocalCluster installProcesses(Workload workload, List<Integer> indexes, Path directory)
+  public static LocalCluster installProcesses(
+      Workload workload, Path sharedDirectory, List<Integer> indexes, Path directory)
       throws IOException {
+    readManifest(workload, sharedDirectory);
+    LocalCluster cluster = LocalCluster.openCluster(sharedDirectory);
     Files.createDirectories(directory);
     for (String name : List.of(LocalCluster.NETWORK_FILE, LocalCluster.MANIFEST_FILE)) {
       DurableFiles.syncPath(
@@ -147,7 +161,7 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
         ProcessFiles partial =
             new ProcessFiles(target.resolveSibling(target.getFileName() + ".partial"));
         FileTrees.deleteTree(partial.directory());
-        installProcess(workload, index, partial);
+        installProcess(workload, cluster, index, partial);
         FileTrees.syncTree(partial.directory());
         Files.move(partial.directory(), target);
         DurableFiles.syncParent(target);
@@ -156,8 +170,8 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
     return installed;
   }
 
-  private void installProcess(Workload workload, int index, ProcessFiles target)
-      throws IOException {
+  private static void installProcess(
+      Workload workload, LocalCluster cluster, int index, ProcessFiles target) throws IOException {
     ProcessFiles source = getProcess(cluster, index).getFiles();
     Files.createDirectories(target.getDataDirectory());
     for (Path file :
@@ -168,7 +182,8 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
           PosixFilePermissions.fromString("rw-------"));
     }
     Workload.NetworkSpec network = workload.network();
-
+    WalletLayout layout = WalletLayout.createLayout(network);
+    Seeds seeds = new Seeds(workload.seed());
     Genesis genesis =
         Json.readValue(
             Genesis.class,
@@ -183,21 +198,20 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
             ledger,
             ClusterGenesis.createUpdates(
                 ledger,
-                createLedgerSpec(network, wallets, ledger, members),
+                createLedgerSpec(
+                    network,
+                    listWallets(layout, ledger)
+                        .parallel()
+                        .mapToObj(wallet -> WalletDirectory.deriveKey(seeds, wallet)),
+                    members),
                 genesis.operators().get(ledger).key(),
                 workload.seed()));
       }
     }
   }
 
-  private static LedgerSpec createLedgerSpec(
-      Workload.NetworkSpec network, WalletDirectory wallets, int ledger, List<Integer> members) {
-    WalletLayout layout = wallets.getLayout();
-    return createLedgerSpec(
-        network,
-        IntStream.range(layout.getFirstWallet(ledger), layout.getFirstWallet(ledger + 1))
-            .mapToObj(wallets::getKey),
-        members);
+  private static IntStream listWallets(WalletLayout layout, int ledger) {
+    return IntStream.range(layout.getFirstWallet(ledger), layout.getFirstWallet(ledger + 1));
   }
 
   public static LedgerSpec createLedgerSpec(

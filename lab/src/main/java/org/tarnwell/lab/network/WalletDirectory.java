@@ -1,10 +1,6 @@
 package org.tarnwell.lab.network;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.stream.IntStream;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -12,9 +8,6 @@ import org.tarnwell.protocol.wallet.Address;
 
 /** The addresses of all funded wallets, in one array of public keys outside the object graph. */
 public final class WalletDirectory {
-  private static final int VERSION = 1;
-  private static final int HEADER_BYTES = Integer.BYTES;
-
   private final WalletLayout layout;
   private final ByteBuffer content;
 
@@ -25,48 +18,19 @@ public final class WalletDirectory {
 
   /** Derives all public keys, on all cores. */
   public static WalletDirectory deriveKeys(Seeds seeds, WalletLayout layout) {
-    ByteBuffer content = ByteBuffer.allocate(getOffset(layout.getWalletCount())).putInt(0, VERSION);
+    ByteBuffer content = ByteBuffer.allocate(getOffset(layout.getWalletCount()));
     IntStream.range(0, layout.getWalletCount())
         .parallel()
-        .forEach(
-            wallet ->
-                content.put(
-                    getOffset(wallet),
-                    Ed25519.SCHEME
-                        .deriveKeyPair(seeds.deriveWalletSeed(wallet))
-                        .getPublicKey()
-                        .getArray()));
+        .forEach(wallet -> content.put(getOffset(wallet), deriveKey(seeds, wallet).getArray()));
     return new WalletDirectory(layout, content);
   }
 
-  /** Maps a file of {@link #writeFile}, so that a host reads only the keys of its own ledgers. */
-  public static WalletDirectory mapFile(Path file, WalletLayout layout) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      ByteBuffer content = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
-      if (channel.size() != getOffset(layout.getWalletCount()) || content.getInt(0) != VERSION) {
-        throw new IOException(
-            file
-                + " does not hold "
-                + layout.getWalletCount()
-                + " keys in version "
-                + VERSION
-                + "; run tarnwell-lab prepare again");
-      }
-      return new WalletDirectory(layout, content);
-    }
+  static PublicKey deriveKey(Seeds seeds, int wallet) {
+    return Ed25519.SCHEME.deriveKeyPair(seeds.deriveWalletSeed(wallet)).getPublicKey();
   }
 
   private static int getOffset(int wallet) {
-    return HEADER_BYTES + wallet * PublicKey.LENGTH;
-  }
-
-  public void writeFile(Path file) throws IOException {
-    try (FileChannel channel =
-        FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      for (ByteBuffer remaining = content.duplicate(); remaining.hasRemaining(); ) {
-        channel.write(remaining);
-      }
-    }
+    return wallet * PublicKey.LENGTH;
   }
 
   public WalletLayout getLayout() {

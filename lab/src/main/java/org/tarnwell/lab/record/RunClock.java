@@ -28,9 +28,12 @@ public final class RunClock {
     return getTimeUs() / 1e6;
   }
 
-  /** Refuses a late start, which would distort latencies and the order of faults. */
-  public void requireBeforeStart() {
-    if (getTimeUs() > 0) {
+  /**
+   * Refuses a setup that ends after deadlineS, which would distort latencies and the order of
+   * faults.
+   */
+  public void requireBefore(double deadlineS) {
+    if (getTimeS() > deadlineS) {
       throw new IllegalStateException(
           "setup ended " + getTimeUs() / 1000 + " ms after --start-at; choose a later time");
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.tarnwell.lab.report.RunReport.LedgerGoodput;
+import org.tarnwell.lab.report.RunReport.LedgerLatency;
 import org.tarnwell.lab.report.RunReport.PhaseReport;
 import org.tarnwell.lab.report.ShardReport.PhaseSamples;
 
@@ -19,15 +20,13 @@ final class PhaseMerger {
     double durationS = parts.getFirst().durationS();
     Latencies all = Latencies.mergeAll(parts.stream().map(PhaseSamples::all));
     Latencies unaffected = Latencies.mergeAll(parts.stream().map(PhaseSamples::unaffected));
-    List<Double> ledgerP99Ms =
+    List<LedgerLatency> ledgers =
         IntStream.range(0, parts.getFirst().byLedger().size())
-            .mapToObj(
-                ledger ->
-                    Latencies.mergeAll(parts.stream().map(part -> part.byLedger().get(ledger))))
-            .map(
-                latencies ->
-                    Objects.requireNonNullElse(
-                        latencies.getQuantileMs(0.99), Double.POSITIVE_INFINITY))
+            .mapToObj(ledger -> mergeLedger(parts, ledger))
+            .toList();
+    List<Double> ledgerP99Ms =
+        ledgers.stream()
+            .map(ledger -> Objects.requireNonNullElse(ledger.p99Ms(), Double.POSITIVE_INFINITY))
             .toList();
     double worstP99Ms = ledgerP99Ms.isEmpty() ? 0 : Collections.max(ledgerP99Ms);
     return new PhaseReport(
@@ -49,7 +48,19 @@ final class PhaseMerger {
         Latencies.mergeAll(parts.stream().map(PhaseSamples::sendLag)).getQuantileMs(0.99),
         ReportMerger.roundValue(
             parts.stream().mapToDouble(PhaseSamples::generatorCpuS).sum() / durationS),
-        ReportMerger.roundValue(serverCpuS / durationS));
+        ReportMerger.roundValue(serverCpuS / durationS),
+        ledgers);
+  }
+
+  private static LedgerLatency mergeLedger(List<PhaseSamples> parts, int ledger) {
+    Latencies latencies =
+        Latencies.mergeAll(parts.stream().map(part -> part.byLedger().get(ledger)));
+    return new LedgerLatency(
+        latencies.getCount(),
+        computeGoodput(parts, ledger),
+        latencies.getQuantileMs(0.5),
+        latencies.getQuantileMs(0.99),
+        latencies.getQuantileMs(1));
   }
 
   private static List<PhaseSamples> listParts(List<List<PhaseSamples>> phasesByShard, int index) {

@@ -59,7 +59,16 @@ public record RunReport(
       int worstLedger,
       @Nullable Double generatorLagP99Ms,
       double generatorCores,
-      double serverCores) {}
+      double serverCores,
+      List<LedgerLatency> ledgers) {}
+
+  /** The payable transfers from or to one ledger in one timed phase. */
+  public record LedgerLatency(
+      long payable,
+      double completedPerS,
+      @Nullable Double p50Ms,
+      @Nullable Double p99Ms,
+      @Nullable Double maxMs) {}
 
   /** The transfers from or to a ledger that completed per second, in a phase with a backlog. */
   public record LedgerGoodput(int ledger, double completedPerS, double bestCompletedPerS) {}

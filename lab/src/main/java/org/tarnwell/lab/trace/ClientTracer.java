@@ -24,7 +24,7 @@ public final class ClientTracer implements CallListener {
   @Override
   public void onSend(String nodeUrl, LedgerCall call) {
     if (call.call() instanceof Call.Submit submit) {
-      file.writeEvent("send " + TraceFile.formatId(submit.request().request().id()));
+      file.writeTransferEvent("send", submit.request().request().id());
     }
   }
 
@@ -32,11 +32,13 @@ public final class ClientTracer implements CallListener {
   public void onAnswer(String nodeUrl, LedgerCall call, Answer answer) {
     if (answer instanceof Answer.Outcome outcome
         && outcome.proof().result() instanceof Result.Posting entry) {
-      file.writeEvent("got_" + entry.type() + " " + TraceFile.formatId(entry.id()));
+      file.writeTransferEvent("got_" + entry.type(), entry.id());
     }
   }
 
   public void traceCompletion(UUID id, int phase, long latencyUs) {
-    file.writeEvent("verified " + TraceFile.formatId(id) + " " + phase + " " + latencyUs);
+    if (TraceFile.isSampled(id)) {
+      file.writeEvent("verified " + TraceFile.formatId(id) + " " + phase + " " + latencyUs);
+    }
   }
 }

@@ -2,6 +2,11 @@ package org.tarnwell.lab.trace;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
@@ -15,8 +20,19 @@ import org.tarnwell.replication.message.PeerMessage;
 
 /** Traces a node's inputs and outputs. Confined to the node's thread. */
 public final class NodeTracer {
+  private static final int MAX_OPEN_UPDATES = 256;
+
   private final TraceFile file;
   private final Map<Integer, Long> proposedHeights = new HashMap<>();
+
+  /** By ledger, the heights of the newest updates that hold a sampled transfer. */
+  private final Map<Integer, NavigableSet<Long>> sampledHeights = new HashMap<>();
+
+  /** The last height of each stream of attestations or echoes. */
+  private final Map<HeightStream, Long> lastHeights = new HashMap<>();
+
+  /** peer is -1 for this node. */
+  private record HeightStream(int ledger, int peer, String kind) {}
 
   /** When the sync whose callback is running was requested; otherwise 0. */
   private long syncRequestedAtUs;
@@ -43,12 +59,12 @@ public final class NodeTracer {
   /** Returns reply, which also traces the answer. */
   public Consumer<Answer> traceCall(LedgerCall call, Consumer<Answer> reply) {
     if (call.call() instanceof Call.Submit submit) {
-      file.writeEvent("call " + TraceFile.formatId(submit.request().request().id()));
+      file.writeTransferEvent("call", submit.request().request().id());
     }
     return answer -> {
       if (answer instanceof Answer.Outcome outcome
           && outcome.proof().result() instanceof Result.Posting entry) {
-        file.writeEvent("answer_" + entry.type() + " " + TraceFile.formatId(entry.id()));
+        file.writeTransferEvent("answer_" + entry.type(), entry.id());
       }
       reply.accept(answer);
     };
@@ -57,23 +73,29 @@ public final class NodeTracer {
   public void traceSend(PeerMessage message) {
     switch (message) {
       case PeerMessage.Propose propose -> traceProposal(propose.update());
-      case PeerMessage.Attest attest ->
-          file.writeEvent("attest " + formatPosition(attest) + " " + getSyncDurationUs());
-      case PeerMessage.Deliver deliver ->
-          file.writeEvent("deliver" + formatCredits(deliver.delivery()));
+      case PeerMessage.Attest attest -> traceAttestation("attest", -1, attest, getSyncDurationUs());
+      case PeerMessage.Deliver deliver -> traceDelivery("deliver", deliver.delivery());
       default -> {}
     }
   }
 
   public void traceReceive(int peer, PeerMessage message) {
     switch (message) {
-      case PeerMessage.Propose propose ->
+      case PeerMessage.Propose propose -> {
+        String ids = sampleTransfers(propose.update());
+        if (!ids.isEmpty()) {
           file.writeEvent(
               "got_proposal " + propose.ledger() + "." + propose.update().header().height());
-      case PeerMessage.Attest attest ->
-          file.writeEvent("got_attestation " + formatPosition(attest) + " " + peer);
-      case PeerMessage.Deliver deliver ->
-          file.writeEvent("got_delivery" + formatCredits(deliver.delivery()));
+        }
+      }
+      case PeerMessage.Echo echo -> {
+        HeightStream stream = new HeightStream(echo.ledger(), peer, "echo");
+        for (long height : advanceStream(stream, echo.update().height())) {
+          file.writeEvent("got_echo " + echo.ledger() + "." + height);
+        }
+      }
+      case PeerMessage.Attest attest -> traceAttestation("got_attestation", peer, attest, peer);
+      case PeerMessage.Deliver deliver -> traceDelivery("got_delivery", deliver.delivery());
       default -> {}
     }
   }
@@ -82,41 +104,78 @@ public final class NodeTracer {
     int ledger = update.header().ledger();
     long height = update.header().height();
     Long previousHeight = proposedHeights.put(ledger, height);
-    if (previousHeight != null && previousHeight == height) {
-      return;
+    String ids = previousHeight != null && previousHeight == height ? "" : sampleTransfers(update);
+    if (!ids.isEmpty()) {
+      file.writeEvent("propose " + ledger + "." + height + " " + getSyncDurationUs() + ids);
     }
+  }
+
+  /** Registers update, and returns its sampled debits, "/" and credits; or "" without any. */
+  private String sampleTransfers(Update update) {
     StringBuilder debits = new StringBuilder();
     StringBuilder credits = new StringBuilder();
     for (Entry entry : update.body().entries()) {
       if (entry instanceof Entry.Submission submission) {
-        debits.append(' ').append(TraceFile.formatId(submission.request().request().id()));
+        appendIfSampled(debits, submission.request().request().id());
       } else if (entry instanceof Entry.Delivery delivery) {
-        credits.append(formatCredits(delivery));
+        appendCredits(credits, delivery);
       }
     }
-    file.writeEvent(
-        "propose " + ledger + "." + height + " " + getSyncDurationUs() + debits + " /" + credits);
+    if (debits.isEmpty() && credits.isEmpty()) {
+      return "";
+    }
+    NavigableSet<Long> heights = getSampledHeights(update.header().ledger());
+    heights.add(update.header().height());
+    if (heights.size() > MAX_OPEN_UPDATES) {
+      heights.removeFirst();
+    }
+    return debits + " /" + credits;
+  }
+
+  private void traceAttestation(String name, int peer, PeerMessage.Attest attest, long field) {
+    String kind = attest.attestation().attestation().kind().toString();
+    HeightStream stream = new HeightStream(attest.ledger(), peer, kind);
+    for (long height :
+        advanceStream(stream, attest.attestation().attestation().update().height())) {
+      file.writeEvent(name + " " + attest.ledger() + "." + height + " " + kind + " " + field);
+    }
+  }
+
+  /** A message covers its update's ancestors. Returns the sampled heights that it newly covers. */
+  private Set<Long> advanceStream(HeightStream stream, long height) {
+    long lastHeight = Objects.requireNonNullElse(lastHeights.put(stream, height), height - 1);
+    return lastHeight >= height
+        ? Set.of()
+        : getSampledHeights(stream.ledger()).subSet(lastHeight, false, height, true);
+  }
+
+  private NavigableSet<Long> getSampledHeights(int ledger) {
+    return sampledHeights.computeIfAbsent(ledger, _ -> new TreeSet<>());
+  }
+
+  private void traceDelivery(String name, Entry.Delivery delivery) {
+    StringBuilder credits = new StringBuilder();
+    appendCredits(credits, delivery);
+    if (!credits.isEmpty()) {
+      file.writeEvent(name + credits);
+    }
   }
 
   private long getSyncDurationUs() {
     return syncRequestedAtUs == 0 ? 0 : TraceFile.getTimeUs() - syncRequestedAtUs;
   }
 
-  private static String formatPosition(PeerMessage.Attest attest) {
-    return attest.ledger()
-        + "."
-        + attest.attestation().attestation().update().height()
-        + " "
-        + attest.attestation().attestation().kind();
-  }
-
-  private static String formatCredits(Entry.Delivery delivery) {
-    StringBuilder ids = new StringBuilder();
+  private static void appendCredits(StringBuilder ids, Entry.Delivery delivery) {
     for (ChannelMessage message : delivery.messages()) {
       if (message.payload() instanceof ChannelMessage.Credit credit) {
-        ids.append(' ').append(TraceFile.formatId(credit.id()));
+        appendIfSampled(ids, credit.id());
       }
     }
-    return ids.toString();
+  }
+
+  private static void appendIfSampled(StringBuilder ids, UUID id) {
+    if (TraceFile.isSampled(id)) {
+      ids.append(' ').append(TraceFile.formatId(id));
+    }
   }
 }

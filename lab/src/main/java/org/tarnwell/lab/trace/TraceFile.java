@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +17,18 @@ final class TraceFile {
   /** Names the directory for trace files. Without it nothing is traced. */
   private static final String DIRECTORY_PROPERTY = "tarnwell.lab.trace";
 
-  private static final long FLUSH_INTERVAL_US = 1_000_000;
+  /** One in this many of each shard's transfers is traced. All processes need the same value. */
+  private static final int SAMPLE_STRIDE =
+      Math.max(1, Integer.getInteger("tarnwell.lab.traceStride", 1));
+
+  private static final long FLUSH_INTERVAL_MS = 1000;
 
   private final Writer writer;
-  private long flushedAtUs = getTimeUs();
 
   private TraceFile(Writer writer) {
     this.writer = writer;
+    // A sampled trace may have no later event that could trigger the flush.
+    Thread.ofPlatform().daemon().name("trace-flusher").start(this::flushPeriodically);
   }
 
   static @Nullable TraceFile openIfEnabled(String name) {
@@ -32,7 +38,9 @@ final class TraceFile {
           ? null
           : new TraceFile(
               Files.newBufferedWriter(
-                  Files.createDirectories(Path.of(directory)).resolve(name + ".trace")));
+                  Files.createDirectories(Path.of(directory)).resolve(name + ".trace"),
+                  StandardOpenOption.CREATE,
+                  StandardOpenOption.APPEND));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -40,6 +48,17 @@ final class TraceFile {
 
   static long getTimeUs() {
     return System.nanoTime() / 1000;
+  }
+
+  static boolean isSampled(UUID id) {
+    return id.getLeastSignificantBits() % SAMPLE_STRIDE == 0;
+  }
+
+  /** Writes an event of a transfer, if that is sampled. */
+  void writeTransferEvent(String name, UUID id) {
+    if (isSampled(id)) {
+      writeEvent(name + " " + formatId(id));
+    }
   }
 
   /** Returns the shard index and row of a lab transfer's id. */
@@ -51,12 +70,21 @@ final class TraceFile {
     long nowUs = getTimeUs();
     try {
       writer.write(nowUs + " " + event + "\n");
-      if (nowUs - flushedAtUs > FLUSH_INTERVAL_US) {
-        flushedAtUs = nowUs;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private void flushPeriodically() {
+    try {
+      while (true) {
+        Thread.sleep(FLUSH_INTERVAL_MS);
         writer.flush();
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
     }
   }
 }
