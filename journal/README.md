@@ -40,6 +40,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [cross-ledger-transfers](cross-ledger-transfers.md): Cross-ledger transfers
 - [csv-alignment](csv-alignment.md): Rows of a CSV file that do not line up with the header
 - [csv-units](csv-units.md): CSV files whose amounts are major units
+- [declaration-scope](declaration-scope.md): Declaring members lost to one ledger
 - [delivery-macs](delivery-macs.md): MACs in place of a delivery's signature checks
 - [dense-clusters](dense-clusters.md): Hundreds of nodes on one machine
 - [dishonest-majority](dishonest-majority.md): What one captured quorum can do
@@ -128,6 +129,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [wallet-recovery](wallet-recovery.md): Wallet recovery
 - [web-and-typescript](web-and-typescript.md): The TypeScript SDK and the explorer
 - [web-state](web-state.md): What the web page stores, and what it asks the ledger
+- [where-the-time-goes](where-the-time-goes.md): Where the time goes
 - [withheld-reveal](withheld-reveal.md): A withheld lottery secret
 
 ## Open bugs

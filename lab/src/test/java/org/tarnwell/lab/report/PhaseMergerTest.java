@@ -49,6 +49,18 @@ class PhaseMergerTest {
   }
 
   @Test
+  void reportsTheLatenciesOfEachLedger() {
+    List<RunReport.LedgerLatency> ledgers = mergePhase(0).ledgers();
+
+    assertThat(ledgers)
+        .extracting(RunReport.LedgerLatency::payable)
+        .containsExactly(35L, 35L, 10L, 10L);
+    assertThat(ledgers.get(0).p50Ms()).isBetween(8000.0, 8600.0);
+    assertThat(ledgers.get(0).maxMs()).isBetween(24_000.0, 25_700.0);
+    assertThat(ledgers.get(3).p99Ms()).isBetween(1000.0, 1070.0);
+  }
+
+  @Test
   void otherLedgersExcludeTheOutflowLedger() {
     assertThat(mergePhase(0).p99Ms()).isBetween(24_000.0, 24_100.0);
     assertThat(mergePhase(0).otherLedgersP99Ms()).isBetween(1000.0, 1010.0);
