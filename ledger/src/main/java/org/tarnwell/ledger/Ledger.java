@@ -164,7 +164,12 @@ public final class Ledger {
    * @throws InvalidUpdateException if the update is invalid; this ledger is then unusable
    */
   public Execution executeUpdate(Update update, ChainReader chain) {
-    return executeUpdate(update, chain, true);
+    return applyUpdate(update, chain).finishExecution();
+  }
+
+  /** As {@link #executeUpdate}, but leaves the hashes and the check of the header for later. */
+  public PendingExecution applyUpdate(Update update, ChainReader chain) {
+    return applyUpdate(update, chain, true);
   }
 
   /**
@@ -177,11 +182,11 @@ public final class Ledger {
       Iterator<Update> updates, ChainReader chain, Consumer<Execution> listener) {
     while (updates.hasNext()) {
       Update update = updates.next();
-      listener.accept(executeUpdate(update, chain, !updates.hasNext()));
+      listener.accept(applyUpdate(update, chain, !updates.hasNext()).finishExecution());
     }
   }
 
-  private Execution executeUpdate(Update update, ChainReader chain, boolean checksStateRoot) {
+  private PendingExecution applyUpdate(Update update, ChainReader chain, boolean checksStateRoot) {
     requireStateAtHead();
     Header header = update.header();
     String violation =
@@ -209,18 +214,7 @@ public final class Ledger {
             "entry index=" + builder.getEntryCount() + ": expected APPLIED, actual " + admission);
       }
     }
-    Execution execution =
-        builder.finishBody(
-            update.body(),
-            header.bodyHash(),
-            header.handoverEpoch(),
-            checksStateRoot ? null : header.stateRoot(),
-            start.isPruned() ? header.readsRoot() : null);
-    if (!execution.header().equals(header)) {
-      isUpdating = true;
-      throw new InvalidUpdateException("expected " + execution.header() + ", actual " + header);
-    }
-    return execution;
+    return builder.closeUpdate(update, checksStateRoot);
   }
 
   /** Returns what {@link UpdateBuilder#addEntry} would answer at the current chain height. */

@@ -22,6 +22,7 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.update.RepairStep;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.Action;
@@ -151,6 +152,11 @@ public final class UpdateBuilder {
 
   /** Completes the update, which becomes the ledger's head. */
   public Execution finishUpdate(List<ReadNonce> nonces, int handoverEpoch) {
+    return closeUpdate(nonces, handoverEpoch).finishExecution();
+  }
+
+  /** Completes the update but for its hashes. */
+  public PendingExecution closeUpdate(List<ReadNonce> nonces, int handoverEpoch) {
     String violation = checkTrailer(start.epoch(), nonces.size(), handoverEpoch);
     if (violation != null) {
       throw new IllegalArgumentException(violation);
@@ -163,7 +169,34 @@ public final class UpdateBuilder {
             start.upgradeFormat(),
             start.blockHash(),
             null);
-    return finishBody(body, null, handoverEpoch, null, null);
+    applyTrailer();
+    return new PendingExecution(
+        ledger, () -> hashUpdate(body, null, handoverEpoch, null, null), null, true);
+  }
+
+  /** Completes another replica's update but for its hashes. */
+  PendingExecution closeUpdate(Update update, boolean checksStateRoot) {
+    applyTrailer();
+    Header header = update.header();
+    return new PendingExecution(
+        ledger,
+        () ->
+            hashUpdate(
+                update.body(),
+                header.bodyHash(),
+                header.handoverEpoch(),
+                checksStateRoot ? null : header.stateRoot(),
+                start.isPruned() ? header.readsRoot() : null),
+        header,
+        checksStateRoot);
+  }
+
+  private void applyTrailer() {
+    requireUnfinished();
+    isFinished = true;
+    if (context != null) {
+      context.closeUpdate(scansChannels);
+    }
   }
 
   /** Returns why the arguments of {@link #finishUpdate} are invalid, or null. */
@@ -179,17 +212,12 @@ public final class UpdateBuilder {
   }
 
   /** Computes each of the body hash, the state root and the reads root unless it is given. */
-  Execution finishBody(
+  private Execution hashUpdate(
       UpdateBody body,
       @Nullable Hash knownBodyHash,
       int handoverEpoch,
       @Nullable Hash knownStateRoot,
       @Nullable Hash knownReadsRoot) {
-    requireUnfinished();
-    isFinished = true;
-    if (context != null) {
-      context.closeUpdate(scansChannels);
-    }
     Workers workers = state.workers;
     List<Channel> channels = context == null ? List.of() : context.listProvenChannels();
     EncodedBody encoded = hashChains(knownBodyHash == null ? body : null, channels, workers);
@@ -221,10 +249,9 @@ public final class UpdateBuilder {
             state.accounting.getTotals(),
             handoverEpoch,
             state.timeMillis);
-    ledger.setHead(header, knownStateRoot == null);
     return new Execution(
         header,
-        ledger.getHeadId(),
+        header.computeId(),
         body,
         log.getResults(),
         log.getRedactedResults(),

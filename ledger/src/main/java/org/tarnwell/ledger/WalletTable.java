@@ -34,7 +34,8 @@ final class WalletTable {
 
   private final PagedArray rows = new PagedArray(HEAD_OFFSET + Hash.LENGTH);
   private final PagedArray enrollmentWords = new PagedArray(Long.BYTES);
-  private final KeyIndex<PublicKey> keyIndex = new KeyIndex<>(PublicKey::computeLongHashCode, this::getKey);
+  private final KeyIndex<PublicKey> keyIndex =
+      new KeyIndex<>(PublicKey::computeLongHashCode, this::getKey);
   private final IncrementalTree tree =
       new IncrementalTree(index -> Hashing.hashRecord(getState(index)));
   private final IncrementalTree enrollmentTree =

@@ -116,6 +116,7 @@ public final class Node implements NodeEvents {
     this.rows = new Rows(store);
     this.host = host;
     this.chain = new ChainView(store, settings);
+    chain.setChangeListener(this::joinReplicas);
     this.conflicts = new BlockConflicts(chain);
     this.checkpoints =
         new CheckpointFetcher(
@@ -178,7 +179,10 @@ public final class Node implements NodeEvents {
     return chain;
   }
 
-  /** Returns an independent copy of a ledger's state at this node's head, if it holds one. */
+  /**
+   * Returns an independent copy of a ledger's state at this node's head, if it holds one and is not
+   * hashing it.
+   */
   public @Nullable Ledger copyLedger(int ledger) {
     Replica replica = replicas.get(ledger);
     Ledger state = replica == null ? null : replica.findLedger();
@@ -220,7 +224,7 @@ public final class Node implements NodeEvents {
   private void onExtracts(int ledger) {
     Replica replica = replicas.get(ledger);
     if (replica != null) {
-      replica.onExtractsFetched();
+      replica.runEvent(replica::onExtractsFetched);
     }
   }
 
@@ -241,8 +245,14 @@ public final class Node implements NodeEvents {
     return changed;
   }
 
+  /** A replica must finish its events under the chain that they began with. */
+  private void joinReplicas() {
+    replicas.values().forEach(Replica::joinHashing);
+  }
+
   /** Creates, updates and closes replicas to match the chain's records. */
   private void reconcileReplicas(List<EpochRecord> changed) {
+    joinReplicas();
     NodeContext current = findContext();
     if (current == null) {
       return;
@@ -344,7 +354,7 @@ public final class Node implements NodeEvents {
     if (pauses != null && pauses.isChangeDue(replicas.keySet())) {
       reconcileReplicas(List.of());
     }
-    replicas.values().forEach(replica -> replica.onPoll(queueDelayMicros));
+    replicas.values().forEach(replica -> replica.runEvent(() -> replica.onPoll(queueDelayMicros)));
   }
 
   @Override
@@ -396,19 +406,30 @@ public final class Node implements NodeEvents {
       leaders.onTick(context);
     }
     for (Replica replica : replicas.values()) {
-      replica.onTick();
+      replica.runEvent(replica::onTick);
     }
   }
 
   @Override
   public void onPeerMessage(int peer, PeerMessage message) {
     Replica replica = replicas.get(message.ledger());
+    // Blocks join the replicas, which no deferred event may do.
+    if (replica == null || message instanceof PeerMessage.Blocks) {
+      handleMessage(peer, message, null);
+    } else {
+      replica.runEvent(() -> handleMessage(peer, message, replica));
+    }
+  }
+
+  private void handleMessage(int peer, PeerMessage message, @Nullable Replica replica) {
     if (context == null || requests == null || requests.handleRequest(peer, message, replica)) {
       return;
     }
     switch (message) {
       case PeerMessage.Announce announce when leaders.applyAnnouncement(context, announce) ->
-          replicas.values().forEach(each -> each.onLeaderAnnounced(announce.ledger()));
+          replicas
+              .values()
+              .forEach(each -> each.runEvent(() -> each.onLeaderAnnounced(announce.ledger())));
       case PeerMessage.ChannelPause pause -> leaders.onPause(peer, pause, host.getTimeMicros());
       case PeerMessage.RelayRedemption relay ->
           Objects.requireNonNull(redemptionRelay).onRedemption(peer, relay.redemption());
@@ -447,7 +468,7 @@ public final class Node implements NodeEvents {
   @Override
   public void onPeerReset(int peer) {
     leaders.onPeerReset(peer);
-    replicas.values().forEach(replica -> replica.onPeerReset(peer));
+    replicas.values().forEach(replica -> replica.runEvent(() -> replica.onPeerReset(peer)));
   }
 
   @Override

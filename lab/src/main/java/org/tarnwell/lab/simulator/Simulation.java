@@ -49,6 +49,9 @@ import org.tarnwell.replication.host.NodeStatus;
  * {@link InvariantViolation} from the method that advances time.
  */
 public final class Simulation {
+  /** In one of this many seeds, the nodes hash even small updates as if on another thread. */
+  private static final int OFFLOADING_SEED_PERIOD = 3;
+
   /** So many redraws, each with a chance of 20% to end a stall, fail once in ten million runs. */
   private static final int MAX_BLOCKED_REDRAWS = 72;
 
@@ -95,6 +98,9 @@ public final class Simulation {
     SplittableRandom random = new SplittableRandom(seed);
     Simulation simulation = new Simulation(Topology.drawTopology(random), random);
     simulation.diskFaultSeed = ~seed;
+    if (seed % OFFLOADING_SEED_PERIOD == 1) {
+      simulation.world.getNodes().forEach(node -> node.setMinOffloadedItemCount(node.getId() % 3));
+    }
     return simulation;
   }
 

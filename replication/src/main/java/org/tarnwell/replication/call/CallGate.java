@@ -67,7 +67,7 @@ final class CallGate {
     if (log.isClosed() || (!isLeading && !escalate)) {
       return context.createRedirect(log.getLedgerId(), leadership.getLeader());
     }
-    if (log.findLedger() == null) {
+    if (log.findUnhashedLedger() == null) {
       return createUnavailable("this node is syncing ledger=" + log.getLedgerId());
     }
     if (pendingCalls.getCount() + barrier.getCallCount() >= MAX_PENDING_CALLS) {

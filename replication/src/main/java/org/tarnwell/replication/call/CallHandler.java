@@ -13,6 +13,7 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.replication.channel.InboundChannels;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.HashingStage;
 import org.tarnwell.replication.log.LedgerHead;
 
 /**
@@ -85,11 +86,28 @@ public final class CallHandler {
     queries = new QueryHandler(context, log, leadership, inbound, pendingCalls, escalations, queue);
   }
 
+  public void handleCall(Object client, LedgerCall ledgerCall, Consumer<Answer> reply) {
+    HashingStage hashing = log.getHashingStage();
+    if (hashing.isSuspended() && !canOverlapHashing(ledgerCall.call())) {
+      hashing.runEvent(() -> answerLinearizably(client, ledgerCall, reply));
+    } else {
+      answerLinearizably(client, ledgerCall, reply);
+    }
+  }
+
+  /** A leader only queues these calls of the payment path, or answers them from its log. */
+  private boolean canOverlapHashing(Call call) {
+    return leadership.isLeading()
+        && (call instanceof Call.Submit
+            || call instanceof Call.GetCredit
+            || (call instanceof Call.Read read && read.nonce() != null));
+  }
+
   /**
    * Clients take NOT_FOUND as final, and any replica may lag without knowing it. So a call gets
    * that answer only if it still holds after a linearizable read.
    */
-  public void handleCall(Object client, LedgerCall ledgerCall, Consumer<Answer> reply) {
+  private void answerLinearizably(Object client, LedgerCall ledgerCall, Consumer<Answer> reply) {
     boolean isLinearizable = ledgerCall.call().findNonce() != null;
     answerCall(
         client,

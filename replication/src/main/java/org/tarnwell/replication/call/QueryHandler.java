@@ -62,7 +62,7 @@ final class QueryHandler {
 
   private @Nullable Answer readCommittedAnswer(Call call) {
     HistoryIndex index = log.getStorage().getIndex();
-    Ledger ledger = log.findLedger();
+    Ledger ledger = log.findUnhashedLedger();
     QuorumProof.Certificate certificate = log.findCertificate();
     return switch (call) {
       case Call.GetHead _ -> certificate == null ? null : new Answer.Head(certificate);
@@ -91,7 +91,7 @@ final class QueryHandler {
 
   /** Serves an admitted call that has no committed answer. */
   void startQuery(Call call, Consumer<Answer> reply) {
-    Ledger ledger = Objects.requireNonNull(log.findLedger());
+    Ledger ledger = Objects.requireNonNull(log.findUnhashedLedger());
     switch (call) {
       case Call.Submit _ -> throw new IllegalArgumentException("a submission is no query");
       case Call.GetGrant _ -> throw new IllegalArgumentException("a grant is read with its wallet");
@@ -144,7 +144,12 @@ final class QueryHandler {
     if (key.sequence() < 1
         || (key.sequence() <= ledger.getInboundSequence(key.source())
             && log.getStorage().getIndex().findCredit(key) == null)) {
-      reply.accept(createNotFound("channel message " + key.sequence() + " is no credit"));
+      if (log.getHashingStage().isHashing()) {
+        // The index lacks the update that is being hashed.
+        log.getHashingStage().runWhenHashed(() -> startQuery(get, reply));
+      } else {
+        reply.accept(createNotFound("channel message " + key.sequence() + " is no credit"));
+      }
       return;
     }
     inbound.expectMessages(key.source(), key.sequence(), -1);
@@ -159,6 +164,11 @@ final class QueryHandler {
   }
 
   private void readWallet(Ledger ledger, Call.Read read, Consumer<Answer> reply) {
+    if (read.nonce() == null && log.getHashingStage().isHashing()) {
+      // The gate has admitted it after a wait.
+      log.getHashingStage().runWhenHashed(() -> startQuery(read, reply));
+      return;
+    }
     if (read.nonce() == null) {
       WalletState state = requireWallet(ledger, read.wallet(), reply);
       if (state != null) {

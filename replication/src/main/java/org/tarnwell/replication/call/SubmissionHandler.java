@@ -20,6 +20,7 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletKeys;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.HashingStage;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.storage.HistoryIndex.RequestKey;
 import org.tarnwell.replication.storage.Location;
@@ -38,6 +39,7 @@ final class SubmissionHandler {
 
   private final NodeContext context;
   private final LedgerHead log;
+  private final HashingStage hashing;
   private final Leadership leadership;
   private final PendingCalls pendingCalls;
   private final Escalations escalations;
@@ -59,6 +61,7 @@ final class SubmissionHandler {
       Handler handler) {
     this.context = context;
     this.log = log;
+    this.hashing = log.getHashingStage();
     this.leadership = leadership;
     this.pendingCalls = pendingCalls;
     this.escalations = escalations;
@@ -83,7 +86,12 @@ final class SubmissionHandler {
     // Retries pile up while a destination is frozen, and must not cost a signature check each.
     // Anyone can ask this, so the answer must not depend on a balance, as RATIONED does.
     Request request = submission.request().request();
-    if (isDestinationUnavailable(submission.request())
+    boolean isUnavailable = isDestinationUnavailable(submission.request());
+    if (isUnavailable && hashing.isHashing()) {
+      hashing.runWhenHashed(() -> startSubmission(client, call, escalate, reply));
+      return;
+    }
+    if (isUnavailable
         && checkRequest(submission.request()) == Admission.DESTINATION_UNAVAILABLE
         && !log.mayHaveOutcome(RequestKey.createKey(request))) {
       submission
@@ -94,15 +102,15 @@ final class SubmissionHandler {
     gate.addVerifyingWeight(request.getWeight());
     unverified.add(submission);
     if (unverified.size() == 1) {
-      context.host().scheduleTask(0, this::verifyBatch);
+      hashing.getOverlappingHost().scheduleTask(0, this::verifyBatch);
     }
   }
 
   private void verifyBatch() {
     List<Submission> batch = unverified;
     unverified = new ArrayList<>();
-    context
-        .host()
+    hashing
+        .getOverlappingHost()
         .verifySignatures(
             batch.stream().map(Submission::request).toList(),
             passed -> {
@@ -133,12 +141,17 @@ final class SubmissionHandler {
 
   /** Depends on no wallet, signer or id. */
   private boolean isDestinationUnavailable(SignedRequest signed) {
-    Ledger ledger = log.findLedger();
+    Ledger ledger = log.findUnhashedLedger();
     return queue.hasStalledDestination(signed)
         || (ledger != null && ledger.isDestinationUnavailable(signed.request(), context.chain()));
   }
 
   private void answerSubmission(Submission submission, boolean hasSlot) {
+    // Only a leader with the whole history queues a request without reading more than its keys.
+    if (hashing.isHashing() && !(leadership.isLeading() && log.hasHistory())) {
+      hashing.runWhenHashed(() -> answerSubmission(submission, hasSlot));
+      return;
+    }
     Answer answer = submitRequest(submission, hasSlot);
     if (answer != null) {
       submission.reply().accept(answer);
@@ -154,14 +167,14 @@ final class SubmissionHandler {
       return PendingCalls.DAMAGED_UPDATE;
     }
     Location location = lookup.location();
-    Ledger ledger = log.findLedger();
+    Ledger ledger = log.findUnhashedLedger();
     if (ledger == null) {
       return CallGate.createUnavailable("this node is syncing ledger=" + log.getLedgerId());
     }
     if (!ledger.isAuthorized(signed)) {
       Answer outcome = findOwnOutcome(signed.request(), location);
       if (outcome == null) {
-        confirmUnauthorized(submission);
+        hashing.runWhenHashed(() -> confirmUnauthorized(submission));
       }
       return outcome;
     }

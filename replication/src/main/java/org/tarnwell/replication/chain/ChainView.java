@@ -75,6 +75,7 @@ public final class ChainView implements ChainReader {
   private final SkippedBlocks skippedBlocks;
   private final CapacityView capacity;
   private BiConsumer<Integer, HeightRanges.Range> extractListener = (_, _) -> {};
+  private Runnable changeListener = () -> {};
   private Tip tip;
   private final long untrackedHeight;
   private NetworkParameters parameters;
@@ -147,7 +148,13 @@ public final class ChainView implements ChainReader {
     return true;
   }
 
+  /** listener runs before a block or a checkpoint changes the view. */
+  public void setChangeListener(Runnable listener) {
+    changeListener = listener;
+  }
+
   private void prepareChange() {
+    changeListener.run();
     if (!hasAppliedBlock) {
       hasAppliedBlock = true;
       recordEarlierResignations();

@@ -273,7 +273,7 @@ public final class InboundChannels {
 
   /** Notes that source should have messages up to sequence. preferredPeer may be -1. */
   public void expectMessages(int source, long sequence, int preferredPeer) {
-    Ledger ledger = log.findLedger();
+    Ledger ledger = log.findUnhashedLedger();
     if (ledger == null
         || source == log.getLedgerId()
         || context.chain().findLedger(source) == null

@@ -71,6 +71,16 @@ public abstract class ForwardingHost implements NodeHost {
   }
 
   @Override
+  public boolean shouldOffload(int itemCount) {
+    return host.shouldOffload(itemCount);
+  }
+
+  @Override
+  public OffloadedTask offloadTask(Runnable task, Consumer<OffloadedTask> callback) {
+    return host.offloadTask(task, callback);
+  }
+
+  @Override
   public void updatePeer(OperatorRecord operator) {
     host.updatePeer(operator);
   }

@@ -63,6 +63,25 @@ public interface NodeHost {
   /** Returns the cores that may help the node's thread with a computation while it waits. */
   Workers getWorkers();
 
+  /** A task of {@link #offloadTask}. */
+  interface OffloadedTask {
+    /** Blocks until the task has ended, and throws if it has failed. */
+    void awaitCompletion();
+  }
+
+  /** Returns whether hashing an update of itemCount items is worth {@link #offloadTask}. */
+  default boolean shouldOffload(int itemCount) {
+    return false;
+  }
+
+  /**
+   * Runs task on another core without delay, and then passes callback the returned value. The node
+   * sees the task's effects after {@link OffloadedTask#awaitCompletion}.
+   */
+  default OffloadedTask offloadTask(Runnable task, Consumer<OffloadedTask> callback) {
+    throw new UnsupportedOperationException("this host offloads no task");
+  }
+
   /** Announces a registry row: every known one at start, then each change. */
   void updatePeer(OperatorRecord operator);
 

@@ -41,6 +41,7 @@ public final class LedgerHead implements LogView {
 
   private final NodeContext context;
   private final int ledgerId;
+  private final HashingStage hashing;
   private final LedgerEpochs epochs;
   private final UncheckedSignatures unchecked;
   private final CertificatesAhead certificatesAhead = new CertificatesAhead(this::recordCommit);
@@ -63,7 +64,8 @@ public final class LedgerHead implements LogView {
   /** When that certificate arrived, or else when the log was opened. */
   private long lastCommitMicros;
 
-  public LedgerHead(NodeContext context, int ledgerId) {
+  public LedgerHead(NodeContext context, int ledgerId, HashingStage hashing) {
+    this.hashing = hashing;
     this.context = context;
     this.ledgerId = ledgerId;
     this.unchecked = new UncheckedSignatures(context.host());
@@ -248,7 +250,22 @@ public final class LedgerHead implements LogView {
 
   /** Returns the state at the head, or null until a snapshot has been fetched. */
   public @Nullable Ledger findLedger() {
+    if (hashing.isHashing()) {
+      throw new IllegalStateException("another thread is hashing ledger=" + ledgerId);
+    }
     return ledger;
+  }
+
+  /**
+   * As {@link #findLedger}, but also while another thread hashes the next update, whose entries the
+   * state then includes. {@link org.tarnwell.ledger.PendingExecution} says what may be read.
+   */
+  public @Nullable Ledger findUnhashedLedger() {
+    return ledger;
+  }
+
+  public HashingStage getHashingStage() {
+    return hashing;
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
+import org.tarnwell.ledger.PendingExecution;
 import org.tarnwell.ledger.UpdateBuilder;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Entry;
@@ -20,6 +21,7 @@ import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.PeerTable;
+import org.tarnwell.replication.log.HashingStage;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.witness.WitnessWriter;
@@ -195,6 +197,10 @@ final class LeaderSession implements Role {
   /** Schedules the next update, at the earliest after the events that are already queued. */
   @Override
   public void scheduleProposal() {
+    if (log.getHashingStage().isHashing()) {
+      // The end of that update calls this again.
+      return;
+    }
     // The sources must pause before the execution of a large update, which blocks this thread.
     long duePauseMicros = window.computePauseMicros(parts.inbound.getMessageCount());
     if (duePauseMicros > pauseMicros * 3 / 2) {
@@ -304,15 +310,29 @@ final class LeaderSession implements Role {
     }
     int requestCount = parts.queue.addOtherRequests(builder, window.getRequestLimit(messageCount));
     boolean hasMemberRead = parts.queue.hasEscalatedNonces();
-    Execution execution = builder.finishUpdate(parts.queue.takeNonces(), handoverEpoch);
+    PendingExecution pending = builder.closeUpdate(parts.queue.takeNonces(), handoverEpoch);
+    int itemCount = messageCount + requestCount;
+    Runnable sign =
+        () -> signUpdate(pending.finishExecution(), itemCount, hasMemberRead, startMicros);
+    HashingStage hashing = log.getHashingStage();
+    if (hashing.acceptsUpdate(itemCount)) {
+      hashing.startHashing(pending::computeHashes, sign);
+    } else {
+      sign.run();
+    }
+  }
+
+  /** Signs and appends an update of itemCount items, whose execution began at startMicros. */
+  private void signUpdate(
+      Execution execution, int itemCount, boolean hasMemberRead, long startMicros) {
     context.host().recordExecution(execution.results().size());
     long executionMicros = context.getTimeMicros() - startMicros;
     long height = execution.id().height();
     if (hasMemberRead) {
       memberReadHeights.add(height);
     }
-    window.onProposed(height, messageCount + requestCount);
-    strideItemCount += messageCount + requestCount;
+    window.onProposed(height, itemCount);
+    strideItemCount += itemCount;
     pauseMicros = 0;
     isEmptyUpdateDue = false;
     areAcknowledgementsDue = false;

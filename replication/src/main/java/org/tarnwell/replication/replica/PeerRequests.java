@@ -227,7 +227,8 @@ public final class PeerRequests {
           .host()
           .scheduleTask(
               context.getTickMicros() / SNAPSHOT_POLLS_PER_TICK,
-              () -> runAfterSnapshot(replica, remainingPollCount - 1, task));
+              () ->
+                  replica.runEvent(() -> runAfterSnapshot(replica, remainingPollCount - 1, task)));
     }
   }
 

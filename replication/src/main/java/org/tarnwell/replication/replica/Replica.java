@@ -22,6 +22,7 @@ import org.tarnwell.replication.chain.PayoutSubmitter;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.log.EvidenceTrimmer;
+import org.tarnwell.replication.log.HashingStage;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.RefusedPayments;
 import org.tarnwell.replication.message.PeerMessage;
@@ -49,6 +50,7 @@ public final class Replica {
   private final ReplacedStoreCheck replacedStores;
   private final NodeContext context;
   private final StoppableHost host;
+  private final HashingStage hashing;
   private final LedgerHead log;
   private final EpochSessions sessions;
   private final MessageRouter router;
@@ -61,11 +63,13 @@ public final class Replica {
   public Replica(NodeContext context, int id) {
     this.context = context;
     host = new StoppableHost(context.host());
-    parts = new ReplicaParts(context.withHost(host), id, this::finishEvent);
+    hashing = new HashingStage(host, this::finishEvent);
+    NodeContext own = context.withHost(hashing.createSuspendingHost());
+    parts = new ReplicaParts(own, id, hashing, this::finishEvent);
     log = parts.log;
     sessions = parts.sessions;
-    scrubber = new HistoryScrubber(context.withHost(host), log);
-    confirmer = new HistoryConfirmer(context.withHost(host), log);
+    scrubber = new HistoryScrubber(own, log);
+    confirmer = new HistoryConfirmer(own, log);
     trimmer = new EvidenceTrimmer(context, log);
     loadReporter = new LoadReporter(context, log);
     replacedStores = new ReplacedStoreCheck(context.store(), id);
@@ -87,6 +91,10 @@ public final class Replica {
 
   /** Carries out what follows from the event's changes. Nothing that it calls re-enters it. */
   private void finishEvent() {
+    if (hashing.isHashing()) {
+      // The event continues when the hashes arrive.
+      return;
+    }
     sessions.listSessions().forEach(EpochSession::updateRole);
     sessions.listSessions().forEach(EpochSession::flushRules);
     int previousLeader = sessions.getLeader();
@@ -110,6 +118,16 @@ public final class Replica {
 
   private EpochSession getLiveSession() {
     return Objects.requireNonNull(sessions.findLiveSession());
+  }
+
+  /** Runs event now, or once the replica has appended the update that it is hashing. */
+  public void runEvent(Runnable event) {
+    hashing.runEvent(event);
+  }
+
+  /** Blocks until the replica has appended the update that it is hashing, and no event waits. */
+  public void joinHashing() {
+    hashing.joinStage();
   }
 
   /** Applies the chain's current records of this ledger. Called at start and after blocks. */
@@ -256,6 +274,7 @@ public final class Replica {
    * Yields the lead. Returns whether this node has nothing left to yield, or nobody to yield to.
    */
   public boolean prepareStop() {
+    joinHashing();
     boolean isDone = true;
     for (EpochSession session : sessions.listSessions()) {
       boolean couldLead = session.failover.canLead();
@@ -268,6 +287,7 @@ public final class Replica {
   }
 
   public boolean resignLedger() {
+    joinHashing();
     EpochSession session = sessions.findCurrentSession();
     if (session == null || session.rules.getRecord().operator() != context.self()) {
       return false;
@@ -311,9 +331,9 @@ public final class Replica {
     return sessions.findSession(epoch) != null;
   }
 
-  /** Returns the state at the head, which the caller must not modify. */
+  /** Returns the state at the head, which the caller must not modify, or null during hashing. */
   public @Nullable Ledger findLedger() {
-    return log.findLedger();
+    return hashing.isHashing() ? null : log.findLedger();
   }
 
   /**
@@ -328,7 +348,7 @@ public final class Replica {
             || live.rules.getState().hasLostState()
             || (start != null && log.getHeight() < start.height())
         ? null
-        : log.findLedger();
+        : log.findUnhashedLedger();
   }
 
   public NodeStatus.ReplicaStatus getStatus() {

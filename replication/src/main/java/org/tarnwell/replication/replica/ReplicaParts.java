@@ -14,6 +14,7 @@ import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.context.RunClock;
 import org.tarnwell.replication.context.Timeouts;
 import org.tarnwell.replication.failover.CapacityMeter;
+import org.tarnwell.replication.log.HashingStage;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.Snapshotter;
 import org.tarnwell.replication.repair.ChannelRepairs;
@@ -58,10 +59,10 @@ final class ReplicaParts {
   final CapacityMeter meter;
   final TimeBounds timeBounds;
 
-  ReplicaParts(NodeContext node, int ledger, Runnable finishEvent) {
+  ReplicaParts(NodeContext node, int ledger, HashingStage hashing, Runnable finishEvent) {
     context = node.withHost(new DrivenHost(node.host(), finishEvent));
     Timeouts timeouts = node.getTimeouts();
-    log = new LedgerHead(context, ledger);
+    log = new LedgerHead(context, ledger, hashing);
     clock =
         new RunClock(
             node::getTimeMicros, Math.min(timeouts.getPollMicros(), timeouts.getTickMicros()));

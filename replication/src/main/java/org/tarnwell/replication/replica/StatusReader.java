@@ -30,7 +30,7 @@ final class StatusReader {
       int leader,
       long missingLiquidity,
       List<Integer> divergedLedgers) {
-    Ledger ledger = log.findLedger();
+    Ledger ledger = log.findUnhashedLedger();
     EpochRecord record = session.rules.getRecord();
     if (hasLeft(context.self(), log, session)) {
       return createFormerStatus(record, log.getStorage().getState(), 0);
@@ -94,7 +94,7 @@ final class StatusReader {
     boolean hasLostState = session.rules.getState().hasLostState();
     long requiredHeight = hasLostState || !session.hasBegun() ? knownHeight : startHeight;
     boolean isCaughtUp =
-        log.findLedger() != null
+        log.findUnhashedLedger() != null
             && log.getHeight() >= requiredHeight
             && (!hasLostState || hasReachedIntactMajority(log, session));
     return gapHeight > 0 || isCaughtUp ? gapHeight : knownHeight;

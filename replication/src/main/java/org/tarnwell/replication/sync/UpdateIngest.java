@@ -15,6 +15,7 @@ import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
+import org.tarnwell.ledger.PendingExecution;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hash;
@@ -31,6 +32,7 @@ import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.call.HistoryGap;
 import org.tarnwell.replication.channel.InboundTags;
+import org.tarnwell.replication.context.CatchUpPacer;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.log.LedgerHead;
@@ -122,6 +124,10 @@ public final class UpdateIngest {
   private int lastProposer = -1;
 
   private boolean isDraining;
+
+  /** True from the scheduling of a large update's own event until that update is appended. */
+  private boolean isExecutingLargeUpdate;
+
   private boolean isAwaitingIdCheck;
 
   /** The updates whose checks are at the verifier, whether or not they are still candidates. */
@@ -383,7 +389,7 @@ public final class UpdateIngest {
    * slowest member, so nothing else keeps that member's backlog from delaying its other ledgers.
    */
   public void drainCandidates() {
-    if (isDraining || usedMicros >= SLICE_MICROS || log.isClosed()) {
+    if (isDraining || isExecutingLargeUpdate || usedMicros >= SLICE_MICROS || log.isClosed()) {
       return;
     }
     isDraining = true;
@@ -409,21 +415,74 @@ public final class UpdateIngest {
               });
     }
     if (hasAdvanced) {
-      byParent.values().removeIf(candidate -> candidate.getId().height() <= log.getHeight());
-      onAdvanced.run();
+      reportAdvance();
     }
   }
 
+  private void reportAdvance() {
+    byParent.values().removeIf(candidate -> candidate.getId().height() <= log.getHeight());
+    onAdvanced.run();
+  }
+
   private boolean executeNext() {
+    Candidate candidate = findReadyCandidate();
+    if (candidate != null && isLarge(candidate)) {
+      // The callers of drainCandidates go on to read the state, so hashing cannot start here.
+      isExecutingLargeUpdate = true;
+      context.host().scheduleTask(0, this::executeLargeUpdate);
+      return false;
+    }
+    long startMicros = context.getTimeMicros();
+    PendingExecution pending = candidate == null ? null : applyCandidate(candidate);
+    return candidate != null && pending != null && appendCandidate(candidate, pending, startMicros);
+  }
+
+  /** A replica that is far behind executes in the slices that {@link CatchUpPacer} grants. */
+  private boolean isLarge(Candidate candidate) {
+    int itemCount = 0;
+    for (Entry entry : candidate.update.body().entries()) {
+      itemCount += entry instanceof Entry.Delivery delivery ? delivery.messages().size() : 1;
+    }
+    return log.getHashingStage().acceptsUpdate(itemCount) && !isFarBehind.getAsBoolean();
+  }
+
+  private void executeLargeUpdate() {
+    Candidate candidate = log.isClosed() ? null : findReadyCandidate();
+    if (candidate == null || !isLarge(candidate)) {
+      isExecutingLargeUpdate = false;
+      drainCandidates();
+      return;
+    }
+    long startMicros = context.getTimeMicros();
+    PendingExecution pending = applyCandidate(candidate);
+    isExecutingLargeUpdate = pending != null;
+    if (pending != null) {
+      log.getHashingStage()
+          .startHashing(
+              pending::computeHashes, () -> appendLargeUpdate(candidate, pending, startMicros));
+    }
+  }
+
+  private void appendLargeUpdate(Candidate candidate, PendingExecution pending, long startMicros) {
+    boolean isAppended = appendCandidate(candidate, pending, startMicros);
+    isExecutingLargeUpdate = false;
+    if (isAppended) {
+      drainCandidates();
+      reportAdvance();
+    }
+  }
+
+  /** Returns the update after the head, if only the checks of its ids and entries remain. */
+  private @Nullable Candidate findReadyCandidate() {
     Ledger ledger = log.findLedger();
     Candidate candidate = byParent.get(log.getId().hash());
     if (ledger == null || candidate == null) {
-      return false;
+      return null;
     }
     Header header = candidate.update.header();
     if (log.getEpochs().isVoid(candidate.getId())) {
       byParent.remove(header.parent());
-      return false;
+      return null;
     }
     beginChecks(candidate);
     EpochRecord epoch = getEpoch(candidate);
@@ -433,11 +492,11 @@ public final class UpdateIngest {
         || header.chainHeight() > context.chain().getHeight()
         || !log.isNextIn(epoch)
         || getPermission(candidate) != UpdateValidator.Permission.APPEND) {
-      return false;
+      return null;
     }
     // The first update of an epoch also depends on the events up to the epoch's registration.
     if (!log.requestExtracts(header.chainHeight()) || !log.requestExtracts(epoch.registeredAt())) {
-      return false;
+      return null;
     }
     // It may be valid on the chain that its proposer follows, so there is no verdict.
     if (header.chainHeight() >= ledger.getChainHeight()
@@ -449,18 +508,24 @@ public final class UpdateIngest {
               "block_mismatch",
               log.getLedgerId(),
               "height=%d chain_height=%d".formatted(header.height(), header.chainHeight()));
-      return false;
+      return null;
     }
+    return candidate;
+  }
+
+  /** Applies the entries of a ready candidate. Returns null if it must wait or is invalid. */
+  private @Nullable PendingExecution applyCandidate(Candidate candidate) {
+    Header header = candidate.update.header();
     if (candidate.stage == Stage.VERIFIED && hasUncheckedId(candidate)) {
       isAwaitingIdCheck = true;
-      return false;
+      return null;
     }
     if (candidate.stage == Stage.VERIFIED
         && log.getDamagedUpdates()
             .readOrDefault(() -> repeatsForgottenId(candidate.update), true)) {
       candidate.stage = Stage.REPEATED_ID;
       context.host().logEvent("repeated_id", log.getLedgerId(), "height=" + header.height());
-      return false;
+      return null;
     }
     byParent.remove(header.parent());
     if (candidate.stage == Stage.BAD_SIGNATURE || !hasValidHandover(header)) {
@@ -469,18 +534,31 @@ public final class UpdateIngest {
           candidate.proposal,
           false,
           "an entry's signature or the handover is invalid");
-      return false;
+      return null;
     }
-    long startMicros = context.getTimeMicros();
+    try {
+      return Objects.requireNonNull(log.findLedger())
+          .applyUpdate(candidate.update, context.chain());
+    } catch (InvalidUpdateException exception) {
+      rejectExecution(candidate, exception);
+      return null;
+    }
+  }
+
+  private void rejectExecution(Candidate candidate, InvalidUpdateException exception) {
+    writer.reloadState();
+    rejectUpdate(
+        candidate.update, candidate.proposal, false, String.valueOf(exception.getMessage()));
+  }
+
+  /** Appends an applied candidate, unless it is invalid. Returns whether it did. */
+  private boolean appendCandidate(Candidate candidate, PendingExecution pending, long startMicros) {
     Execution execution;
     try {
-      execution = ledger.executeUpdate(candidate.update, context.chain());
+      execution = pending.finishExecution();
       context.host().recordExecution(execution.results().size());
     } catch (InvalidUpdateException exception) {
-
-      writer.reloadState();
-      rejectUpdate(
-          candidate.update, candidate.proposal, false, String.valueOf(exception.getMessage()));
+      rejectExecution(candidate, exception);
       return false;
     }
     // It is executed first, or that signature would protect the voters on an update that is invalid
@@ -611,6 +689,7 @@ public final class UpdateIngest {
     return next != null
         && (next.stage == Stage.VERIFYING
             || (next.stage == Stage.UNCHECKED && isVerifierFull())
+            || isExecutingLargeUpdate
             || usedMicros >= SLICE_MICROS);
   }
 }

@@ -26,6 +26,7 @@ import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.replication.chain.ChainFixture;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.HashingStage;
 import org.tarnwell.replication.log.LedgerHead;
 
 /** The leader of ledger 0 chooses among held deliveries. */
@@ -50,7 +51,8 @@ final class InboundChannelsTest {
           0,
           null,
           0);
-  private final LedgerHead log = new LedgerHead(context, 0);
+  private final LedgerHead log =
+      new LedgerHead(context, 0, new HashingStage(context.host(), () -> {}));
   private final Leadership leadership =
       (Leadership)
           Proxy.newProxyInstance(

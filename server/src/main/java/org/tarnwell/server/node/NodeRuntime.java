@@ -83,6 +83,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   private final PeerTransport transport;
   private final SignatureVerifier verifier;
   private final BackgroundExecutor background;
+  private final OffloadExecutor offloads;
   private final CredentialCache credentials;
   private final TransactionSubmitter submitter;
   private final AccountReader accountReader;
@@ -125,6 +126,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
             loop, limits.getPeerThreads(), settings.signer(), settings.verifier(), this);
     this.verifier = new SignatureVerifier(loop, settings.verifier(), limits.getVerifierThreads());
     this.background = new BackgroundExecutor(loop, store, CORE_COUNT);
+    this.offloads = new OffloadExecutor(loop, CORE_COUNT);
     this.credentials = new CredentialCache(loop, settings.verifier(), verifier);
     this.loadMeter = new LoadMeter(loop);
     HttpConnector connector =
@@ -333,6 +335,16 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   }
 
   @Override
+  public boolean shouldOffload(int itemCount) {
+    return offloads.shouldOffload(itemCount);
+  }
+
+  @Override
+  public OffloadedTask offloadTask(Runnable task, Consumer<OffloadedTask> callback) {
+    return offloads.offloadTask(task, callback);
+  }
+
+  @Override
   public void updatePeer(OperatorRecord operator) {
     transport.updatePeer(operator);
     transport.connectPeer(operator.id());
@@ -396,6 +408,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   @Override
   public void close() {
     background.close();
+    offloads.close();
     verifier.close();
     transport.close();
     api.close();

@@ -1,11 +1,14 @@
 package org.tarnwell.lab.simulator.runtime;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -41,6 +44,7 @@ import org.tarnwell.replication.message.PeerMessage;
 /** One operator's machine: a disk, and the process that currently runs on it. */
 public final class SimulatedNode {
   private static final long BACKGROUND_TASK_MICROS = 2000;
+  private static final long MAX_OFFLOAD_MICROS = 10_000;
   private static final long MAX_SKEW_MILLIS = 2000;
   private static final Answer CONNECTION_CLOSED =
       Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, "the connection is closed");
@@ -57,6 +61,8 @@ public final class SimulatedNode {
   private SimulatedDisk disk;
   private CpuCosts cpuCosts = CpuCosts.ZERO;
   private int coreCount = 1;
+  private int minOffloadedItemCount = Integer.MAX_VALUE;
+  private long offloadCount;
   private long syncCount;
   private long signatureCheckCount;
   private @Nullable NodeProcess process;
@@ -108,6 +114,15 @@ public final class SimulatedNode {
   /** Sets the count that the node reports. Its speed follows only from its costs. */
   public void setCoreCount(int count) {
     coreCount = count;
+  }
+
+  /** Makes the node hash its updates of at least count items as if on another thread. */
+  public void setMinOffloadedItemCount(int count) {
+    minOffloadedItemCount = count;
+  }
+
+  public long getOffloadCount() {
+    return offloadCount;
   }
 
   /** Sets {@link NodeSettings#failoverTimeoutMicros} for the next start. */
@@ -599,6 +614,26 @@ public final class SimulatedNode {
       backgroundBusyUntilMicros =
           Math.max(backgroundBusyUntilMicros, getLoopMicros()) + BACKGROUND_TASK_MICROS;
       scheduleTask(backgroundBusyUntilMicros - getLoopMicros(), () -> callback.accept(result));
+    }
+
+    @Override
+    public boolean shouldOffload(int itemCount) {
+      return itemCount >= minOffloadedItemCount;
+    }
+
+    /** Runs task at its start or at its end, since other events may see either state. */
+    @Override
+    public OffloadedTask offloadTask(Runnable task, Consumer<OffloadedTask> callback) {
+      offloadCount++;
+      Queue<Runnable> unstarted = new ArrayDeque<>(List.of(task));
+      OffloadedTask offloaded =
+          () -> Optional.ofNullable(unstarted.poll()).ifPresent(Runnable::run);
+      if (world.getRandom().nextBoolean()) {
+        offloaded.awaitCompletion();
+      }
+      scheduleTask(
+          world.getRandom().nextLong(MAX_OFFLOAD_MICROS), () -> callback.accept(offloaded));
+      return offloaded;
     }
 
     @Override
