@@ -53,10 +53,12 @@ One file per design decision: the problem, the options with their numbers, the f
 - [failover-measurements](failover-measurements.md): Measuring failover
 - [failover](failover.md): Leader failover inside an epoch
 - [failure-detector](failure-detector.md): One failure detector and one progress timer
+- [feed](feed.md): One feed for many wallets
 - [final-check](final-check.md): The speed of the lab's final check
 - [first-release-performance](first-release-performance.md): Measurements of the first release
 - [former-participants](former-participants.md): When a former participant deletes a ledger
 - [fourth-format](fourth-format.md): Format 4: prunable bodies and `MultiTransfer`
+- [gateway](gateway.md): The gateway
 - [generative-coalition](generative-coalition.md): A generative coalition replaces the menu of attacks
 - [header-proofs](header-proofs.md): Proving a header through a descendant
 - [history-index](history-index.md): Storing results and indexing history

@@ -10,6 +10,7 @@ import org.tarnwell.cli.common.Errors;
 import org.tarnwell.cli.common.Subcommands;
 import org.tarnwell.cli.common.UsageException;
 import org.tarnwell.cli.demo.DemoCommand;
+import org.tarnwell.cli.gateway.GatewayCommand;
 import org.tarnwell.cli.genesis.GenesisCommand;
 import org.tarnwell.cli.operator.OperatorCommand;
 import org.tarnwell.cli.wallet.ReceiptCommand;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
   GenesisCommand.class,
   LedgersCommand.class,
   WalletCommand.class,
+  GatewayCommand.class,
   ReceiptCommand.class,
   OperatorCommand.class,
   AuditCommand.class,

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.UUID;
 
 /** Durable writes of files with mode 0600. */
-final class PrivateFiles {
+public final class PrivateFiles {
   private PrivateFiles() {}
 
   /** Throws {@link java.nio.file.FileAlreadyExistsException} if file exists. */
@@ -22,7 +22,7 @@ final class PrivateFiles {
   }
 
   /** Creates or replaces file atomically. */
-  static void replaceFile(Path file, byte[] content) throws IOException {
+  public static void replaceFile(Path file, byte[] content) throws IOException {
     Path partial = file.resolveSibling(UUID.randomUUID() + ".partial");
     try {
       writeNewFile(partial, content);

@@ -21,7 +21,7 @@ import org.tarnwell.protocol.wallet.EntryType;
  *
  * @param time ISO 8601 in UTC; null for an entry of the genesis or of format 1
  */
-record HistoryRow(
+public record HistoryRow(
     JsonNumber sequence,
     EntryType type,
     long amount,
@@ -44,7 +44,7 @@ record HistoryRow(
   private static final CSVFormat CSV =
       CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.NON_NUMERIC).get();
 
-  static HistoryRow createRow(Result.WalletEntry entry) {
+  public static HistoryRow createRow(Result.WalletEntry entry) {
     return new HistoryRow(
         new JsonNumber(entry.sequence()),
         entry.type(),

@@ -2,20 +2,17 @@ package org.tarnwell.server.admin;
 
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
-import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.server.config.ResourceLimits;
-import org.tarnwell.server.http.ApiException;
+import org.tarnwell.server.http.BearerToken;
 import org.tarnwell.server.http.Exchange;
 import org.tarnwell.server.http.HttpListener;
 import org.tarnwell.server.http.Router;
@@ -69,7 +66,7 @@ public final class AdminListeners {
 
   private int openListener(String address, @Nullable SslContext tls, String token)
       throws IOException {
-    byte[] expectedHeader = ("Bearer " + token).getBytes(StandardCharsets.UTF_8);
+    BearerToken expectedToken = new BearerToken(token, "the admin token");
     HttpListener.Settings settings =
         new HttpListener.Settings(
             address,
@@ -82,18 +79,10 @@ public final class AdminListeners {
             loop,
             settings,
             exchange -> {
-              requireToken(exchange, expectedHeader);
+              expectedToken.requireToken(exchange);
               router.dispatchExchange(exchange);
             })
         .getPort();
-  }
-
-  private static void requireToken(Exchange exchange, byte[] expectedHeader) {
-    String header = Objects.requireNonNullElse(exchange.findHeader("authorization"), "");
-    if (!MessageDigest.isEqual(header.getBytes(StandardCharsets.UTF_8), expectedHeader)) {
-      throw new ApiException(
-          ProblemCode.UNAUTHORIZED, "expected header Authorization: Bearer with the admin token");
-    }
   }
 
   private void handleCheckpoint(Exchange exchange) {

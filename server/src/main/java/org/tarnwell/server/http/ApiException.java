@@ -1,5 +1,6 @@
 package org.tarnwell.server.http;
 
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -28,6 +29,15 @@ public final class ApiException extends RuntimeException {
       throw new ApiException(
           ProblemCode.MALFORMED, "invalid " + name + ": " + exception.getMessage());
     }
+  }
+
+  /** {@link UUID#fromString} alone accepts abbreviated groups. */
+  public static UUID parseUuid(String text) {
+    UUID value = UUID.fromString(text);
+    if (!value.toString().equalsIgnoreCase(text)) {
+      throw new IllegalArgumentException("expected a UUID of 36 characters");
+    }
+    return value;
   }
 
   ProblemDocument toDocument() {

@@ -141,6 +141,11 @@ public final class Exchange {
             + WireFormat.BINARY.getMediaType());
   }
 
+  /** Decodes the body as JSON, whatever its Content-Type. */
+  public <T> T parseJsonBody(Class<T> type) {
+    return ApiException.parseInput("body", () -> Json.readValue(type, body));
+  }
+
   /**
    * Frees the request once its handler has returned, and returns the bytes reserved for it. A
    * waiting exchange outlives its connection, so it must retain nothing whose size a client chose.

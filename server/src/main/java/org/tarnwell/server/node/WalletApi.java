@@ -57,7 +57,7 @@ final class WalletApi {
               exchange,
               address.ledger(),
               new Call.GetOutcome(
-                  address.key(), exchange.parsePathParameter("id", WalletApi::parseUuid)));
+                  address.key(), exchange.parsePathParameter("id", ApiException::parseUuid)));
         });
     router.addRoute(
         "GET",
@@ -183,15 +183,15 @@ final class WalletApi {
 
   private void handleGrant(Exchange exchange) {
     Address address = parseAddress(exchange);
-    UUID grantId = exchange.parsePathParameter("id", WalletApi::parseUuid);
+    UUID grantId = exchange.parsePathParameter("id", ApiException::parseUuid);
     UUID nonce =
-        exchange.parseQueryParameter("nonce", WalletApi::parseUuid).orElseGet(UUID::randomUUID);
+        exchange.parseQueryParameter("nonce", ApiException::parseUuid).orElseGet(UUID::randomUUID);
     answerCall(exchange, address.ledger(), new Call.GetGrant(address.key(), grantId, nonce));
   }
 
   private void handleRead(Exchange exchange, long after, int limit, boolean withGrants) {
     Address address = parseAddress(exchange);
-    UUID nonce = exchange.parseQueryParameter("nonce", WalletApi::parseUuid).orElse(null);
+    UUID nonce = exchange.parseQueryParameter("nonce", ApiException::parseUuid).orElse(null);
     answerCall(
         exchange,
         address.ledger(),
@@ -213,7 +213,7 @@ final class WalletApi {
     PublicKey key = exchange.parsePathParameter("key", PublicKey::parseHex);
     UUID nonce =
         exchange
-            .parseQueryParameter("nonce", WalletApi::parseUuid)
+            .parseQueryParameter("nonce", ApiException::parseUuid)
             .orElseThrow(() -> new ApiException(ProblemCode.MALFORMED, "nonce is required"));
     answerCall(exchange, parseLedger(exchange), new Call.GetFeedHead(key, nonce));
   }
@@ -266,14 +266,5 @@ final class WalletApi {
 
   private static Address parseAddress(Exchange exchange) {
     return exchange.parsePathParameter("address", Address::parseAddress);
-  }
-
-  /** {@link UUID#fromString} alone accepts abbreviated groups. */
-  private static UUID parseUuid(String text) {
-    UUID value = UUID.fromString(text);
-    if (!value.toString().equalsIgnoreCase(text)) {
-      throw new IllegalArgumentException("expected a UUID of 36 characters");
-    }
-    return value;
   }
 }

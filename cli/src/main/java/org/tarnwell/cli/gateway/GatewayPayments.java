@@ -1,0 +1,223 @@
+package org.tarnwell.cli.gateway;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.gateway.Messages.FinalStatus;
+import org.tarnwell.cli.gateway.Messages.GrantInfo;
+import org.tarnwell.cli.gateway.Messages.NewCapture;
+import org.tarnwell.cli.gateway.Messages.NewGrant;
+import org.tarnwell.cli.gateway.Messages.NewGrantPayment;
+import org.tarnwell.cli.gateway.Messages.NewHold;
+import org.tarnwell.cli.gateway.Messages.NewPayment;
+import org.tarnwell.cli.gateway.Messages.NewRefund;
+import org.tarnwell.cli.gateway.Messages.NewSplit;
+import org.tarnwell.cli.gateway.Messages.NewWithdrawal;
+import org.tarnwell.cli.gateway.Messages.Outcome;
+import org.tarnwell.cli.gateway.Messages.PaymentOutcome;
+import org.tarnwell.cli.gateway.Operation.Input;
+import org.tarnwell.client.Grantee;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.Payment;
+import org.tarnwell.client.RequestResult;
+import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.GrantTerms;
+import org.tarnwell.server.http.ApiException;
+
+/**
+ * The operations that move or reserve money. Each passes its Idempotency-Key to the ledger as a
+ * request id, and stores nothing. Thread-safe; its methods block.
+ */
+record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallets wallets) {
+  Outcome sendPayment(Input input) {
+    NewPayment body = input.getBody(NewPayment.class);
+    return awaitOutcome(
+        wallets
+            .getWallet(input)
+            .sendPayment(input.getRequestId(), body.to(), body.amount(), getMemo(body.memo())));
+  }
+
+  /** The SDK's sendSplit is a batch, whose repeat may add rows. One request has a fixed content. */
+  Outcome sendSplit(Input input) {
+    Wallet wallet = wallets.getWallet(input);
+    UUID id = input.getRequestId();
+    List<Action.Row> rows = new ArrayList<>();
+    long fee = 0;
+    for (NewPayment row : input.getBody(NewSplit.class).payments()) {
+      Payment payment = new Payment(row.to(), row.amount(), getMemo(row.memo()));
+      fee = ((Action.Transfer) wallet.createTransfer(payment).join()).maxFee();
+      UUID rowId = IdempotencyKeys.deriveRowId(id, rows.size());
+      rows.add(new Action.Row(rowId, payment.recipient(), payment.amount(), payment.memo()));
+    }
+    Outcome debit =
+        awaitOutcome(wallet.submitOnce(id, new Action.MultiTransfer(rows, fee, id, true)));
+    if (debit.status() != FinalStatus.COMPLETED) {
+      return debit;
+    }
+    List<PaymentOutcome> payments = new ArrayList<>();
+    Outcome decisive = debit;
+    for (var status : rows.stream().map(row -> wallet.getStatus(row.id())).toList()) {
+      Outcome row = awaitOutcome(status);
+      decisive = decisive.status() == FinalStatus.COMPLETED ? row : decisive;
+      payments.add(
+          new PaymentOutcome(
+              row.id(),
+              row.status(),
+              row.reason(),
+              Objects.requireNonNull(row.amount()),
+              Objects.requireNonNull(row.fee())));
+    }
+    return new Outcome(id, decisive.status(), decisive.reason(), null, null, payments);
+  }
+
+  Outcome sendWithdrawal(Input input) {
+    NewWithdrawal body = input.getBody(NewWithdrawal.class);
+    return awaitOutcome(
+        wallets
+            .getWallet(input)
+            .withdrawFunds(input.getRequestId(), body.account(), body.amount()));
+  }
+
+  Outcome refundPayment(Input input) {
+    Wallet wallet = wallets.getWallet(input);
+    String refundId = input.getRequestId().toString();
+    Result.Posting credit = wallet.findCredit(parseId(input), parsePayer(input)).join();
+    return awaitOutcome(
+        wallet.refundPayment(credit, input.getBody(NewRefund.class).amount(), refundId));
+  }
+
+  Outcome createGrant(Input input) {
+    NewGrant body = input.getBody(NewGrant.class);
+    GrantTerms terms = GrantTerms.createGrant(body.key(), body.limit());
+    if (body.periodSeconds() != null) {
+      terms = terms.withPeriod(Duration.ofSeconds(body.periodSeconds()));
+    }
+    if (body.maxAmount() != null) {
+      terms = terms.withMaxAmount(body.maxAmount());
+    }
+    if (body.to() != null) {
+      terms = terms.withPayee(body.to());
+    }
+    if (body.expiresInSeconds() != null) {
+      terms = terms.withLifetime(Duration.ofSeconds(body.expiresInSeconds()));
+    }
+    return sendTerms(input, terms);
+  }
+
+  Outcome createHold(Input input) {
+    NewHold body = input.getBody(NewHold.class);
+    GrantTerms terms =
+        GrantTerms.createHold(
+            body.key(), body.to(), body.amount(), Duration.ofSeconds(body.expiresInSeconds()));
+    return sendTerms(input, body.hashLock() == null ? terms : terms.withHashLock(body.hashLock()));
+  }
+
+  private Outcome sendTerms(Input input, GrantTerms terms) {
+    return awaitOutcome(
+        wallets.getWallet(input).getGrants().createGrant(input.getRequestId(), terms));
+  }
+
+  Outcome revokeGrant(Input input) {
+    return awaitOutcome(
+        wallets.getWallet(input).getGrants().revokeGrant(input.getRequestId(), parseId(input)));
+  }
+
+  /** A grant must not pass for a hold, since it reserves nothing. */
+  GrantInfo readGrant(Input input, boolean isHold) {
+    return getGrantee(input)
+        .readGrant()
+        .join()
+        .filter(grant -> grant.terms().isHold() == isHold)
+        .map(GrantInfo::createInfo)
+        .orElseThrow(
+            () ->
+                new ApiException(
+                    ProblemCode.NOT_FOUND,
+                    "the payer has no open %s with id=%s for this wallet's key"
+                        .formatted(isHold ? "hold" : "grant", parseId(input))));
+  }
+
+  Outcome sendGrantPayment(Input input) {
+    NewGrantPayment body = input.getBody(NewGrantPayment.class);
+    return awaitOutcome(
+        getGrantee(input)
+            .sendPayment(
+                input.getRequestId(),
+                getPayee(input, body.to()),
+                body.amount(),
+                getMemo(body.memo())));
+  }
+
+  Outcome captureHold(Input input) {
+    NewCapture body = input.getBody(NewCapture.class);
+    boolean isFinal = Objects.requireNonNullElse(body.isFinal(), false);
+    Grantee hold = getGrantee(input);
+    Outcome outcome =
+        awaitOutcome(
+            hold.captureHold(
+                input.getRequestId(),
+                getPayee(input, body.to()),
+                body.amount(),
+                getMemo(body.memo()),
+                isFinal));
+    // A debit does not record is_final, so only the hold shows that a repeat has changed it.
+    if (isFinal && outcome.amount() != null && hold.readGrant().join().isPresent()) {
+      throw new ApiException(
+          ProblemCode.CONFLICT, "this Idempotency-Key was used for a capture that is not final");
+    }
+    return outcome;
+  }
+
+  Outcome releaseHold(Input input) {
+    return awaitOutcome(getGrantee(input).releaseGrant(input.getRequestId()));
+  }
+
+  private Grantee getGrantee(Input input) {
+    Grantee grantee =
+        client.getGrantee(parsePayer(input), parseId(input), wallets.getWallet(input).getSigner());
+    return config.maxFee() == null ? grantee : grantee.withMaxFee(config.maxFee());
+  }
+
+  /** Returns payee, or without one the wallet that the path names. */
+  private Address getPayee(Input input, @Nullable Address payee) {
+    return payee == null ? wallets.getWallet(input).getAddress() : payee;
+  }
+
+  private static Address parsePayer(Input input) {
+    return input.parseParameter("payer", Address::parseAddress);
+  }
+
+  private static UUID parseId(Input input) {
+    return input.parseParameter("id", ApiException::parseUuid);
+  }
+
+  private static String getMemo(@Nullable String memo) {
+    return Objects.requireNonNullElse(memo, "");
+  }
+
+  private static Outcome awaitOutcome(CompletableFuture<RequestResult> future) {
+    RequestResult result = future.join();
+    if (result.status() == RequestResult.Status.UNKNOWN) {
+      throw new ApiException(
+          ProblemCode.TIMEOUT,
+          "the request may still apply; repeat it with the same Idempotency-Key: "
+              + result.detail());
+    }
+    Result.Posting entry = result.getEntry();
+    return new Outcome(
+        result.id(),
+        FinalStatus.valueOf(result.status().name()),
+        result.getReason(),
+        entry == null ? null : entry.amount(),
+        entry == null ? null : entry.fee(),
+        null);
+  }
+}

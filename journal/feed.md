@@ -1,0 +1,52 @@
+# One feed for many wallets
+
+## Problem
+
+A custodial app followed each wallet with a watch of its own. 50,000 of them took 3.3 GB and filled the client's share of the node's pending calls, so its
+payments timed out. Opening 33,000 wallets with recovery keys used up the ledger's allowance of unpaid results, for every other user too.
+
+A feed must also be complete against a dishonest node. Per-wallet sequence numbers show a gap only once a later entry arrives, and never show a wallet that is left out.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| The node filters each update's results, with Merkle paths | No new state, but nothing proves that the filter dropped nothing. Not built. |
+| The same, with every other leaf in redacted form | Complete, but shows the parties and amounts of all other payments. Not built. |
+| The same, and the client compares all its wallets' heads now and then | 50,000 state proofs per comparison, and the client must know the wallets. Not built. |
+| A majority of the members signs the filter's output | Each member scans the history for each cursor, and signs for each page. Not built. |
+| **A hash chain per view key in the state** | Chosen. The client keeps one number per ledger. |
+
+The chain links leaf hashes, not link hashes. A link hash is a wallet's `head`, with which a neighbor in the state tree could test a guess of the balance.
+
+Backfilled updates are not executed, so the index cannot know which keys a wallet had. Hence the `FeedSegment` result: it names the entries, the results root
+covers it, and its proof anchors a page of any age. The state's leaf is needed only to prove that a feed has not grown.
+
+The first design let a revoked key read the events that it had got before. That would have weakened revocation: a key that leaks later would show the history.
+The node now withholds them. A proof of the revocation would show the wallet's state, so the client instead reads a withheld entry from the history, where a
+denial already needs a majority.
+
+The operator's feed could have been the updates' whole results trees, with no state and the whole history. It would have been a second protocol in each SDK.
+A view key that covers the ledger needs no client code, and starts when it is added. It was first a flag of `AddViewKey`; the encoding cannot extend a record that starts with a key.
+
+## Quota
+
+A wallet's first three entries may be its opening, a recovery key and a view key without using the shared allowance. The wallets themselves are rationed, so the
+storage stays bounded. Exempting every key change among the first three would also have exempted a rotation, which `QuotasTest` expects to be rationed.
+
+## Followers of single wallets
+
+`followHistory` stays, and must not starve its client. Twenty payments beside 50,000 followers with a key each, with four nodes and the client on three cores; one run each:
+
+| limit per ledger | payments' median; maximum |
+| --- | --- |
+| None | Timeouts |
+| 4,096 watches, 256 concurrent reads | 1,774 ms; 7,111 ms |
+| And 1,000 reads a second | 16 ms; 93 ms |
+
+Bounding the concurrency was the wrong guess: a closed loop of reads, each with a signature, still takes every core.
+
+## What remains
+
+A wallet with 16 view keys that no other wallet shares makes each of its entries cost 16 segments. Feeds are never removed, since a cursor would change its meaning.
+A cursor holds no hash, so after a declared base it can point into other events. A revoked wallet costs its follower one escalated read per page.
