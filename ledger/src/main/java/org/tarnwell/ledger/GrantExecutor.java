@@ -17,7 +17,7 @@ final class GrantExecutor {
     switch (change) {
       case Action.CreateGrant(GrantTerms terms) -> {
         Grant grant = GrantRules.createGrant(request, terms, fee, state.timeMillis);
-        state.grants.putRow(walletIndex, new GrantRow(grant, false, List.of()));
+        state.grants.putRow(walletIndex, new GrantRow(grant, state.chainHeight, false, List.of()));
       }
       case Action.EndGrant(UUID grantId) ->
           state.grants.removeRow(
@@ -56,7 +56,8 @@ final class GrantExecutor {
       if (!row.grant().terms().isHold()) {
         state.grants.removeRow(walletIndex, row.grant().computeScope());
       } else if (isRecovery) {
-        state.grants.putRow(walletIndex, new GrantRow(row.grant(), true, row.firstDebits()));
+        state.grants.putRow(
+            walletIndex, new GrantRow(row.grant(), row.chainHeight(), true, row.firstDebits()));
       }
     }
   }

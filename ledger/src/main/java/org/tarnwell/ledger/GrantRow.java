@@ -8,11 +8,13 @@ import org.tarnwell.protocol.wallet.Grant;
 /**
  * A grant, and what only the ledger needs to know of it.
  *
+ * @param chainHeight that of the creation
  * @param predatesRecovery whether the recovery key has replaced the signing key since the creation
  * @param firstDebits for each other ledger that the grant has paid in its current period
  */
 @Domain(174)
-record GrantRow(Grant grant, boolean predatesRecovery, List<FirstDebit> firstDebits) {
+record GrantRow(
+    Grant grant, long chainHeight, boolean predatesRecovery, List<FirstDebit> firstDebits) {
   /** The grant's debits to peer from this channel sequence on belong to its current period. */
   record FirstDebit(int peer, long sequence) {}
 
@@ -27,7 +29,8 @@ record GrantRow(Grant grant, boolean predatesRecovery, List<FirstDebit> firstDeb
     }
     long reservedFees =
         amount >= current.getRemainingAmount() ? 0 : Math.max(0, current.reservedFees() - fee);
-    return new GrantRow(addSpending(current, amount, fee, reservedFees), predatesRecovery, debits);
+    return new GrantRow(
+        addSpending(current, amount, fee, reservedFees), chainHeight, predatesRecovery, debits);
   }
 
   /** The refund of an earlier period's debit must not raise what the current period can spend. */
@@ -38,7 +41,10 @@ record GrantRow(Grant grant, boolean predatesRecovery, List<FirstDebit> firstDeb
     }
     long reservedFees = grant.terms().isHold() ? grant.reservedFees() + fee : 0;
     return new GrantRow(
-        addSpending(grant, -amount, -fee, reservedFees), predatesRecovery, firstDebits);
+        addSpending(grant, -amount, -fee, reservedFees),
+        chainHeight,
+        predatesRecovery,
+        firstDebits);
   }
 
   private static Grant addSpending(Grant grant, long amount, long fee, long reservedFees) {

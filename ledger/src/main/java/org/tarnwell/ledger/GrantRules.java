@@ -1,6 +1,7 @@
 package org.tarnwell.ledger;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.wallet.Action;
@@ -67,6 +68,18 @@ final class GrantRules {
     return GrantIds.mayBeInScope(id)
         ? state.grants.findRow(state.wallets.findIndex(request.wallet().key()), id)
         : null;
+  }
+
+  /**
+   * Returns whether a held channel may still repeat a lost payment of the request's open grant. A
+   * grant with a payee needs only that channel, whose debits wait for the repair anyway.
+   */
+  static boolean mayHaveLostPayment(LedgerState state, Request request) {
+    GrantRow row = Objects.requireNonNull(findRow(state, request, request.id()));
+    return !state.heldChannels.isEmpty()
+        && row.grant().terms().payee() == null
+        && state.heldChannels.listHolds().stream()
+            .anyMatch(hold -> row.chainHeight() < hold.heldAt());
   }
 
   /** Returns why the terms of grant forbid transfer, or null. */

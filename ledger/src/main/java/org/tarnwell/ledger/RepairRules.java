@@ -24,7 +24,6 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.protocol.wallet.Grant;
 import org.tarnwell.protocol.wallet.Request;
 
 /** Decides, without effect, whether a step of a channel's repair may enter an update. */
@@ -110,11 +109,7 @@ final class RepairRules {
         || action instanceof Action.EndGrant) {
       return false;
     }
-    // Any held channel may still repeat a lost payment of a grant that has no payee.
-    Grant grant = request.grant() == null ? null : GrantRules.findOpenGrant(state, request);
-    if (grant != null && grant.terms().payee() == null && !state.heldChannels.isEmpty()) {
-      return true;
-    }
+
     return state.heldChannels.defersSpending(state.chainHeight)
         || (hasDeficit && action instanceof Action.Withdraw)
         || action.listRecipients().stream()

@@ -171,6 +171,10 @@ final class RequestRules {
     if (!(request.action() instanceof Action.Transfer transfer)) {
       return null;
     }
+    // Waiting would let any stalled ledger block the request.
+    if (GrantRules.mayHaveLostPayment(state, request)) {
+      return Reason.LEDGER_FULL;
+    }
     Reason reason = GrantRules.checkPayment(grant, transfer, ledger.fee());
     return reason != null
         ? reason

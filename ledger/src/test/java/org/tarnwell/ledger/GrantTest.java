@@ -335,13 +335,16 @@ class GrantTest {
     chain.declareBase(ledger.id);
     ledger.applyEntries();
     chain.advanceBlocks(4);
-    assertThat(ledger.offerEntry(signAsGrantee(grantId, createTransfer(payee, 1), false)))
+    assertThat(ledger.offerEntry(signAsGrantee(holdId, createTransfer(remotePayee, 1), false)))
         .isEqualTo(Admission.DESTINATION_UNAVAILABLE);
+    assertThat(payAsGrantee(grantId, payee, 1)).isEqualTo(Reason.LEDGER_FULL);
+    assertThat(payAsGrantee(createGrant(GrantTerms.createGrant(KEY, 1)), payee, 1)).isNull();
 
     TestRepairs.repairChannel(ledger, peer);
 
     assertThat(payAsGrantee(holdId, remotePayee, 31)).isEqualTo(Reason.LIMIT_EXCEEDED);
     assertThat(payAsGrantee(holdId, remotePayee, 30)).isNull();
-    assertThat(getAvailableAmount()).isEqualTo(900 - 2 * FEE);
+    assertThat(getAvailableAmount()).isEqualTo(899 - 3 * FEE);
+    assertThat(payAsGrantee(grantId, payee, 1)).isNull();
   }
 }

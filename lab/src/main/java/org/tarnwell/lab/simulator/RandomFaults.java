@@ -53,6 +53,7 @@ final class RandomFaults {
   private double scheduleFaults(boolean isFirstRound) {
     double spanBlocks = random.nextDouble(2, 8);
     simulation.getTraffic().scheduleOperations(random.nextInt(10, 40), spanBlocks + 2);
+    simulation.getTraffic().scheduleGrants(spanBlocks);
     if (random.nextInt(5) == 0) {
       simulation.getTraffic().scheduleLongHistory(0, spanBlocks / 3);
     }

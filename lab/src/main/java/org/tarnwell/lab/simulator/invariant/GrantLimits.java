@@ -199,6 +199,7 @@ final class GrantLimits implements CommittedUpdateListener {
         && signed.request().action() instanceof Action.Transfer transfer
         && grant.allowsTransfer(transfer, timeMillis)
         && (grant.terms.isHold() || reason != Reason.INSUFFICIENT_FUNDS)
+        && (grant.terms.payee() != null || reason != Reason.LEDGER_FULL)
         && reason != Reason.UNKNOWN_RECIPIENT) {
       throw new InvariantViolation(
           "HoldsAreHonored", "request=%s is within its terms, but has reason=%s", signed, reason);

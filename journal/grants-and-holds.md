@@ -1,0 +1,61 @@
+# Grants, holds and splits
+
+**Problem.** A subscription, a checkout and a marketplace's payout could not be built: only a wallet's own key could spend, and nothing could be reserved.
+[docs/grants.md](../docs/grants.md) has the rules. The ledger gains one record, two actions (`CreateGrant`, `EndGrant`) and one field of `Request`. A hold is a grant with a flag, and a capture is a `Transfer`.
+
+## Ids
+
+A wallet has one set of ids. A merchant who could sign any of them would use up the id of the owner's next payment, and a payer who leads its ledger would use up that of each capture.
+
+| option | verdict |
+| --- | --- |
+| Ids per signer | A receipt and an absence name no signer, so one id could be proven both paid and rejected. |
+| A prefix from the grant's key | The first design. A shop has one key and two orders of one customer, and a delayed capture of an ended hold would hit the next one. |
+| **A prefix from the wallet, the key and the grant's id** | Chosen. A scope is never reused. The id alone names the grant, so refunds and repairs need no new field, and a history shows it. |
+| Version 7 ids with the scope in the low bits | They would need no history, but leave 12 bits per millisecond for a caller's id. |
+
+The cost is that a grant's ids need the index, and a lookup before signing. A scope has 59 bits of hash. A payer who chooses both grant ids finds a collision in about 2^30 hashes,
+so the ledger compares the grant's id and key too. Scoped ids are reserved only while the grant exists, since a released program may use any 128 bits as an id.
+
+**Any key may sign in a scope of its own, and gets `NO_GRANT`.** Answering `UNAUTHORIZED` after the end would need tombstones, or a repeated final capture could not read its outcome. Now the right to sign and to read
+needs no state, the refusal has a proof and uses up the id, and ending a grant cannot make an escalated request inadmissible. Such rejections use the shared quota, as those of absent wallets do, and never the wallet's own.
+
+## State
+
+| option | verdict |
+| --- | --- |
+| Fields in `WalletState`, and new entry types | The least code, but released clients could no longer read a wallet once anyone with its key had created a grant. |
+| An extra sibling in the wallet's path | A path does not show its depth, so a node could hide all grants. |
+| A dense tree beside the wallets | 64 bytes per wallet, and the first grant would hash all of them in one update. |
+| **A sparse tree by wallet index** | Chosen. A fixed position proves an empty list, at 27 hashes per changed wallet and one per update. |
+
+Expiry is a comparison with the update's time, so it frees money at once. Rows are removed later, 256 per update.
+
+## Fees
+
+| option | verdict |
+| --- | --- |
+| Fees count against the limit | A mandate for 1,000 could not pay 1,000. |
+| A capture's fee must be available | The payer blocks the capture by emptying the wallet. |
+| Fees are unlimited | A merchant and an operator drain the wallet with payments of 1. |
+| **A hold reserves four fees, and a period's fees may reach the limit** | Chosen. It needs no option. |
+
+## Refunds
+
+A refund of the previous period must not raise the current one. A credit carries only its chain height, which is ambiguous in the block of the boundary. So a grant keeps, per destination, the first channel sequence of its period.
+
+## Theft
+
+A recovery that ended holds would let every payer cancel them. A thief who can create a hold could pay the same money away, so the hold adds no loss, provided that it cannot claim later income
+and does not block the wallet. It is funded at its creation, and after a recovery it no longer counts towards the wallet's 256.
+
+## Repairs
+
+A repeated debit counts against its grant. A grant without a payee may have lost payments on any held channel. Its payments first waited for the last release. In the first 60 seeds, one failed
+`EscalatedCallsAreDecided`: an unrelated ledger that was stalled blocked them without end. They are now rejected, and only for grants that predate the declaration.
+
+## Hash locks and splits
+
+The preimage starts the memo. It needs no field, and the payer learns it from the history, which an atomic swap needs.
+
+A split is a batch with one atomic part, so the same id with and without `--atomic` pays each row once. That part has no claim for clients of 0.3.0, because a claim is a rejected row.
