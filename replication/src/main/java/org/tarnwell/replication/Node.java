@@ -431,6 +431,7 @@ public final class Node implements NodeEvents {
               .values()
               .forEach(each -> each.runEvent(() -> each.onLeaderAnnounced(announce.ledger())));
       case PeerMessage.ChannelPause pause -> leaders.onPause(peer, pause, host.getTimeMicros());
+      case PeerMessage.DeclinePrevotes decline -> leaders.onDecline(peer, decline.ledger());
       case PeerMessage.RelayRedemption relay ->
           Objects.requireNonNull(redemptionRelay).onRedemption(peer, relay.redemption());
       case PeerMessage.HistoryHeld held -> Objects.requireNonNull(purger).onStatement(peer, held);

@@ -31,7 +31,7 @@ final class ServiceAttack implements Attack {
       return message;
     }
     return switch (message) {
-      case PeerMessage.Deliver _, PeerMessage.ChannelNotice _ -> null;
+      case PeerMessage.Deliver _, PeerMessage.DirectPrevote _, PeerMessage.ChannelNotice _ -> null;
       case PeerMessage.Forward forward ->
           new PeerMessage.Forward(
               forward.ledger(),

@@ -95,7 +95,7 @@ class ChannelRepairTest extends LostCommitFixture {
     List<DiskImage> images = captureDisks();
     completePayment(0, 4);
     SimulatedNetwork.MessageFilter deliveries =
-        scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Deliver);
+        scenario.dropMessages((_, _, message) -> Scenario.isDelivery(message));
     submitRequest(4, signTransfer(4, scenario.wallets.getAddress(0, 99), 1000));
     scenario.simulation.runBlocks(0.02);
     restoreMessages(deliveries);

@@ -46,7 +46,7 @@ class ChannelScenariosTest {
     // The padded proof must arrive before any that the source's members send.
     SimulatedNetwork.MessageFilter filter =
         (_, _, message) ->
-            message instanceof PeerMessage.Deliver || message instanceof PeerMessage.ChannelNotice;
+            Scenario.isDelivery(message) || message instanceof PeerMessage.ChannelNotice;
     scenario.world.getNetwork().getDropFilters().add(filter);
     Execution credits =
         leader.commitRefundableCredits(

@@ -18,7 +18,7 @@ final class DeliveryFloodTest {
     Scenario scenario = new Scenario(5, 1);
     long balance = scenario.getBalance(0);
     List<PeerMessage.Deliver> pushed = scenario.recordMessages(PeerMessage.Deliver.class);
-    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Deliver);
+    scenario.dropMessages((_, _, message) -> Scenario.isDelivery(message));
     scenario.sendPayment(1, 0, 100);
     scenario.simulation.runUntil("a pushed delivery", 1, () -> !pushed.isEmpty());
     Entry.Delivery genuine = pushed.getFirst().delivery();

@@ -433,7 +433,7 @@ class DivergedChannelTest extends LostCommitFixture {
     List<DiskImage> images = captureDisks();
     completePayment(0, 4);
     long payerBalance = getBalance(4);
-    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Deliver);
+    scenario.dropMessages((_, _, message) -> Scenario.isDelivery(message));
     submitRequest(4, signTransfer(4, scenario.wallets.getAddress(0, 99), 1000));
     scenario.simulation.runBlocks(0.02);
     assertThat(getBalance(4)).isEqualTo(payerBalance - 1000 - getFee(4));

@@ -63,7 +63,7 @@ class LateDeliveryTest implements Interceptor {
 
   @Override
   public @Nullable PeerMessage filterInbound(int sender, int recipient, PeerMessage message) {
-    boolean isDelivery = message instanceof PeerMessage.Deliver && message.ledger() == 0;
+    boolean isDelivery = Scenario.isDelivery(message) && message.ledger() == 0;
     return isDelivery && (recipient == 0 || areAllDeliveriesLost) ? null : message;
   }
 

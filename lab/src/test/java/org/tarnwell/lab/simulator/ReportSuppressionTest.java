@@ -50,6 +50,7 @@ class ReportSuppressionTest {
             PeerMessage.Endorse.class,
             PeerMessage.Certified.class,
             PeerMessage.Deliver.class,
+            PeerMessage.DirectPrevote.class,
             Transaction.Freeze.class,
             Transaction.AddCertificate.class,
             Transaction.Anchor.class);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
-import org.tarnwell.replication.message.PeerMessage;
 
 class RestartedSourceTest {
   /** Enough updates for every participant to take a snapshot. */
@@ -20,7 +19,7 @@ class RestartedSourceTest {
         .world
         .getNetwork()
         .getDropFilters()
-        .add((_, _, message) -> message instanceof PeerMessage.Deliver);
+        .add((_, _, message) -> Scenario.isDelivery(message));
     SimulatedRequest payment = scenario.sendPayment(0, 4, 100);
     for (int index = 0; index < UPDATE_COUNT; index++) {
       scenario.awaitOutcome(

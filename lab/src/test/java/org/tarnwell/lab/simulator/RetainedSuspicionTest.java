@@ -180,7 +180,7 @@ class RetainedSuspicionTest implements Interceptor, SimulationObserver {
 
   @Override
   public @Nullable PeerMessage filterInbound(int sender, int recipient, PeerMessage message) {
-    return message instanceof PeerMessage.Deliver && message.ledger() == 0 ? null : message;
+    return Scenario.isDelivery(message) && message.ledger() == 0 ? null : message;
   }
 
   @Override

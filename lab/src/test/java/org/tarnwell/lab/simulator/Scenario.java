@@ -272,6 +272,11 @@ final class Scenario {
     simulation.finishSimulation();
   }
 
+  /** Returns whether message brings channel messages, or their signatures, to a destination. */
+  static boolean isDelivery(PeerMessage message) {
+    return message instanceof PeerMessage.Deliver || message instanceof PeerMessage.DirectPrevote;
+  }
+
   /** Returns whether message is a co-signature or a prevote, of which certificates are made. */
   static boolean isCosignature(PeerMessage message) {
     return message instanceof PeerMessage.Attest attest

@@ -323,7 +323,7 @@ class TakeoverScenariosTest {
     SplittableRandom random = scenario.world.getRandom();
     scenario.faults.dropMessages(
         "half of all deliveries",
-        (_, _, message) -> message instanceof PeerMessage.Deliver && random.nextBoolean(),
+        (_, _, message) -> Scenario.isDelivery(message) && random.nextBoolean(),
         3);
     List<SimulatedRequest> requests = new ArrayList<>();
     for (int index = 0; index < 40; index++) {

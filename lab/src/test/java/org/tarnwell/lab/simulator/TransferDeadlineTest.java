@@ -40,15 +40,14 @@ class TransferDeadlineTest {
   private record DeliveryFilter(World world) implements Interceptor {
     @Override
     public void sendOutbound(int sender, int recipient, PeerMessage message) {
-      if (!(message instanceof PeerMessage.Deliver
-          || message instanceof PeerMessage.ChannelNotice)) {
+      if (!(Scenario.isDelivery(message) || message instanceof PeerMessage.ChannelNotice)) {
         world.getNetwork().sendMessage(sender, recipient, message);
       }
     }
 
     @Override
     public @Nullable PeerMessage filterInbound(int sender, int recipient, PeerMessage message) {
-      return message instanceof PeerMessage.Deliver ? null : message;
+      return Scenario.isDelivery(message) ? null : message;
     }
 
     @Override

@@ -104,7 +104,7 @@ class WithheldSuffixTest implements Interceptor {
   @Override
   public @Nullable PeerMessage filterInbound(int sender, int recipient, PeerMessage message) {
     boolean isDropped =
-        message instanceof PeerMessage.Deliver
+        Scenario.isDelivery(message)
             || message instanceof PeerMessage.Accuse
             || (message instanceof PeerMessage.Status status
                 && status.epoch() > scenario.getEpoch().epoch());

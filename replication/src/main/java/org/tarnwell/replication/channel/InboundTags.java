@@ -58,8 +58,12 @@ public final class InboundTags {
     }
     int source = deliver.delivery().getSource();
     if (context.leaders().getLeader(source) == peer) {
-      rowsBySource.put(source, rows);
+      holdRows(source, rows);
     }
+  }
+
+  void holdRows(int source, List<Bytes> rows) {
+    rowsBySource.put(source, rows);
   }
 
   /** Returns each member's tags for the signatures of update's deliveries, in their order. */

@@ -58,6 +58,7 @@ public final class OutboundChannels {
   }
 
   public final OutboundTags tags;
+  public final OutboundPrevotes prevotes;
   private final NodeContext context;
   private final LedgerHead log;
   private final Leadership leadership;
@@ -70,11 +71,13 @@ public final class OutboundChannels {
     this.log = log;
     this.leadership = leadership;
     tags = new OutboundTags(context);
+    prevotes = new OutboundPrevotes(context, log);
   }
 
   public void resetChannels() {
     uncommitted.clear();
     tags.clearTags();
+    prevotes.clearHeads();
     channels.clear();
   }
 
@@ -129,6 +132,7 @@ public final class OutboundChannels {
         refusedSources.set(refusal.source());
       } else if (results.get(index) instanceof Result.ChannelHead head) {
         tags.onChannelHead(header.height(), head);
+        prevotes.onChannelHead(execution, index, head);
         uncommitted.add(
             new Head(
                 head.destination(),
@@ -161,6 +165,7 @@ public final class OutboundChannels {
       changed.forEach(this::pushMessages);
     }
     tags.discardThrough(log.getCertifiedHeight());
+    prevotes.discardThrough(log.getCertifiedHeight());
   }
 
   /** Pushes what this node has not pushed yet, even if it no longer leads. */

@@ -32,11 +32,17 @@ public final class LeaderDirectory {
 
   private static final long PAUSED_BURST_MICROS = 4 * PAUSED_DEBIT_MICROS;
 
+  private static final int DECLINE_TICKS = 3 * NodeContext.TICKS_PER_BLOCK;
+
   private final ChainView chain;
   private final StallWatcher stalls;
   private final FreezeHistory freezes;
   private final Map<Integer, Announced> byLedger = new TreeMap<>();
   private final Map<Integer, Pause> pauses = new TreeMap<>();
+
+  /** For each ledger, the tick until which its leader has declined direct prevotes. */
+  private final Map<Integer, Integer> declinedUntilTicks = new TreeMap<>();
+
   private int tickCount;
 
   public LeaderDirectory(ChainView chain, Timeouts timeouts) {
@@ -80,6 +86,17 @@ public final class LeaderDirectory {
       pauses.computeIfAbsent(pause.ledger(), _ -> new Pause()).endMicros =
           timeMicros + Math.clamp(pause.micros(), 0, MAX_PAUSE_MICROS);
     }
+  }
+
+  public void onDecline(int peer, int ledger) {
+    if (peer == getLeader(ledger)) {
+      declinedUntilTicks.put(ledger, tickCount + DECLINE_TICKS);
+    }
+  }
+
+  /** Returns whether the leader of ledger has recently declined direct prevotes. */
+  public boolean declinesPrevotes(int ledger) {
+    return declinedUntilTicks.getOrDefault(ledger, 0) > tickCount;
   }
 
   public StallWatcher getStallWatcher() {

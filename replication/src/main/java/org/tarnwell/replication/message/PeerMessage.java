@@ -220,6 +220,21 @@ public sealed interface PeerMessage {
     }
   }
 
+  /**
+   * The prevote of the sender, a member of a source, for the leader of ledger, a destination.
+   *
+   * @param tags as in {@link ChannelTags}
+   * @param run the update's messages for ledger, from one of the members
+   */
+  @Tag(140)
+  record DirectPrevote(
+      int ledger, UpdateId update, Signature signature, Bytes tags, @Nullable ChannelRun run)
+      implements PeerMessage {}
+
+  /** The sender, which leads ledger, is too busy for a {@link DirectPrevote}. */
+  @Tag(141)
+  record DeclinePrevotes(int ledger) implements PeerMessage {}
+
   /** Asks for the MAC key of the sender's tags for the recipient. */
   @Tag(50)
   record FetchKey(int ledger) implements PeerMessage {}

@@ -12,6 +12,7 @@ import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.call.HistoryGap;
+import org.tarnwell.replication.channel.OutboundPrevotes;
 import org.tarnwell.replication.channel.OutboundTags;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
@@ -32,6 +33,7 @@ final class MemberSession {
   private final NodeContext context;
   private final LedgerHead log;
   private final OutboundTags tags;
+  private final OutboundPrevotes prevotes;
   private final SigningRules rules;
   private final PeerTable peers;
   private final WitnessWriter witnessWriter;
@@ -62,6 +64,7 @@ final class MemberSession {
     this.context = parts.context;
     this.log = parts.log;
     this.tags = parts.outbound.tags;
+    this.prevotes = parts.outbound.prevotes;
     this.rules = rules;
     relay = new AcknowledgementRelay(context, rules);
     activeTickCount =
@@ -92,6 +95,7 @@ final class MemberSession {
         new PeerMessage.Attest(log.getLedgerId(), signed, created));
     if (kind == Attestation.Kind.PREVOTE) {
       sendToBackfillingMembers(signed);
+      prevotes.sendPrevote(signed, created, members);
     }
   }
 

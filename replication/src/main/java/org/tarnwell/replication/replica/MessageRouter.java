@@ -19,8 +19,11 @@ record MessageRouter(ReplicaParts parts) {
     }
     switch (message) {
       case PeerMessage.Deliver deliver -> {
-        parts.inboundTags.onDeliver(peer, deliver);
-        parts.deliveryChecks.addDelivery(peer, deliver.delivery());
+        parts.inboundPrevotes.onDeliver(peer, deliver);
+        return false;
+      }
+      case PeerMessage.DirectPrevote prevote -> {
+        parts.inboundPrevotes.onPrevote(peer, prevote);
         return false;
       }
       case PeerMessage.ChannelNotice notice -> {
@@ -188,6 +191,7 @@ record MessageRouter(ReplicaParts parts) {
           PeerMessage.WriteLock _,
           PeerMessage.ReadLock _,
           PeerMessage.RelayRedemption _,
+          PeerMessage.DeclinePrevotes _,
           PeerMessage.ChannelPause _ -> {
         // The node handles these, because they need no replica.
         return false;

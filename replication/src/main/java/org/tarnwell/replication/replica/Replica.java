@@ -225,6 +225,7 @@ public final class Replica {
     parts.backfill.onTick();
     parts.divergedChannels.onTick();
     parts.inbound.onTick();
+    parts.inboundPrevotes.onTick();
     parts.sourceProofs.storeProofs();
     parts.repairs.onTick();
     trimmer.onTick(live.rules.getRecord(), peer -> getKnownHeight(live, peer));

@@ -7,6 +7,7 @@ import org.tarnwell.replication.call.RequestQueue;
 import org.tarnwell.replication.channel.DeliveryChecks;
 import org.tarnwell.replication.channel.DivergedChannels;
 import org.tarnwell.replication.channel.InboundChannels;
+import org.tarnwell.replication.channel.InboundPrevotes;
 import org.tarnwell.replication.channel.InboundTags;
 import org.tarnwell.replication.channel.OutboundChannels;
 import org.tarnwell.replication.consensus.TimeBounds;
@@ -43,7 +44,7 @@ final class ReplicaParts {
   final RepairServer repairServer;
   final ChannelRepairs repairs;
   final InboundTags inboundTags;
-  final DeliveryChecks deliveryChecks;
+  final InboundPrevotes inboundPrevotes;
   final PendingCalls pendingCalls;
   final Escalations escalations;
   final RequestQueue queue;
@@ -76,7 +77,9 @@ final class ReplicaParts {
     repairServer = new RepairServer(node, log);
     repairs = new ChannelRepairs(node, log, sessions);
     inboundTags = new InboundTags(node);
-    deliveryChecks = new DeliveryChecks(node, log, inbound);
+    inboundPrevotes =
+        new InboundPrevotes(
+            node, sessions, inbound, inboundTags, new DeliveryChecks(node, log, inbound));
     pendingCalls = new PendingCalls(node, log);
     escalations = new Escalations(node, log, sessions, inbound, divergedChannels);
     queue = new RequestQueue(node, log, sessions, pendingCalls, divergedChannels);

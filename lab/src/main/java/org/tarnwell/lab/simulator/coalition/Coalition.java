@@ -287,6 +287,7 @@ public final class Coalition implements Interceptor {
     UpdateId id =
         switch (record) {
           case SignedAttestation signed -> signed.attestation().update();
+          case PeerMessage.DirectPrevote prevote -> prevote.update();
           case QuorumProof proof -> proof.header().computeId();
           default -> null;
         };

@@ -46,6 +46,7 @@ public final class Forger {
 
   static boolean isStatement(Object record) {
     return record instanceof PeerMessage.Suspect
+        || record instanceof PeerMessage.DirectPrevote
         || (findContentIndex(record) >= 0 && findSignatureIndex(record) >= 0);
   }
 
@@ -99,6 +100,11 @@ public final class Forger {
       case SignedRequest signed ->
           signRequest(node, signed.request().wallet().ledger(), signed.request().action());
       case QuorumProof proof -> renewSignatures(proof);
+      case PeerMessage.DirectPrevote prevote ->
+          Records.withField(
+              prevote,
+              "signature",
+              signAttestation(node, Attestation.Kind.PREVOTE, prevote.update()).signature());
       case PeerMessage.Suspect suspect ->
           new PeerMessage.Suspect(
               suspect.ledger(),
@@ -121,6 +127,7 @@ public final class Forger {
   public Object renewWithoutEvidence(int node, Object record) {
     return record instanceof Update
             || record instanceof SignedAttestation
+            || record instanceof PeerMessage.DirectPrevote
             || record instanceof QuorumProof
         ? record
         : renewSignature(node, record);

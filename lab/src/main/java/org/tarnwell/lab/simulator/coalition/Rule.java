@@ -61,6 +61,7 @@ public record Rule(
           PeerMessage.Propose.class,
           PeerMessage.Echo.class,
           PeerMessage.Attest.class,
+          PeerMessage.DirectPrevote.class,
           PeerMessage.Locked.class,
           PeerMessage.Certified.class,
           PeerMessage.Beacon.class,
