@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator;
 
+import org.tarnwell.lab.simulator.runtime.CpuCosts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -60,6 +61,19 @@ class SlowMemberTest {
     }
     long elapsedMicros = network.scenario.world.getLoop().getTimeMicros() - startMicros;
     assertThat(fallbackCount).isBetween(4, 3 + (int) (elapsedMicros / 4_000_000)).isLessThan(7);
+  }
+
+  /** The locked path then takes over 150 ms longer than the unanimous one, at a fifth of the CPU. */
+  @Test
+  void deadMemberDoesNotShrinkTheCommitWindow() {
+    LatencyNetwork network = new LatencyNetwork(5);
+    network.scenario.world.removeWorkLimits();
+    network.scenario.world.getNodes().forEach(node -> node.setCpuCosts(CpuCosts.TYPICAL.withEntryMicros(400)));
+    network.measureWaits(100, 1_000_000);
+    network.scenario.world.getNodes().forEach(node -> node.addSyncDelayMicros(30_000));
+    network.scenario.faults.killNode(1, 2);
+    long[] waits = network.measureWaits(500, 3_000_000);
+    assertThat(waits[waits.length - 1]).isLessThan(750);
   }
 
   @Test

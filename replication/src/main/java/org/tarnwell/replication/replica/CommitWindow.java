@@ -87,7 +87,7 @@ final class CommitWindow {
     uncommitted.add(new Proposal(height, count, itemCount));
   }
 
-  /** delayMicros is the update's commit latency above that of an unloaded quorum. */
+  /** delayMicros is the update's commit latency above that of an unloaded quorum on its path. */
   void onCertified(long height, long delayMicros) {
     long newestHeight = uncommitted.isEmpty() ? height : uncommitted.getLast().height();
     int totalItemCount = 0;

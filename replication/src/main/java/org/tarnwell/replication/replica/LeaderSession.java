@@ -148,7 +148,9 @@ final class LeaderSession implements Role {
 
   @Override
   public void onPoll(boolean isReady) {
-    linger.setLoadPercent(getMaxLoadPercent());
+    int loadPercent = getMaxLoadPercent();
+    linger.setLoadPercent(loadPercent);
+    pacer.setLoadPercent(loadPercent);
     // A leader whose disk hangs must look as silent as its proposals are.
     boolean isDiskSlow =
         !unsent.isEmpty()
@@ -216,7 +218,7 @@ final class LeaderSession implements Role {
     boolean isFirstEntry = entryCount > 0 && !linger.hasEntry();
     long delayMicros =
         Math.max(
-            pacer.getDelayMicros(entryCount, path.isLocking(), path.getWriteDelayMicros()),
+            pacer.getDelayMicros(entryCount, window.getRequestLimit(0), path),
             linger.updateDueMicros(now, entryCount, getLingerUnitMicros()) - now);
     // A growing queue shortens the delay; the timer is replaced only when that halves it.
     if (scheduledAtMicros > now + (isFirstEntry ? 1 : 2) * delayMicros + 1000) {
@@ -396,7 +398,7 @@ final class LeaderSession implements Role {
   public void onCertified(Certificate certificate) {
     long height = certificate.header().height();
     path.onCertified(height);
-    window.onCertified(height, pacer.onCertified(height));
+    window.onCertified(height, pacer.onCertified(height) - path.getExtraLatencyMicros());
     parts.queue.setWindowSize(window.getSize());
     boolean hasMemberRead = memberReadHeights.removeIf(readHeight -> readHeight <= height);
     if (hasMemberRead || certificate.header().handoverEpoch() != 0) {

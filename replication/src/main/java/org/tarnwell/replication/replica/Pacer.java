@@ -23,6 +23,11 @@ final class Pacer {
    */
   private static final int UNPACED_QUEUE_LENGTH = 1024;
 
+  /** Between these loads of the busiest participant, the interval doubles. */
+  private static final int IDLE_LOAD_PERCENT = 5;
+
+  private static final int BUSY_LOAD_PERCENT = 20;
+
   private static final int MIN_PERIODS_PER_TICK = 4;
   private static final long MAX_INTERVAL_MICROS = 300_000;
 
@@ -44,6 +49,7 @@ final class Pacer {
   private long deviationMicros;
   private long minLatencyMicros = Long.MAX_VALUE;
   private long previousMinLatencyMicros = Long.MAX_VALUE;
+  private int loadPercent = IDLE_LOAD_PERCENT;
   private int tickCount;
 
   Pacer(NodeContext context) {
@@ -56,31 +62,37 @@ final class Pacer {
     lastProposedAtMicros = context.getTimeMicros() - context.getBlockMicros();
   }
 
+  /** Sets the load of the busiest participant, which is only its claim. */
+  void setLoadPercent(int percent) {
+    loadPercent = Math.clamp(percent, IDLE_LOAD_PERCENT, BUSY_LOAD_PERCENT);
+  }
+
   /**
    * Returns how much longer the next update, of queueLength entries so far, should wait.
    *
-   * @param writeDelayMicros for how long its lock would otherwise wait for a write to the witnesses
+   * @param maxUpdateSize the entries that the commit window allows in one update
    */
-  long getDelayMicros(int queueLength, boolean isLocking, long writeDelayMicros) {
+  long getDelayMicros(int queueLength, int maxUpdateSize, PathPolicy path) {
     if (hasPeriod()) {
       return periodMicros - Math.floorMod(context.getTimeMicros(), periodMicros);
     }
-    if (queueLength >= UNPACED_QUEUE_LENGTH) {
+    if (queueLength >= Math.min(UNPACED_QUEUE_LENGTH, maxUpdateSize)) {
       return 0;
     }
     long unloadedMicros = getUnloadedLatencyMicros();
-    // The locked path takes up to 5 one-way trips instead of 3, which is no sign of load.
-    // Nor is a pause that has ended.
+    // Neither a pause that has ended nor a longer path is a sign of load.
     long queueingMicros =
         Math.max(
             0,
-            Math.min(latencyMicros, lastSampleMicros)
-                - (isLocking ? unloadedMicros * 5 / 3 : unloadedMicros));
+            Math.min(latencyMicros, lastSampleMicros) - unloadedMicros - path.getExtraLatencyMicros());
+    long idleMicros = unloadedMicros * tuning.roundTripPercent() / 100;
+    long loadMicros =
+        idleMicros * (loadPercent - IDLE_LOAD_PERCENT) / (BUSY_LOAD_PERCENT - IDLE_LOAD_PERCENT);
     long intervalMicros =
-        Math.max(tuning.minIntervalMicros(), unloadedMicros * tuning.roundTripPercent() / 100)
+        Math.max(tuning.minIntervalMicros(), idleMicros + loadMicros)
             + queueingMicros * tuning.queueingPercent() / 100;
     // Falling back must not triple the packets of a member that is only overloaded.
-    intervalMicros *= isLocking ? 2 : 1;
+    intervalMicros *= path.isLocking() ? 2 : 1;
     intervalMicros = Math.min(intervalMicros, MAX_INTERVAL_MICROS);
     intervalMicros =
         intervalMicros
@@ -89,7 +101,7 @@ final class Pacer {
     long delayMicros = Math.max(0, lastProposedAtMicros + intervalMicros - context.getTimeMicros());
     // An earlier proposal would commit no sooner, and delay the entries that then miss it.
     return queueLength < HALVING_QUEUE_LENGTH
-        ? Math.max(delayMicros, writeDelayMicros)
+        ? Math.max(delayMicros, path.getWriteDelayMicros())
         : delayMicros;
   }
 

@@ -196,6 +196,13 @@ final class PathPolicy {
     return listLateMembers(Math.max(minCosignedHeight, rules.getCertifiedHeight() - 1)).isEmpty();
   }
 
+  /** Returns what the current path adds to a commit without any load: two trips, and a write. */
+  long getExtraLatencyMicros() {
+    return isLocking
+        ? pacer.getUnloadedLatencyMicros() * 2 / 3 + witnessPolicy.getMaxWriteDelayMicros()
+        : 0;
+  }
+
   /** Returns for how long the lock of an update that is proposed now would wait for its write. */
   long getWriteDelayMicros() {
     return isLocking

@@ -71,6 +71,10 @@ final class WitnessPolicy {
         : 0;
   }
 
+  long getMaxWriteDelayMicros() {
+    return isAcknowledgementMissing() ? WitnessWriter.INTERVAL_MICROS : 0;
+  }
+
   private boolean isAcknowledgementMissing() {
     return members.stream().anyMatch(member -> rules.getLockedHeight(member) < overdueHeight);
   }
