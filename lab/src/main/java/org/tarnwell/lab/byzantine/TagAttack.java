@@ -57,14 +57,19 @@ final class TagAttack implements Attack {
   }
 
   @Override
-  public PeerMessage filterInbound(int peer, PeerMessage message) {
+  public @Nullable PeerMessage filterInbound(int peer, PeerMessage message) {
     if (message instanceof PeerMessage.KeyGrant grant) {
       keysByVerifier.put(peer, new MacKey(grant.key()));
     }
-    return message instanceof PeerMessage.Deliver deliver
-            && !deliver.tags().isEmpty()
-            && (context.appliesAsOperator(Behavior.FORGE_TAGS, deliver.ledger())
-                || context.appliesAsOperator(Behavior.FORGE_CERTIFICATE, deliver.ledger()))
+    if (!(message instanceof PeerMessage.Deliver || message instanceof PeerMessage.DirectPrevote)
+        || (!context.appliesAsOperator(Behavior.FORGE_TAGS, message.ledger())
+            && !context.appliesAsOperator(Behavior.FORGE_CERTIFICATE, message.ledger()))) {
+      return message;
+    }
+    if (message instanceof PeerMessage.DirectPrevote) {
+      return null;
+    }
+    return message instanceof PeerMessage.Deliver deliver && !deliver.tags().isEmpty()
         ? forgeSignature(deliver)
         : message;
   }

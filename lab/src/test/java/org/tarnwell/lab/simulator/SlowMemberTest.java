@@ -1,6 +1,5 @@
 package org.tarnwell.lab.simulator;
 
-import org.tarnwell.lab.simulator.runtime.CpuCosts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -8,6 +7,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.lab.simulator.runtime.CpuCosts;
 
 /** What one slow member of the source adds to a transfer, in simulated time. */
 class SlowMemberTest {
@@ -32,7 +32,8 @@ class SlowMemberTest {
     LatencyNetwork network = createNetwork(quorumSize);
     long usualMillis = measureMaxWait(network, 1_000_000);
     network.pauseNode(1, 200_000, 500_000);
-    assertThat(measureMaxWait(network, 1_500_000)).isLessThan(usualMillis + 150);
+    // The long timeout and the locked path's 5 trips would add over 250 ms.
+    assertThat(measureMaxWait(network, 1_500_000)).isLessThan(usualMillis + 180);
 
     network.messageCounts.clear();
     assertThat(measureMaxWait(network, 1_000_000)).isLessThan(usualMillis + 10);
@@ -63,12 +64,18 @@ class SlowMemberTest {
     assertThat(fallbackCount).isBetween(4, 3 + (int) (elapsedMicros / 4_000_000)).isLessThan(7);
   }
 
-  /** The locked path then takes over 150 ms longer than the unanimous one, at a fifth of the CPU. */
+  /**
+   * The locked path then takes over 150 ms longer than the unanimous one, at a fifth of the CPU.
+   */
   @Test
   void deadMemberDoesNotShrinkTheCommitWindow() {
     LatencyNetwork network = new LatencyNetwork(5);
     network.scenario.world.removeWorkLimits();
-    network.scenario.world.getNodes().forEach(node -> node.setCpuCosts(CpuCosts.TYPICAL.withEntryMicros(400)));
+    network
+        .scenario
+        .world
+        .getNodes()
+        .forEach(node -> node.setCpuCosts(CpuCosts.TYPICAL.withEntryMicros(400)));
     network.measureWaits(100, 1_000_000);
     network.scenario.world.getNodes().forEach(node -> node.addSyncDelayMicros(30_000));
     network.scenario.faults.killNode(1, 2);

@@ -5,7 +5,8 @@ package org.tarnwell.replication.host;
  * journal/commit-speed.md has what each gains.
  *
  * @param minIntervalMicros the least time between two updates of a lightly loaded ledger
- * @param roundTripPercent the interval of idle machines, as a percentage of the unloaded commit latency
+ * @param roundTripPercent the interval of idle machines, as a percentage of the unloaded commit
+ *     latency
  * @param queueingPercent an addition to the interval, as a percentage of the commit latency that
  *     load adds
  */

@@ -218,7 +218,8 @@ final class LeaderSession implements Role {
     boolean isFirstEntry = entryCount > 0 && !linger.hasEntry();
     long delayMicros =
         Math.max(
-            pacer.getDelayMicros(entryCount, window.getRequestLimit(0), path),
+            pacer.getDelayMicros(
+                entryCount, parts.queue.getRequestCount() >= window.getRequestLimit(0), path),
             linger.updateDueMicros(now, entryCount, getLingerUnitMicros()) - now);
     // A growing queue shortens the delay; the timer is replaced only when that halves it.
     if (scheduledAtMicros > now + (isFirstEntry ? 1 : 2) * delayMicros + 1000) {

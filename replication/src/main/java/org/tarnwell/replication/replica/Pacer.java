@@ -70,13 +70,13 @@ final class Pacer {
   /**
    * Returns how much longer the next update, of queueLength entries so far, should wait.
    *
-   * @param maxUpdateSize the entries that the commit window allows in one update
+   * @param isFull whether the commit window allows no further request in it
    */
-  long getDelayMicros(int queueLength, int maxUpdateSize, PathPolicy path) {
+  long getDelayMicros(int queueLength, boolean isFull, PathPolicy path) {
     if (hasPeriod()) {
       return periodMicros - Math.floorMod(context.getTimeMicros(), periodMicros);
     }
-    if (queueLength >= Math.min(UNPACED_QUEUE_LENGTH, maxUpdateSize)) {
+    if (isFull || queueLength >= UNPACED_QUEUE_LENGTH) {
       return 0;
     }
     long unloadedMicros = getUnloadedLatencyMicros();
@@ -84,7 +84,9 @@ final class Pacer {
     long queueingMicros =
         Math.max(
             0,
-            Math.min(latencyMicros, lastSampleMicros) - unloadedMicros - path.getExtraLatencyMicros());
+            Math.min(latencyMicros, lastSampleMicros)
+                - unloadedMicros
+                - path.getExtraLatencyMicros());
     long idleMicros = unloadedMicros * tuning.roundTripPercent() / 100;
     long loadMicros =
         idleMicros * (loadPercent - IDLE_LOAD_PERCENT) / (BUSY_LOAD_PERCENT - IDLE_LOAD_PERCENT);
