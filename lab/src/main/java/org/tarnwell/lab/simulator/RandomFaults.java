@@ -168,7 +168,6 @@ final class RandomFaults {
                 PeerMessage.Attest.class,
                 PeerMessage.Certified.class,
                 PeerMessage.Deliver.class,
-                PeerMessage.DirectPrevote.class,
                 PeerMessage.Reports.class,
                 PeerMessage.Endorse.class,
                 PeerMessage.Suspect.class,
