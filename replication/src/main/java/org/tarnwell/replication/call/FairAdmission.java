@@ -1,7 +1,5 @@
 package org.tarnwell.replication.call;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +22,6 @@ final class FairAdmission {
 
   private long admissionCount;
   private final FairQueue<Object, WaitingCall> waitingCalls = new FairQueue<>();
-  private final Map<Object, Integer> waitingCounts = new HashMap<>();
 
   FairAdmission(BooleanSupplier hasRoom) {
     this.hasRoom = hasRoom;
@@ -47,7 +44,6 @@ final class FairAdmission {
   void awaitRoom(
       Object client, int weight, long deadlineMicros, Runnable onAdmitted, Runnable onRefused) {
     if (mayWait(client)) {
-      addCount(waitingCounts, client, 1);
       waitingCalls.addValue(
           client, new WaitingCall(client, weight, deadlineMicros, onAdmitted, onRefused), weight);
     } else {
@@ -61,7 +57,7 @@ final class FairAdmission {
 
   /** n clients with equally many waiting calls leave 1 / (n + 1) of the queue free. */
   private boolean mayWait(Object client) {
-    int waitingCount = waitingCounts.getOrDefault(client, 0);
+    int waitingCount = waitingCalls.getCount(client);
     int recentCount = 0;
     for (Object recent : recentClients) {
       recentCount += client.equals(recent) ? 1 : 0;
@@ -73,7 +69,6 @@ final class FairAdmission {
   void admitWaitingCalls() {
     while (waitingCalls.getCount() > 0 && hasRoom.getAsBoolean()) {
       WaitingCall call = waitingCalls.removeNext();
-      addCount(waitingCounts, call.client(), -1);
       recordAdmission(call.client(), call.weight());
       call.onAdmitted().run();
     }
@@ -83,7 +78,6 @@ final class FairAdmission {
   void expireWaitingCalls(long timeMicros) {
     for (WaitingCall call :
         waitingCalls.removeMatching(waiting -> waiting.deadlineMicros() <= timeMicros)) {
-      addCount(waitingCounts, call.client(), -1);
       call.onRefused().run();
     }
   }
@@ -91,12 +85,6 @@ final class FairAdmission {
   private void recordAdmission(Object client, int weight) {
     for (int count = Math.min(weight, RECENT_ADMISSIONS); count > 0; count--) {
       recentClients[(int) (admissionCount++ % RECENT_ADMISSIONS)] = client;
-    }
-  }
-
-  private static void addCount(Map<Object, Integer> counts, Object client, int delta) {
-    if (counts.merge(client, delta, Integer::sum) == 0) {
-      counts.remove(client);
     }
   }
 }

@@ -29,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.replication.call.FairQueue;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.config.TlsConfig;
 import org.tarnwell.server.runtime.CoreLoop;
@@ -72,7 +73,10 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
   private final int port;
   private final Set<HttpConnection> connections = new HashSet<>();
   private final Map<InetAddress, ClientQuota> quotas = new HashMap<>();
-  private final ExchangeQueue queue = new ExchangeQueue();
+
+  /** Gives each address an equal share of the handlers' time, whatever its requests cost. */
+  private final FairQueue<InetAddress, Exchange> queue = new FairQueue<>();
+
   private final Map<Integer, Long> responseCounts = new TreeMap<>();
   private final SharedCapacity requestBuffer = new SharedCapacity(MAX_BUFFERED_REQUEST_BYTES);
 
@@ -213,7 +217,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     for (HttpConnection connection : List.copyOf(connections)) {
       connection.enforceTimeouts(nowNanos, TimeUnit.MILLISECONDS.toNanos(idleTimeoutMs));
     }
-    queue.removeIdleClients();
+    queue.removeIdleKeys();
     quotas.values().removeIf(ClientQuota::isUnused);
     loop.runAfter(Math.min(1000, idleTimeoutMs), TimeUnit.MILLISECONDS, this::sweepConnections);
   }
@@ -229,10 +233,12 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     do {
       queue.runNext(
           exchange -> {
+            long beforeNanos = System.nanoTime();
             if (exchange.isOpen()) {
               loop.runEvent(() -> handleExchange(exchange));
             }
             releaseRequestBytes(exchange.getClientAddress(), exchange.releaseRequest());
+            return System.nanoTime() - beforeNanos;
           });
     } while (!queue.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS);
   }
@@ -281,7 +287,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
   }
 
   void enqueueExchange(Exchange exchange) {
-    queue.addExchange(exchange);
+    queue.addValue(exchange.getClientAddress(), exchange, 0);
   }
 
   void removeConnection(HttpConnection connection) {

@@ -1,7 +1,7 @@
 package org.tarnwell.server.peer;
 
+import org.tarnwell.replication.call.FairQueue;
 import org.tarnwell.server.runtime.CoreLoop;
-import org.tarnwell.server.runtime.RoundRobinQueue;
 
 /**
  * Keeps one participant's messages from delaying the others'. A peer's frames are handled at once
@@ -22,7 +22,7 @@ final class PeerScheduler implements CoreLoop.BackgroundWork {
   /** Bounds the effect of a pause of the process during an event. */
   private static final long MAX_COST_NANOS = 100_000_000;
 
-  private final RoundRobinQueue<PeerConnection, Runnable> queues = new RoundRobinQueue<>();
+  private final FairQueue<PeerConnection, Runnable> queues = new FairQueue<>();
   private long sliceBalanceNanos;
   private long deferredCount;
 
@@ -37,9 +37,9 @@ final class PeerScheduler implements CoreLoop.BackgroundWork {
   void submitEvent(PeerConnection connection, Runnable event) {
     PeerLink link = connection.getLink();
     long startNanos = System.nanoTime();
-    if (link.allowanceEndNanos - startNanos > 0 || queues.containsKey(connection)) {
+    if (link.allowanceEndNanos - startNanos > 0 || queues.getCount(connection) > 0) {
       deferredCount++;
-      queues.addValue(connection, event);
+      queues.addValue(connection, event, 1);
     } else {
       event.run();
       link.allowanceEndNanos =
@@ -51,8 +51,8 @@ final class PeerScheduler implements CoreLoop.BackgroundWork {
 
   /** Runs event once the connection's waiting frames are handled, which is usually now. */
   void runAfterEvents(PeerConnection connection, Runnable event) {
-    if (queues.containsKey(connection)) {
-      queues.addValue(connection, event);
+    if (queues.getCount(connection) > 0) {
+      queues.addValue(connection, event, 1);
     } else {
       event.run();
     }

@@ -1,8 +1,8 @@
 package org.tarnwell.server.peer;
 
 import java.util.concurrent.TimeUnit;
+import org.tarnwell.replication.call.FairQueue;
 import org.tarnwell.server.runtime.CoreLoop;
-import org.tarnwell.server.runtime.RoundRobinQueue;
 
 /**
  * Shares a tenth of the core loop's time, round-robin, among the connections of all peers that take
@@ -24,7 +24,7 @@ final class PeerThrottle {
 
   private final CoreLoop loop;
   private final PeerScheduler scheduler;
-  private final RoundRobinQueue<PeerConnection, Runnable> queues = new RoundRobinQueue<>();
+  private final FairQueue<PeerConnection, Runnable> queues = new FairQueue<>();
   private long nextEventNanos = System.nanoTime();
   private boolean timerArmed;
 
@@ -35,13 +35,13 @@ final class PeerThrottle {
 
   /** Returns whether connection is throttled, or its earlier events still wait. */
   boolean isThrottling(PeerConnection connection) {
-    return connection.isThrottled() || queues.containsKey(connection);
+    return connection.isThrottled() || queues.getCount(connection) > 0;
   }
 
   void addEvent(PeerConnection connection, Runnable event) {
     if (connection.isOpen()) {
       // Frames from before the peer was throttled come first.
-      queues.addValue(connection, () -> scheduler.runAfterEvents(connection, event));
+      queues.addValue(connection, () -> scheduler.runAfterEvents(connection, event), 1);
       armTimer();
     }
   }

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.replication.call.FairQueue;
 
 /**
  * Limits one listener's TLS handshakes, which any host can start, to half of each socket thread's
@@ -36,7 +37,7 @@ public final class HandshakeThrottle {
 
   private static final class ThreadQueue {
     private final EventLoop thread;
-    private final RoundRobinQueue<InetAddress, InputGate> waiting = new RoundRobinQueue<>();
+    private final FairQueue<InetAddress, InputGate> waiting = new FairQueue<>();
     private boolean scheduled;
 
     ThreadQueue(EventLoop thread) {
@@ -44,7 +45,7 @@ public final class HandshakeThrottle {
     }
 
     void addGate(InputGate gate) {
-      waiting.addValue(gate.address, gate);
+      waiting.addValue(gate.address, gate, 1);
       if (!scheduled) {
         scheduled = true;
         thread.execute(this::runSlice);
