@@ -36,10 +36,15 @@ final class ChainClock {
 
   /** Records the height of a fact that the chain has signed. */
   synchronized void observeFact(long height) {
-    long nowNs = System.nanoTime();
-    if (isNewInformation(newestFact, height, nowNs)) {
-      newestFact = new Observation(height, nowNs, wallClock.millis());
+    Observation now = createObservation(height);
+    if (isNewInformation(newestFact, now, now)) {
+      newestFact = now;
     }
+  }
+
+  /** Each method reads the clocks once, because every call of the client uses several methods. */
+  private Observation createObservation(long height) {
+    return new Observation(height, System.nanoTime(), wallClock.millis());
   }
 
   /**
@@ -47,16 +52,16 @@ final class ChainClock {
    * of a majority. Any other header may be a replay.
    */
   void confirmHeaders(int ledger) {
-    confirmations.put(ledger, new Observation(0, System.nanoTime(), wallClock.millis()));
+    confirmations.put(ledger, createObservation(0));
   }
 
   /** Records the chain height of a header that the current members of ledger have certified. */
   void observeHeader(int ledger, long height) {
-    long nowNs = System.nanoTime();
-    if (isNewInformation(findNewest(ledger, false), height, nowNs)) {
+    Observation now = createObservation(height);
+    if (isNewInformation(findNewest(ledger, false, now), now, now)) {
       synchronized (this) {
-        if (isNewInformation(findNewest(ledger, false), height, nowNs)) {
-          newestHeaders.put(ledger, new Observation(height, nowNs, wallClock.millis()));
+        if (isNewInformation(findNewest(ledger, false, now), now, now)) {
+          newestHeaders.put(ledger, now);
         }
       }
     }
@@ -67,63 +72,77 @@ final class ChainClock {
    * newest fact, so that reads recover after this host was suspended during a chain outage.
    */
   long getVerifiedHeight(int ledger) {
-    Observation observation = findNewest(ledger, false);
-    return observation == null ? 0 : observation.height;
+    Observation fact = newestFact;
+    Observation header = newestHeaders.get(ledger);
+    long factHeight = fact == null ? 0 : fact.height;
+    return header != null && (fact == null || isAccepted(header, fact, false))
+        ? Math.max(header.height, factHeight)
+        : factHeight;
   }
 
   long estimateHeight(int ledger) {
-    Observation observation = findNewest(ledger, true);
-    return observation == null
-        ? 0
-        : observation.height + (System.nanoTime() - observation.timeNs) / blockNs;
+    Observation now = createObservation(0);
+    Observation observation = findNewest(ledger, true, now);
+    return observation == null ? 0 : observation.height + countAgeBlocks(observation, now);
   }
 
   /** As {@link #estimateHeight}, but without extrapolating a stale height. */
   long estimateHeightForExpiry(int ledger) {
-    Observation observation = findNewest(ledger, true);
+    Observation now = createObservation(0);
+    Observation observation = findNewest(ledger, true, now);
     if (observation == null) {
       return 0;
     }
-    long ageBlocks = (System.nanoTime() - observation.timeNs) / blockNs;
+    long ageBlocks = countAgeBlocks(observation, now);
     return observation.height + (ageBlocks <= MAX_FRESH_BLOCKS ? ageBlocks : 0);
+  }
+
+  /** Another thread may have made observation after now. */
+  private long countAgeBlocks(Observation observation, Observation now) {
+    return Math.max(0, now.timeNs - observation.timeNs) / blockNs;
   }
 
   /** Returns whether the estimate is close enough to choose an expiry. */
   boolean isFresh(int ledger) {
-    return isRecent(findNewest(ledger, true))
-        && (isRecent(newestFact) || isRecent(confirmations.get(ledger)));
+    Observation now = createObservation(0);
+    return isRecent(findNewest(ledger, true, now), now)
+        && (isRecent(newestFact, now) || isRecent(confirmations.get(ledger), now));
   }
 
-  private boolean isRecent(@Nullable Observation observation) {
+  private boolean isRecent(@Nullable Observation observation, Observation now) {
     return observation != null
-        && System.nanoTime() - observation.timeNs < MAX_FRESH_BLOCKS * blockNs
-        && !precedesSuspend(observation);
+        && now.timeNs - observation.timeNs < MAX_FRESH_BLOCKS * blockNs
+        && !precedesSuspend(observation, now);
   }
 
   /** Returns whether the host was suspended since the observation behind the estimate. */
   boolean wasSuspended(int ledger) {
-    Observation observation = findNewest(ledger, true);
-    return observation != null && precedesSuspend(observation);
+    Observation now = createObservation(0);
+    Observation observation = findNewest(ledger, true, now);
+    return observation != null && precedesSuspend(observation, now);
   }
 
   /**
    * Monotonic time stops while the host is suspended. The wall clock only makes an observation
    * stale, and never raises an estimate.
    */
-  private boolean precedesSuspend(Observation observation) {
-    long wallAgeNs = TimeUnit.MILLISECONDS.toNanos(wallClock.millis() - observation.wallTimeMillis);
-    return wallAgeNs - (System.nanoTime() - observation.timeNs) > MAX_FRESH_BLOCKS * blockNs;
+  private boolean precedesSuspend(Observation observation, Observation now) {
+    long wallAgeNs = TimeUnit.MILLISECONDS.toNanos(now.wallTimeMillis - observation.wallTimeMillis);
+    return wallAgeNs - (now.timeNs - observation.timeNs) > MAX_FRESH_BLOCKS * blockNs;
   }
 
-  /** Unless isStrict, only a later fact refutes a header. */
-  private @Nullable Observation findNewest(int ledger, boolean isStrict) {
+  private @Nullable Observation findNewest(int ledger, boolean isStrict, Observation now) {
     Observation fact = newestFact;
     Observation header = newestHeaders.get(ledger);
     if (header == null || fact == null) {
       return header == null ? fact : header;
     }
-    boolean isAccepted = isPossible(header, fact) || (!isStrict && header.timeNs - fact.timeNs > 0);
-    return isAccepted && isNewInformation(fact, header.height, header.timeNs) ? header : fact;
+    return isAccepted(header, fact, isStrict) && isNewInformation(fact, header, now) ? header : fact;
+  }
+
+  /** Unless isStrict, only a later fact refutes a header. */
+  private boolean isAccepted(Observation header, Observation fact, boolean isStrict) {
+    return isPossible(header, fact) || (!isStrict && header.timeNs - fact.timeNs > 0);
   }
 
   /** The chain makes at most one block per interval, and none to catch up. */
@@ -136,10 +155,10 @@ final class ChainClock {
    * Seeing the same height again restarts the extrapolation, because a chain that is down makes no
    * blocks.
    */
-  private boolean isNewInformation(@Nullable Observation known, long height, long timeNs) {
+  private boolean isNewInformation(@Nullable Observation known, Observation other, Observation now) {
     return known == null
-        || height > known.height
-        || (height == known.height
-            && (timeNs - known.timeNs > blockNs / 10 || precedesSuspend(known)));
+        || other.height > known.height
+        || (other.height == known.height
+            && (other.timeNs - known.timeNs > blockNs / 10 || precedesSuspend(known, now)));
   }
 }

@@ -1,9 +1,9 @@
 package org.tarnwell.client;
 
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -12,22 +12,36 @@ import org.jspecify.annotations.Nullable;
  * Timers that may fire up to a sixteenth of their delay late. Those due together share one precise
  * timer, so setting and cancelling one costs no heap operation and wakes no thread. Thread-safe.
  */
+@SuppressWarnings("ReferenceEquality")
 final class CoarseTimers {
   private static final long MAX_RESOLUTION_NS = 1 << 24;
 
+  /** The content of a bucket that has fired, and accepts no timer. */
+  private static final Timer FIRED = new Timer(null);
+
   private final ObjLongConsumer<Runnable> preciseScheduler;
-  private final Map<Long, List<Timer>> timersByDueNs = new ConcurrentHashMap<>();
+
+  /** The newest timer of each due time, by {@link #computeKey}. It links to the earlier ones. */
+  private final Map<Long, AtomicReference<@Nullable Timer>> buckets = new ConcurrentHashMap<>();
 
   /** One scheduled task. */
   static final class Timer {
     private volatile @Nullable Runnable task;
+    private @Nullable Timer earlier;
 
-    private Timer(Runnable task) {
+    private Timer(@Nullable Runnable task) {
       this.task = task;
     }
 
     void cancelTimer() {
       task = null;
+    }
+
+    /** A caller that keeps this timer must not keep the tasks of the others. */
+    private @Nullable Timer removeEarlier() {
+      Timer removed = earlier;
+      earlier = null;
+      return removed;
     }
   }
 
@@ -41,30 +55,41 @@ final class CoarseTimers {
     long nowNs = System.nanoTime();
     long resolutionNs = Long.highestOneBit(Math.clamp((timeNs - nowNs) / 16, 1, MAX_RESOLUTION_NS));
     Timer timer = new Timer(task);
-    timersByDueNs.compute(
-        timeNs | (resolutionNs - 1),
-        (dueNs, existing) -> {
-          List<Timer> timers = existing;
-          if (timers == null) {
-            timers = new ArrayList<>(1);
-            preciseScheduler.accept(() -> fireTimers(dueNs), dueNs - nowNs);
-          }
-          timers.add(timer);
-          return timers;
-        });
-    return timer;
+    long dueNs = timeNs | (resolutionNs - 1);
+    Long key = computeKey(dueNs);
+    while (true) {
+      AtomicReference<@Nullable Timer> bucket = buckets.get(key);
+      if (bucket == null) {
+        timer.earlier = null;
+        AtomicReference<@Nullable Timer> created = new AtomicReference<>(timer);
+        if (buckets.putIfAbsent(key, created) == null) {
+          preciseScheduler.accept(() -> fireTimers(key, created), dueNs - nowNs);
+          return timer;
+        }
+      } else {
+        Timer newest = bucket.get();
+        timer.earlier = newest;
+        if (newest != FIRED && bucket.compareAndSet(newest, timer)) {
+          return timer;
+        }
+      }
+    }
   }
 
-  private void fireTimers(long dueNs) {
-    // Unlike remove, compute waits for the insertion that scheduled this call.
+  /** Due times share their low bits, and so would share a bin of the map. It is a bijection. */
+  private static long computeKey(long dueNs) {
+    return dueNs * 0x9e3779b97f4a7c15L;
+  }
+
+  private void fireTimers(Long key, AtomicReference<@Nullable Timer> bucket) {
+    buckets.remove(key);
     List<Timer> due = new ArrayList<>();
-    timersByDueNs.compute(
-        dueNs,
-        (_, timers) -> {
-          due.addAll(Objects.requireNonNull(timers));
-          return null;
-        });
-    for (Timer timer : due) {
+    for (Timer timer = bucket.getAndSet(FIRED); timer != null; timer = timer.removeEarlier()) {
+      if (timer.task != null) {
+        due.add(timer);
+      }
+    }
+    for (Timer timer : due.reversed()) {
       Runnable task = timer.task;
       if (task != null) {
         try {

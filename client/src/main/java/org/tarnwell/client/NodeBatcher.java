@@ -207,8 +207,8 @@ final class NodeBatcher {
             Math.max(
                 (double) nodeBatchCount / BUSY_BATCHES,
                 (double) sharedBatchCount / BUSY_SHARED_BATCHES));
-    return Math.min(
-        nodeBatchCount * sharedLoad * sharedLoad, MAX_SPACING_UNITS * Math.pow(shortage, 5));
+    double maxUnits = shortage == 1 ? MAX_SPACING_UNITS : MAX_SPACING_UNITS * Math.pow(shortage, 5);
+    return Math.min(nodeBatchCount * sharedLoad * sharedLoad, maxUnits);
   }
 
   /** Only the first check delays calls. */

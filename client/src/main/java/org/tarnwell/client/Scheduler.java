@@ -3,11 +3,9 @@ package org.tarnwell.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -25,7 +23,7 @@ final class Scheduler {
   /** Timers encode and send batches, which is more than one thread sustains. */
   private final List<ScheduledThreadPoolExecutor> timers = new ArrayList<>();
 
-  private final Set<CompletableFuture<?>> pendingFutures = ConcurrentHashMap.newKeySet(4096);
+  private final PendingFutures pendingFutures = new PendingFutures();
   private final CoarseTimers coarseTimers =
       new CoarseTimers((task, delayNs) -> scheduleTask(delayNs, task));
   private volatile boolean closed;
@@ -56,17 +54,18 @@ final class Scheduler {
 
   /** Returns a future that fails when the client closes, so that no caller waits forever. */
   <T> CompletableFuture<T> createFuture() {
-    return trackFuture(new CompletableFuture<>());
-  }
-
-  /** Makes future fail when the client closes, and returns it. */
-  <T> CompletableFuture<T> trackFuture(CompletableFuture<T> future) {
-    pendingFutures.add(future);
-    future.whenComplete((_, _) -> pendingFutures.remove(future));
+    CompletableFuture<T> future = pendingFutures.createFuture();
     if (closed) {
       failClosed(future);
     }
     return future;
+  }
+
+  /** Returns a future that completes as future does, or fails when the client closes. */
+  <T> CompletableFuture<T> trackFuture(CompletableFuture<T> future) {
+    CompletableFuture<T> tracked = createFuture();
+    forwardResult(future, tracked);
+    return tracked;
   }
 
   /** Runs blocking code on a virtual thread, which is interrupted if the future ends first. */
@@ -92,7 +91,7 @@ final class Scheduler {
 
   void stopThreads() {
     closed = true;
-    pendingFutures.forEach(Scheduler::failClosed);
+    pendingFutures.listFutures().forEach(Scheduler::failClosed);
     timers.forEach(ScheduledThreadPoolExecutor::shutdownNow);
   }
 

@@ -23,6 +23,9 @@ final class ArrivalGenerator {
   /** Bounds the wake-ups per thread. The delay that it adds counts as latency. */
   private static final long MIN_SLEEP_US = 1000;
 
+  /** The threads take turns of this length, so that their wake-ups do not add up. */
+  private static final double TURN_S = MIN_SLEEP_US / 1e6;
+
   private static final int MAX_SENDER_REDRAWS = 256;
   private static final double HISTORY_READ_FRACTION = 0.2;
 
@@ -33,6 +36,7 @@ final class ArrivalGenerator {
   private final WalletDriver driver;
   private final SplittableRandom random;
   private final long totalBalance;
+  private final int thread;
   private final List<Latencies> sendLags;
 
   ArrivalGenerator(
@@ -47,6 +51,7 @@ final class ArrivalGenerator {
     this.record = record;
     this.balances = balances;
     this.driver = driver;
+    this.thread = thread;
     random =
         new Seeds(workload.seed()).createRandom("arrivals/" + record.shard().getIdPrefix(), thread);
     totalBalance = workload.network().initialBalance() * workload.network().wallets();
@@ -57,15 +62,19 @@ final class ArrivalGenerator {
     return sendLags.get(phase);
   }
 
-  /** Generates 1 / threadCount of the shard's arrivals in every phase. */
+  /** Generates the shard's arrivals in one of every threadCount turns of each phase. */
   void generateArrivals(RunClock clock, int threadCount) throws InterruptedException {
     for (int index = 0; index < workload.phases().size(); index++) {
       Phase phase = workload.phases().get(index);
       double operationsPerTransfer = 1 + phase.mix().readsPerTransfer();
-      double meanGapS = threadCount / (phase.rate() * operationsPerTransfer);
-      for (double timeS = phase.startS() + meanGapS * random.nextExponential();
-          timeS < phase.getEndS();
-          timeS += meanGapS * random.nextExponential()) {
+      double meanGapS = 1 / (phase.rate() * operationsPerTransfer);
+      double ownTimeS = 0;
+      while (true) {
+        ownTimeS += meanGapS * random.nextExponential();
+        double timeS = phase.startS() + computeElapsedS(ownTimeS, threadCount);
+        if (!(timeS < phase.getEndS())) {
+          break;
+        }
         long scheduledUs = (long) (timeS * 1e6);
         if (random.nextDouble() * operationsPerTransfer < 1) {
           Parties parties = model.drawParties(random, phase.mix());
@@ -88,6 +97,12 @@ final class ArrivalGenerator {
         }
       }
     }
+  }
+
+  /** Returns the time at which this thread has spent ownTimeS in its turns. */
+  private double computeElapsedS(double ownTimeS, int threadCount) {
+    double otherTurnCount = Math.floor(ownTimeS / TURN_S) * (threadCount - 1) + thread;
+    return ownTimeS + otherTurnCount * TURN_S;
   }
 
   private void waitForArrival(RunClock clock, int phase, long scheduledUs)

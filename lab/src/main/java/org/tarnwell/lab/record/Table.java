@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
  * collector to trace. Threads may append concurrently; callers order the accesses to one row.
  */
 final class Table<C extends Enum<C>> {
-  private static final int CHUNK_ROWS = 1 << 16;
+  private static final int CHUNK_ROWS = 1 << 13;
 
   private final int columnCount;
   private final int capacity;
@@ -27,9 +27,16 @@ final class Table<C extends Enum<C>> {
       throw new IllegalStateException("row=" + row + " exceeds capacity=" + capacity);
     }
     if (chunks.get(row / CHUNK_ROWS) == null) {
-      chunks.compareAndSet(row / CHUNK_ROWS, null, new long[CHUNK_ROWS * columnCount]);
+      allocateChunk(row / CHUNK_ROWS);
     }
     return row;
+  }
+
+  /** Without the lock, every thread that appends during the allocation would repeat it. */
+  private synchronized void allocateChunk(int index) {
+    if (chunks.get(index) == null) {
+      chunks.set(index, new long[CHUNK_ROWS * columnCount]);
+    }
   }
 
   int getRowCount() {

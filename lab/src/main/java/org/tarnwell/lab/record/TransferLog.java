@@ -1,6 +1,5 @@
 package org.tarnwell.lab.record;
 
-import java.nio.ByteBuffer;
 import org.tarnwell.protocol.crypto.Hash;
 
 /** What a shard's clients sent and got, one row per transfer. Times count from the first phase. */
@@ -62,7 +61,7 @@ public final class TransferLog {
 
   /** Shortens a hash for storage. It is never 0, and two entries collide with probability 2^-63. */
   public static long computeDigest(Hash hash) {
-    return ByteBuffer.wrap(hash.getArray()).getLong() | 1;
+    return hash.getWord(0) | 1;
   }
 
   /** The floors are the highest sequences of sender and receiver that reads had returned. */

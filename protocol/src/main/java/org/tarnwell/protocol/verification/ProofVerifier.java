@@ -1,5 +1,6 @@
 package org.tarnwell.protocol.verification;
 
+import java.util.Objects;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
@@ -20,7 +21,7 @@ public final class ProofVerifier {
   private final Verifier verifier;
   private final Object[] locks = Stream.generate(Object::new).limit(256).toArray();
 
-  /** Recent valid certificates, direct-mapped by their signatures. */
+  /** Recent valid certificates, direct-mapped by their headers. */
   private final AtomicReferenceArray<ValidCertificate> validCertificates =
       new AtomicReferenceArray<>(CACHE_SLOT_COUNT);
 
@@ -40,18 +41,27 @@ public final class ProofVerifier {
     if (epoch == null) {
       throw new UnknownEpochException(ledger, header.epoch());
     }
-    ValidCertificate candidate = new ValidCertificate(certificate, epoch);
-    int slot = certificate.signatures().hashCode() & (CACHE_SLOT_COUNT - 1);
-    if (candidate.equals(validCertificates.get(slot))) {
+    int slot =
+        ((header.bodyHash().hashCode() + ledger) * 257 + (int) header.height())
+            & (CACHE_SLOT_COUNT - 1);
+    if (isCached(slot, certificate, epoch)) {
       return;
     }
     // The answers of one update arrive together, on several threads. One of them verifies.
     synchronized (locks[slot % locks.length]) {
-      if (!candidate.equals(validCertificates.get(slot))) {
+      if (!isCached(slot, certificate, epoch)) {
         verifySignatures(certificate, epoch);
-        validCertificates.set(slot, candidate);
+        validCertificates.set(slot, new ValidCertificate(certificate, epoch));
       }
     }
+  }
+
+  /** The decoder mostly returns one instance for equal certificates, which compare at once. */
+  private boolean isCached(int slot, QuorumProof.Certificate certificate, EpochRecord epoch) {
+    ValidCertificate cached = validCertificates.get(slot);
+    return cached != null
+        && Objects.equals(cached.certificate, certificate)
+        && Objects.equals(cached.epoch, epoch);
   }
 
   private void verifySignatures(QuorumProof.Certificate certificate, EpochRecord epoch) {
