@@ -41,7 +41,7 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
 
   // Guarded by this.
   private final List<Target> outstanding = new ArrayList<>(2);
-  private final Map<Node, ProblemCode> finalCodesByMember = new HashMap<>();
+  private Map<Node, ProblemCode> finalCodesByMember = Map.of();
   private long nextDirectAttemptNs = startNs;
   private long nextEscalationNs;
   private int failureCount;
@@ -92,14 +92,14 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
 
   CompletableFuture<T> startCall() {
     result.whenComplete((_, _) -> releaseResources());
-    if (directory.findRoute() != null && directory.isOutdated()) {
+    if (directory.findRoute(startNs) != null && directory.isOutdated(startNs)) {
       synchronized (this) {
         nextDirectAttemptNs = startNs + timing.getPollIntervalNs();
         nextEscalationNs += timing.getPollIntervalNs();
       }
       directory.refreshRoute().whenComplete((_, _) -> onEpochChange());
     }
-    advanceCall();
+    advanceCall(startNs);
     return result;
   }
 
@@ -139,22 +139,21 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
       }
       outstanding.add(target);
     }
-    sendAttempt(route, target);
+    sendAttempt(route, target, System.nanoTime());
     return true;
   }
 
   /** Timers share a thread's task, which an exception from one call's listener must not end. */
   private void advanceOrFail() {
     try {
-      advanceCall();
+      advanceCall(System.nanoTime());
     } catch (RuntimeException exception) {
       result.completeExceptionally(exception);
     }
   }
 
   /** Sends the attempts that are due, and sets the timer for the next ones. */
-  private void advanceCall() {
-    long nowNs = System.nanoTime();
+  private void advanceCall(long nowNs) {
     if (result.isDone()) {
       return;
     }
@@ -165,19 +164,18 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
               "timed out waiting for ledger=" + directory.getLedger() + ": " + getLastFailure()));
       return;
     }
-    LedgerRoute route = directory.findRoute();
+    LedgerRoute route = directory.findRoute(nowNs);
     if (route == null) {
       setTimer(deadlineNs);
       directory.getRoute().whenComplete((_, failure) -> onFirstRoute(failure));
       return;
     }
     for (Target target : selectTargets(route, nowNs)) {
-      sendAttempt(route, target);
+      sendAttempt(route, target, nowNs);
     }
   }
 
-  private void sendAttempt(LedgerRoute route, Target target) {
-    long sendNs = System.nanoTime();
+  private void sendAttempt(LedgerRoute route, Target target, long sendNs) {
     caller.sendAttempt(
         target.node.url(),
         new NodeBatcher.Attempt(
@@ -435,6 +433,7 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
   private synchronized boolean addConfirmation(Target target, ProblemCode code) {
     awaitsConfirmation = true;
     if (target.isEscalation) {
+      finalCodesByMember = new HashMap<>(finalCodesByMember);
       finalCodesByMember.put(target.node, code);
     }
     LedgerRoute route = directory.findRoute();

@@ -81,15 +81,20 @@ final class LedgerDirectory {
 
   /** Returns the cached route, and refreshes it in the background once it is a block old. */
   @Nullable LedgerRoute findRoute() {
-    if (System.nanoTime() - lastQueryEndNs > timing.blockNs()) {
+    return findRoute(System.nanoTime());
+  }
+
+  /** As above, for a caller that has just read the clock. */
+  @Nullable LedgerRoute findRoute(long nowNs) {
+    if (nowNs - lastQueryEndNs > timing.blockNs()) {
       refreshRoute();
     }
     return route;
   }
 
   /** Returns whether the cache is so old that a call should briefly wait for the chain. */
-  boolean isOutdated() {
-    return System.nanoTime() - lastQueryEndNs > MAX_IDLE_BLOCKS * timing.blockNs();
+  boolean isOutdated(long nowNs) {
+    return nowNs - lastQueryEndNs > MAX_IDLE_BLOCKS * timing.blockNs();
   }
 
   LeaderTracker getLeaderTracker() {
