@@ -137,7 +137,9 @@ final class ChainClock {
     if (header == null || fact == null) {
       return header == null ? fact : header;
     }
-    return isAccepted(header, fact, isStrict) && isNewInformation(fact, header, now) ? header : fact;
+    return isAccepted(header, fact, isStrict) && isNewInformation(fact, header, now)
+        ? header
+        : fact;
   }
 
   /** Unless isStrict, only a later fact refutes a header. */
@@ -155,7 +157,8 @@ final class ChainClock {
    * Seeing the same height again restarts the extrapolation, because a chain that is down makes no
    * blocks.
    */
-  private boolean isNewInformation(@Nullable Observation known, Observation other, Observation now) {
+  private boolean isNewInformation(
+      @Nullable Observation known, Observation other, Observation now) {
     return known == null
         || other.height > known.height
         || (other.height == known.height

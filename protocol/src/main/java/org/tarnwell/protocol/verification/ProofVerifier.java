@@ -1,7 +1,7 @@
 package org.tarnwell.protocol.verification;
 
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
 import org.tarnwell.protocol.chain.EpochRecord;
