@@ -49,7 +49,7 @@ final class LedgerState {
   final int ledgerId;
   final WalletTable wallets = new WalletTable();
   final ChannelTable channels = new ChannelTable();
-  final ReplayWindow replayWindow = new ReplayWindow();
+  final ReplayWindow replayWindow = new ReplayWindow(0, this::hasFormatFourRules);
   final LedgerAccounting accounting = new LedgerAccounting();
   final Quotas quotas = new Quotas(this);
   final PaidRequests paidRequests = new PaidRequests(LedgerLimits.MAX_PAID_REQUESTS);

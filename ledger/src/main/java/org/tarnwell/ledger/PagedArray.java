@@ -73,12 +73,10 @@ final class PagedArray {
     value.copyBytes(getPage(row), getOffset(row) + fieldOffset);
   }
 
-  byte[] getBytes(int row, int fieldOffset, int length) {
-    int start = getOffset(row) + fieldOffset;
-    return Arrays.copyOfRange(getPage(row), start, start + length);
-  }
-
-  void setBytes(int row, int fieldOffset, byte[] value) {
-    System.arraycopy(value, 0, getPage(row), getOffset(row) + fieldOffset, value.length);
+  /** Returns the bytes of consecutive rows, which must be in one page. */
+  byte[] copyRows(int firstRow, int count) {
+    byte[] bytes = new byte[count * rowBytes];
+    System.arraycopy(getPage(firstRow), getOffset(firstRow), bytes, 0, bytes.length);
+    return bytes;
   }
 }

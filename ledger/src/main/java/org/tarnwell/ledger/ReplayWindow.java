@@ -6,11 +6,13 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestKey;
 
@@ -25,7 +27,14 @@ final class ReplayWindow implements FingerprintIndex.Rows {
    */
   static final int RETENTION_BLOCKS = Limits.MAX_EXPIRY_BLOCKS + 3;
 
-  /** Extends the hash chain of one expiry. */
+  /** Divides the rows of a page. A link then takes 9 SHA-256 blocks, where 32 links took 64. */
+  private static final int GROUP_ROWS = 32;
+
+  /** Extends the hash chain of one expiry by GROUP_ROWS fingerprints, or by all that remain. */
+  @Domain(190)
+  record GroupLink(Hash previous, long expiry, Bytes fingerprints) {}
+
+  /** Extends the hash chain of one expiry before format 4. */
   @Domain(33)
   record BucketLink(Hash previous, long expiry, UUID fingerprint) {}
 
@@ -38,8 +47,16 @@ final class ReplayWindow implements FingerprintIndex.Rows {
     final long expiry;
     private final int firstSequence;
     private final PagedArray rows = new PagedArray(2 * Long.BYTES);
+
+    /** The head of the chain after hashedRowCount rows. */
     private Hash digest = Hash.ZERO;
+
     private int hashedRowCount;
+
+    /** The head after digestedRowCount rows, of which the last may be an incomplete group. */
+    private Hash groupedDigest = Hash.ZERO;
+
+    private int digestedRowCount;
 
     private Bucket(long expiry, int firstSequence) {
       this.expiry = expiry;
@@ -54,7 +71,27 @@ final class ReplayWindow implements FingerprintIndex.Rows {
       return new UUID(rows.getLong(row, 0), rows.getLong(row, Long.BYTES));
     }
 
-    private Hash computeDigest() {
+    /** The link of an incomplete group is computed again once that has grown. */
+    private Hash computeGroupedDigest() {
+      for (; getRowCount() - hashedRowCount >= GROUP_ROWS; hashedRowCount += GROUP_ROWS) {
+        digest = linkGroup(GROUP_ROWS);
+      }
+      if (digestedRowCount != getRowCount()) {
+        digestedRowCount = getRowCount();
+        groupedDigest =
+            digestedRowCount == hashedRowCount
+                ? digest
+                : linkGroup(digestedRowCount - hashedRowCount);
+      }
+      return groupedDigest;
+    }
+
+    private Hash linkGroup(int rowCount) {
+      Bytes fingerprints = Bytes.wrapArray(rows.copyRows(hashedRowCount, rowCount));
+      return Hashing.hashRecord(new GroupLink(digest, expiry, fingerprints));
+    }
+
+    private Hash computeUngroupedDigest() {
       while (hashedRowCount < getRowCount()) {
         digest =
             Hashing.hashRecord(new BucketLink(digest, expiry, getFingerprint(hashedRowCount++)));
@@ -66,18 +103,18 @@ final class ReplayWindow implements FingerprintIndex.Rows {
   /** Oldest first. Their rows have consecutive sequence numbers, which may wrap around. */
   private final Deque<Bucket> buckets = new ArrayDeque<>();
 
+  private final BooleanSupplier hasFormatFourRules;
   private FingerprintIndex index = new FingerprintIndex(this);
   private PagedArray deferredSequences = new PagedArray(Long.BYTES);
   private int firstSequence;
   private int fingerprintCount;
   private @Nullable Hash cachedDigest;
+  private boolean isGrouped;
 
-  ReplayWindow() {
-    this(0);
-  }
-
-  ReplayWindow(int firstSequence) {
+  /** hasFormatFourRules selects the digest. Once true, it must stay true. */
+  ReplayWindow(int firstSequence, BooleanSupplier hasFormatFourRules) {
     this.firstSequence = firstSequence;
+    this.hasFormatFourRules = hasFormatFourRules;
   }
 
   static UUID computeFingerprint(Request request) {
@@ -170,12 +207,25 @@ final class ReplayWindow implements FingerprintIndex.Rows {
     index.releaseMemory(fingerprintCount);
   }
 
+  /** Changes to the digest of format 4, for the fingerprints that the window already has too. */
+  private void enableGroupedDigest() {
+    isGrouped = true;
+    cachedDigest = null;
+    for (Bucket bucket : buckets) {
+      bucket.digest = Hash.ZERO;
+      bucket.hashedRowCount = 0;
+    }
+  }
+
   /** Hashes the fingerprints that were added since the last call. */
   Hash computeDigest() {
+    if (!isGrouped && hasFormatFourRules.getAsBoolean()) {
+      enableGroupedDigest();
+    }
     if (cachedDigest == null) {
       List<Hash> digests = new ArrayList<>(buckets.size());
       for (Bucket bucket : buckets) {
-        digests.add(bucket.computeDigest());
+        digests.add(isGrouped ? bucket.computeGroupedDigest() : bucket.computeUngroupedDigest());
       }
       cachedDigest = Hashing.hashRecord(new BucketDigests(digests));
     }

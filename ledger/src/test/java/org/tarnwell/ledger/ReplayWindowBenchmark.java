@@ -17,6 +17,7 @@ public final class ReplayWindowBenchmark {
   public static void main(String[] arguments) {
     int blockSize = Integer.parseInt(arguments[0]);
     LedgerState state = new LedgerState(0);
+    state.upgradeFormat = LedgerState.NEWEST_FORMAT;
     ReplayWindow window = state.replayWindow;
     SplittableRandom random = new SplittableRandom(1);
     for (int line = 0; line < 3; line++) {

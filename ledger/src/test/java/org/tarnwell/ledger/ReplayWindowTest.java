@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.protocol.crypto.Hash;
 
 final class ReplayWindowTest {
   private final SplittableRandom random = new SplittableRandom(1);
@@ -21,7 +25,7 @@ final class ReplayWindowTest {
   @ValueSource(longs = {-1, -1L << 10, 0x00ff_ffff_0000_0000L, 0xfL << 60, 0})
   void matchesAMapWhileItGrowsAndShrinksAndItsSequenceNumbersWrapAround(long hashMask) {
     for (int firstSequence : List.of(-2000, Integer.MAX_VALUE - 2000)) {
-      ReplayWindow window = new ReplayWindow(firstSequence);
+      ReplayWindow window = new ReplayWindow(firstSequence, () -> true);
       Map<UUID, Long> expiries = new HashMap<>();
       List<UUID> fingerprints = new ArrayList<>();
       for (long height = 0; height < 60; height++) {
@@ -46,8 +50,36 @@ final class ReplayWindowTest {
   }
 
   @Test
+  void groupedDigestDependsOnEveryFingerprintAndNotOnWhenItWasComputed() {
+    List<UUID> fingerprints = addFingerprints(new ReplayWindow(0, () -> true), 1100, 0);
+    AtomicBoolean isUpgraded = new AtomicBoolean();
+    ReplayWindow incremental = new ReplayWindow(0, isUpgraded::get);
+    Set<Hash> digests = new HashSet<>();
+    for (int count = 1; count <= fingerprints.size(); count++) {
+      incremental.addFingerprint(fingerprints.get(count - 1), 7);
+      isUpgraded.set(count >= 40);
+      assertThat(digests.add(incremental.computeDigest())).isTrue();
+      if (count >= 40 && (count < 70 || count > 1020)) {
+        assertThat(incremental.computeDigest())
+            .isEqualTo(computeGroupedDigest(fingerprints.subList(0, count)));
+      }
+    }
+    for (int index = 0; index < 70; index++) {
+      List<UUID> changed = new ArrayList<>(fingerprints.subList(0, 70));
+      changed.set(index, fingerprints.getLast());
+      assertThat(digests.add(computeGroupedDigest(changed))).isTrue();
+    }
+  }
+
+  private static Hash computeGroupedDigest(List<UUID> fingerprints) {
+    ReplayWindow window = new ReplayWindow(0, () -> true);
+    fingerprints.forEach(fingerprint -> window.addFingerprint(fingerprint, 7));
+    return window.computeDigest();
+  }
+
+  @Test
   void sizesItsIndexByTheLiveFingerprints() {
-    ReplayWindow window = new ReplayWindow();
+    ReplayWindow window = new ReplayWindow(0, () -> true);
     for (long height = 0; height < 40; height++) {
       window.removeExpired(height);
       addFingerprints(window, 10_000, height + 9);
