@@ -77,7 +77,7 @@ public final class LoadCommand implements Callable<Integer> {
     ShardReport report;
     try (ChainObserver observer = ChainObserver.startObserver(shared.cluster().getNetwork());
         LoadShard load =
-            new LoadShard(workload, shared, shard, loadOptions.maxInFlight, observer)) {
+            new LoadShard(workload, shared, shard, loadOptions::getMaxInFlight, observer)) {
       load.readOpeningState();
       long startAtMs = startTime.readEpochMs();
       RunClock clock = new RunClock(startAtMs);

@@ -2,6 +2,8 @@ package org.tarnwell.lab.command;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.workload.Workload;
 import org.tarnwell.lab.workload.WorkloadParser;
@@ -22,14 +24,20 @@ final class LoadOptions {
   @Option(
       names = "--max-in-flight",
       paramLabel = "N",
+      split = ",",
       defaultValue = "500000",
       description =
-          "Unanswered operations per shard, beyond which arrivals count as failed (default: ${DEFAULT-VALUE}).")
-  int maxInFlight;
+          "Unanswered operations per shard, beyond which arrivals count as failed (default: ${DEFAULT-VALUE}). A list has one value per phase, and its last one repeats.")
+  private List<Integer> maxInFlight;
+
+  int getMaxInFlight(int phaseIndex) {
+    return maxInFlight.get(Math.min(phaseIndex, maxInFlight.size() - 1));
+  }
 
   Workload readWorkload() throws IOException {
-    if (maxInFlight < 1) {
-      throw new IllegalArgumentException("--max-in-flight=" + maxInFlight + " must be at least 1");
+    if (Collections.min(maxInFlight) < 1) {
+      throw new IllegalArgumentException(
+          "--max-in-flight=" + Collections.min(maxInFlight) + " must be at least 1");
     }
     Workload workload = WorkloadParser.readFile(file);
     return rate == null ? workload : workload.overrideRate(rate);

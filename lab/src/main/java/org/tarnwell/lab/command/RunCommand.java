@@ -115,7 +115,7 @@ public final class RunCommand implements Callable<Integer> {
     try (ChainObserver observer = ChainObserver.startObserver(shared.cluster().getNetwork());
         LoadShard shard =
             new LoadShard(
-                workload, shared, new Shard(0, 0, 1), loadOptions.maxInFlight, observer)) {
+                workload, shared, new Shard(0, 0, 1), loadOptions::getMaxInFlight, observer)) {
       shard.readOpeningState();
       RunClock clock = new RunClock(System.currentTimeMillis() + START_DELAY_MS);
       FaultPlan plan = new FaultPlan(workload, clock.getStartAtMs(), observer::listBlocks);

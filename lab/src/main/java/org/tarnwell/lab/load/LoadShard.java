@@ -17,6 +17,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -105,7 +106,7 @@ public final class LoadShard implements AutoCloseable {
 
   private final Workload workload;
   private final SharedFiles shared;
-  private final int maxInFlight;
+  private final IntUnaryOperator maxInFlightByPhase;
   private final ChainObserver observer;
   private final ClientRecord record;
   private final TrafficModel model;
@@ -122,10 +123,14 @@ public final class LoadShard implements AutoCloseable {
   private final NetworkClient checkClient;
 
   public LoadShard(
-      Workload workload, SharedFiles shared, Shard shard, int maxInFlight, ChainObserver observer) {
+      Workload workload,
+      SharedFiles shared,
+      Shard shard,
+      IntUnaryOperator maxInFlightByPhase,
+      ChainObserver observer) {
     this.workload = workload;
     this.shared = shared;
-    this.maxInFlight = maxInFlight;
+    this.maxInFlightByPhase = maxInFlightByPhase;
     this.observer = observer;
     operatorKeys = OperatorKeys.deriveKeys(workload);
     Workload.NetworkSpec network = workload.network();
@@ -237,7 +242,14 @@ public final class LoadShard implements AutoCloseable {
       throws InterruptedException {
     WalletDriver driver =
         new WalletDriver(
-            trafficClient, record, workload, balances, violations, clock, maxInFlight, tracer);
+            trafficClient,
+            record,
+            workload,
+            balances,
+            violations,
+            clock,
+            maxInFlightByPhase,
+            tracer);
     List<ArrivalGenerator> generators =
         IntStream.range(0, threadCount)
             .mapToObj(

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.RequestResult;
@@ -49,7 +50,7 @@ final class WalletDriver {
   private final Violations violations;
   private final RunClock clock;
   private final long drainEndUs;
-  private final int maxInFlight;
+  private final IntUnaryOperator maxInFlightByPhase;
   private final @Nullable ClientTracer tracer;
   private final AtomicInteger inFlightCount = new AtomicInteger();
 
@@ -71,7 +72,7 @@ final class WalletDriver {
       SpendableBalances balances,
       Violations violations,
       RunClock clock,
-      int maxInFlight,
+      IntUnaryOperator maxInFlightByPhase,
       @Nullable ClientTracer tracer) {
     this.tracer = tracer;
     this.client = client;
@@ -81,7 +82,7 @@ final class WalletDriver {
     this.violations = violations;
     this.clock = clock;
     this.drainEndUs = Math.round(LoadShard.getDrainEndS(workload) * 1e6);
-    this.maxInFlight = maxInFlight;
+    this.maxInFlightByPhase = maxInFlightByPhase;
     wallets = new AtomicReferenceArray<>(workload.network().wallets());
     readSequences = new AtomicIntegerArray(workload.network().wallets());
     verifiedEntryCounts = new AtomicIntegerArray(workload.network().wallets());
@@ -109,7 +110,7 @@ final class WalletDriver {
 
   /** Signs and sends an appended transfer; if duplicated, twice at once. */
   void sendTransfer(int row, Transfer transfer, boolean duplicated) {
-    if (inFlightCount.get() >= maxInFlight) {
+    if (inFlightCount.get() >= maxInFlightByPhase.applyAsInt(transfer.phase())) {
       recordStatus(row, transfer, Status.NOT_SENT);
       return;
     }
@@ -144,7 +145,7 @@ final class WalletDriver {
         record
             .reads()
             .appendRead(phase, wallet, scheduledUs, clock.getTimeUs(), readSequences.get(wallet));
-    if (inFlightCount.get() >= maxInFlight) {
+    if (inFlightCount.get() >= maxInFlightByPhase.applyAsInt(phase)) {
       return;
     }
     inFlightCount.incrementAndGet();
