@@ -61,8 +61,10 @@ record_aot_cache() (
   # all recorded methods at once, and the JVM scans the whole queue for each; see journal/node-jvm.md.
   java_options=("@$root/bin/lib/$1.options" "-XX:AOTCacheOutput=$aot_cache.partial"
     -XX:Tier3InvocationThreshold=2000 -XX:Tier3MinInvocationThreshold=1000 -XX:Tier3CompileThreshold=20000)
+  # A node optimizes early only what the training optimized, so its compiler must keep up.
+  [[ $1 != node ]] || java_options+=("@$root/bin/lib/shared-compiler.options" -XX:Tier4InvocationThreshold=2000)
   # A truncated cache would crash the JVM that maps it.
-  if (TARNWELL_JAVA_OPTS='' exec_java "$2" "org.tarnwell.cli.${1^}Training" "$scratch") >"$scratch/log" 2>&1; then
+  if (TARNWELL_JAVA_OPTS='' exec_java "$2" "org.tarnwell.cli.${1^}Training" "$scratch" "$aot_cache") >"$scratch/log" 2>&1; then
     sync "$aot_cache.partial" && mv "$aot_cache.partial" "$aot_cache"
   elif (($? < 128)); then
     mv "$scratch/log" "$aot_cache.failed"

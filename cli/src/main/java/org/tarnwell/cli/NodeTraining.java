@@ -1,6 +1,7 @@
 package org.tarnwell.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,8 +24,13 @@ import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.server.NodeServer;
+import org.tarnwell.server.config.NodeConfig;
+import org.tarnwell.server.config.ResourceLimits;
+import org.tarnwell.server.runtime.ConfigFiles;
+import org.tarnwell.server.runtime.TrainedClasses;
 
 /**
  * The run from which a node's ahead-of-time cache is recorded (journal/node-jvm.md): payments and
@@ -41,7 +47,7 @@ public final class NodeTraining {
 
   private NodeTraining() {}
 
-  /** The one argument is an empty directory. */
+  /** The arguments are an empty directory, and the cache's file. */
   public static void main(String[] arguments) throws Exception {
     // The servers' threads end only with the JVM.
     Thread.setDefaultUncaughtExceptionHandler(
@@ -57,6 +63,7 @@ public final class NodeTraining {
             });
     Thread.ofPlatform().daemon().start(run);
     run.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    TrainedClasses.writeList(Path.of(arguments[1]));
     System.exit(0);
   }
 
@@ -81,7 +88,11 @@ public final class NodeTraining {
     LocalCluster cluster = new ClusterBuilder(spec).buildCluster(directory);
     NodeServer.loadClasses();
     startServer("chain", cluster.getChain());
-    cluster.getNodes().forEach(node -> startServer("node", node));
+    for (int index = 0; index < OPERATOR_COUNT; index++) {
+      ManagedProcess node = cluster.getNodes().get(index);
+      setThreadCount(node.getFiles().getConfigFile(), index % 3 == 2 ? 1 : 0);
+      startServer("node", node);
+    }
     try (NetworkClient client =
         new NetworkClient(cluster.getNetwork(), ClientOptions.DEFAULTS.withTimeout(TIMEOUT))) {
       List<Wallet> wallets = new ArrayList<>();
@@ -94,6 +105,27 @@ public final class NodeTraining {
       sendTraffic(wallets, 3000, 12);
       sendTraffic(wallets, 12_000, 1000);
     }
+  }
+
+  /** The profiles must cover small and large machines, whichever machine records them. */
+  private static void setThreadCount(Path configFile, int threadCount) throws IOException {
+    NodeConfig config = ConfigFiles.readJson(NodeConfig.class, configFile);
+    Files.writeString(
+        configFile,
+        Json.writeIndented(
+            new NodeConfig(
+                config.version(),
+                config.networkFile(),
+                config.keyFile(),
+                config.dataDirectory(),
+                config.peerListen(),
+                config.apiListen(),
+                config.adminListen(),
+                config.adminTokenFile(),
+                null,
+                new ResourceLimits(
+                    null, null, null, null, null, null, null, threadCount, threadCount),
+                null)));
   }
 
   private static void startServer(String command, ManagedProcess process) {

@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import org.tarnwell.server.NodeServer;
+import org.tarnwell.server.runtime.JvmWarmUp;
 
 /** The JVM options of a node that has a machine or container to itself (journal/node-jvm.md). */
 public final class NodeJvmOptions {
@@ -20,6 +21,23 @@ public final class NodeJvmOptions {
           "-XX:LoopOptsCount=5",
           "-XX:-UseSuperWord",
           "-XX:-DoEscapeAnalysis");
+
+  /** The optimizing compiler uses only idle time, and mostly ends within the warm-up. */
+  static final List<String> SMALL_MACHINE_COMPILER_OPTIONS =
+      List.of(
+          "-D" + JvmWarmUp.NICENESS_PROPERTY + "=15",
+          "-XX:MaxInlineLevel=6",
+          "-XX:FreqInlineSize=150",
+          "-XX:InlineSmallCode=1000",
+          "-XX:LoopOptsCount=8",
+          "-XX:LoopUnrollLimit=0",
+          "-XX:-UseSuperWord",
+          // A method that runs once per update would otherwise be reconsidered after 10 s.
+          "-XX:Tier2InvokeNotifyFreqLog=7",
+          // Code without a trained profile, such as the generated codecs, is slow until then.
+          "-XX:Tier4InvocationThreshold=1500",
+          "-XX:Tier4MinInvocationThreshold=300",
+          "-XX:Tier4CompileThreshold=5000");
 
   /** A replica's pause delays all transfers of its ledgers, so several threads collect. */
   static final List<String> PARALLEL_COLLECTOR_OPTIONS =
@@ -71,13 +89,9 @@ public final class NodeJvmOptions {
       // node promotes few pages, and touching all of them would take up to half of its start.
       options.add("-XX:+AlwaysPreTouch");
     }
-    if (coreCount == 1) {
-      // The optimizing compiler would save a twentieth of the core, and slow the first minute.
-      options.add("-XX:TieredStopAtLevel=1");
-      // Saves about a twentieth of the core thread. Larger limits add seconds to a start.
-      options.addAll(List.of("-XX:C1MaxInlineSize=50", "-XX:C1InlineStackLimit=20"));
-    } else if (isSmall) {
-      options.addAll(LIGHT_COMPILER_OPTIONS);
+    options.add("-D" + JvmWarmUp.OPTIMIZE_PROPERTY + "=true");
+    if (isSmall) {
+      options.addAll(SMALL_MACHINE_COMPILER_OPTIONS);
     } else {
       options.addAll(PARALLEL_COLLECTOR_OPTIONS);
     }

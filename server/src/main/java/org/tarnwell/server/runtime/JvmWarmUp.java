@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.Shape;
+import org.tarnwell.server.storage.ThreadPriority;
 
 /**
  * Generates codecs, and waits until the JVM has compiled the methods of the AOT cache's training
@@ -26,6 +28,17 @@ public final class JvmWarmUp {
    */
   private static final Pattern RUNNABLE_COMPILER_STAT =
       Pattern.compile("\\((Training replay|C1 CompilerThre|C2 CompilerThre)\\) R ");
+
+  private static final Pattern RUNNABLE_BASELINE_COMPILER_STAT =
+      Pattern.compile("\\((Training replay|C1 CompilerThre)\\) R ");
+
+  private static final Pattern OPTIMIZER_STAT = Pattern.compile("\\(C2 CompilerThre\\)");
+
+  /** Whether to optimize all trained methods now, instead of when traffic first calls them. */
+  public static final String OPTIMIZE_PROPERTY = "tarnwell.optimizeEarly";
+
+  /** The niceness of the optimizing compiler, if it is to use only idle time. */
+  public static final String NICENESS_PROPERTY = "tarnwell.optimizerNiceness";
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -41,14 +54,19 @@ public final class JvmWarmUp {
 
   /** Generates the codecs of encodedTypes and of all their components. */
   public static void startWarmUp(List<Class<?>> encodedTypes) {
+    Optional.ofNullable(Integer.getInteger(NICENESS_PROPERTY))
+        .ifPresent(JvmWarmUp::setOptimizerNiceness);
     completion =
         CompletableFuture.runAsync(
                 () -> {
                   // The start of the node has priority over the codecs.
-                  waitUntilCompilersIdle();
+                  waitUntilIdle(RUNNABLE_BASELINE_COMPILER_STAT);
                   Set<Shape> visited = new HashSet<>();
                   encodedTypes.forEach(type -> prepareCodecs(Shape.getShape(type), visited));
-                  waitUntilCompilersIdle();
+                  if (Boolean.getBoolean(OPTIMIZE_PROPERTY)) {
+                    initializeTrainedClasses();
+                  }
+                  waitUntilIdle(RUNNABLE_COMPILER_STAT);
                   Log.logInfo("warmed_up", "");
                 },
                 Thread.ofPlatform().name("warm-up").daemon()::start)
@@ -77,22 +95,41 @@ public final class JvmWarmUp {
     }
   }
 
-  private static void waitUntilCompilersIdle() {
-    for (int idleCount = 0; idleCount < IDLE_POLL_COUNT; ) {
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-      try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-        idleCount = threads.anyMatch(JvmWarmUp::isRunnableCompiler) ? 0 : idleCount + 1;
-      } catch (IOException exception) {
-        throw new UncheckedIOException(exception);
-      }
+  private static void initializeTrainedClasses() {
+    try {
+      TrainedClasses.initializeClasses();
+    } catch (IOException | ClassNotFoundException | LinkageError failure) {
+      Log.logWarning("warm_up_incomplete", failure.toString());
     }
   }
 
-  private static boolean isRunnableCompiler(Path threadDirectory) {
+  /** A machine of one or two cores has one such thread, which never exits. */
+  private static void setOptimizerNiceness(int niceness) {
+    listThreads(OPTIMIZER_STAT).forEach(id -> ThreadPriority.setNiceness(id, niceness));
+  }
+
+  private static void waitUntilIdle(Pattern busyStat) {
+    for (int idleCount = 0; idleCount < IDLE_POLL_COUNT; ) {
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      idleCount = listThreads(busyStat).isEmpty() ? idleCount + 1 : 0;
+    }
+  }
+
+  /** Returns the ids of this process's threads whose stat file matches. */
+  private static List<Integer> listThreads(Pattern stat) {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      return threads
+          .filter(directory -> matchesStat(directory, stat))
+          .map(directory -> Integer.valueOf(directory.getFileName().toString()))
+          .toList();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static boolean matchesStat(Path threadDirectory, Pattern stat) {
     try {
-      return RUNNABLE_COMPILER_STAT
-          .matcher(Files.readString(threadDirectory.resolve("stat")))
-          .find();
+      return stat.matcher(Files.readString(threadDirectory.resolve("stat"))).find();
     } catch (IOException threadExited) {
       return false;
     }
