@@ -30,10 +30,6 @@ final class IncrementalTree {
 
   private int dirtyCount;
   private int leafCount;
-
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
-  private long prefetchedSum;
-
   private Hash root = Hash.ZERO;
 
   IncrementalTree(IntFunction<Hash> leafFunction) {
@@ -130,11 +126,8 @@ final class IncrementalTree {
         int parent = indexes[position] >>> 1;
         if (parentCount == 0 || indexes[parentCount - 1] != parent) {
           indexes[parentCount++] = parent;
+          rehashParent(level, parent);
         }
-      }
-      prefetchChildren(level, indexes, parentCount);
-      for (int position = 0; position < parentCount; position++) {
-        rehashParent(level, indexes[position]);
       }
       childCount = parentCount;
     }
@@ -147,17 +140,6 @@ final class IncrementalTree {
       siblings.add(getNode(level, (leafIndex >>> level) ^ 1));
     }
     return siblings;
-  }
-
-  /** Independent loads overlap their cache misses, which a hash between them prevents. */
-  private void prefetchChildren(int childLevel, int[] parents, int parentCount) {
-    PagedArray children = levels.get(childLevel);
-    long sum = 0;
-    for (int position = 0; position < parentCount; position++) {
-      int left = 2 * parents[position];
-      sum += children.getLong(left, 0) + children.getLong(left + 1, Hash.LENGTH - Long.BYTES);
-    }
-    prefetchedSum = sum;
   }
 
   private void rehashParent(int childLevel, int parent) {

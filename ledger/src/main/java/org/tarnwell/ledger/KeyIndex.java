@@ -42,13 +42,6 @@ final class KeyIndex<K extends Comparable<K>> {
         : getReference(shard.slots[slot]);
   }
 
-  /** Returns the reference in the first slot that a lookup of key reads, which may be another's. */
-  int getHomeReference(K key) {
-    long hash = hashFunction.applyAsLong(key);
-    long[] slots = getShard(hash).slots;
-    return getReference(slots[(int) hash & (slots.length - 1)]);
-  }
-
   /** The key must be absent, and its owner must already store it. */
   void insertKey(K key, int reference) {
     long hash = hashFunction.applyAsLong(key);

@@ -207,9 +207,6 @@ public final class Ledger {
     UpdateBuilder builder =
         new UpdateBuilder(this, start, header.epoch() == 0 ? null : chain, false);
     DeliveryRules.hashDeliveries(state, update.body().entries());
-    if (state.wallets.getWalletCount() > 0) {
-      state.wallets.prefetchWallets(update.body().entries());
-    }
     for (Entry entry : update.body().entries()) {
       Admission admission = builder.addEntry(entry);
       if (admission != Admission.APPLIED) {

@@ -12,8 +12,6 @@ import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
-import org.tarnwell.protocol.update.ChannelMessage;
-import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.wallet.WalletKeys;
 import org.tarnwell.protocol.wallet.WalletState;
 
@@ -103,34 +101,6 @@ final class WalletTable {
   int findIndex(PublicKey key) {
     return keyIndex.findReference(key);
   }
-
-  /** Loads the rows that entries name into the cache. Lookups in one loop overlap their misses. */
-  void prefetchWallets(List<Entry> entries) {
-    List<PublicKey> keys = new ArrayList<>(entries.size());
-    for (Entry entry : entries) {
-      if (entry instanceof Entry.Submission submission) {
-        keys.add(submission.request().request().wallet().key());
-      } else if (entry instanceof Entry.Delivery delivery) {
-        for (ChannelMessage message : delivery.messages()) {
-          if (message.payload() instanceof ChannelMessage.Credit credit) {
-            keys.add(credit.recipient());
-          }
-        }
-      }
-    }
-    int[] indexes = new int[keys.size()];
-    for (int position = 0; position < indexes.length; position++) {
-      indexes[position] = keyIndex.getHomeReference(keys.get(position));
-    }
-    long sum = 0;
-    for (int index : indexes) {
-      int row = Math.max(0, index);
-      sum += rows.getLong(row, 0) + rows.getLong(row, HEAD_OFFSET + Hash.LENGTH - Long.BYTES);
-    }
-    prefetchedSum = sum;
-  }
-
-  long prefetchedSum;
 
   /** Appends a wallet whose key is absent, and returns its index. */
   int appendWallet(WalletState state) {
