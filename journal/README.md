@@ -53,6 +53,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [failover-measurements](failover-measurements.md): Measuring failover
 - [failover](failover.md): Leader failover inside an epoch
 - [failure-detector](failure-detector.md): One failure detector and one progress timer
+- [fee-changes](fee-changes.md): Changing a ledger's fee
 - [feed](feed.md): One feed for many wallets
 - [final-check](final-check.md): The speed of the lab's final check
 - [first-release-performance](first-release-performance.md): Measurements of the first release
@@ -60,6 +61,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [fourth-format](fourth-format.md): Format 4: prunable bodies and `MultiTransfer`
 - [gateway](gateway.md): The gateway
 - [generative-coalition](generative-coalition.md): A generative coalition replaces the menu of attacks
+- [grants-and-holds](grants-and-holds.md): Grants, holds and splits
 - [header-proofs](header-proofs.md): Proving a header through a descendant
 - [history-index](history-index.md): Storing results and indexing history
 - [id-horizon](id-horizon.md): Ids that need no history

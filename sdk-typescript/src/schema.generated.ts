@@ -333,7 +333,8 @@ export type AccountOrder_Instruction =
   | ({ kind: "add_liquidity" } & AccountOrder_AddLiquidity)
   | ({ kind: "register_operator" } & AccountOrder_RegisterOperator)
   | ({ kind: "open_ledger" } & AccountOrder_OpenLedger)
-  | ({ kind: "register_node" } & AccountOrder_RegisterNode);
+  | ({ kind: "register_node" } & AccountOrder_RegisterNode)
+  | ({ kind: "set_fee" } & AccountOrder_SetFee);
 export interface AccountOrder_OpenLedger {
   fee: bigint;
   minimumHeadroom: bigint;
@@ -353,6 +354,10 @@ export interface AccountOrder_RegisterNode {
 export interface AccountOrder_RegisterOperator {
   peerAddress: string;
   apiUrl: string;
+}
+export interface AccountOrder_SetFee {
+  ledger: number;
+  fee: bigint;
 }
 export interface Accusation {
   ledger: number;
@@ -482,6 +487,15 @@ export interface ExtractPage {
   fromHeight: bigint;
   extracts: BlockExtract[];
 }
+export interface FeeChange {
+  announcedAt: bigint;
+  effectiveAt: bigint;
+  fee: bigint;
+}
+export interface FeeSchedule {
+  openingFee: bigint;
+  changes: FeeChange[];
+}
 export interface FraudVerdict {
   invalidUpdate: UpdateId;
   isProposerOnly?: boolean;
@@ -511,6 +525,7 @@ export interface LedgerRecord {
   vacancy?: Vacancy;
   removals?: Removal[];
   heldStakes?: StakeRecord[];
+  feeChanges?: FeeChange[];
 }
 export interface LiquidityTopUp {
   ledger: number;
@@ -532,6 +547,7 @@ export interface LoadReport {
 export interface LossDeclaration {
   operators: number[];
   recoveredOperators: number[];
+  ledger?: number;
   withheld: boolean;
   forced: boolean;
   chainHeight: bigint;
@@ -1182,6 +1198,7 @@ export interface Action_Cancel {
 }
 export interface Action_CreateGrant {
   terms: GrantTerms;
+  maxFee: bigint;
 }
 export interface Action_EndGrant {
   grantId: string;
@@ -1242,6 +1259,7 @@ export interface Grant {
   id: string;
   terms: GrantTerms;
   createdMillis: bigint;
+  feeLimit: bigint;
   periodIndex: bigint;
   spentAmount: bigint;
   spentFees: bigint;
@@ -1398,6 +1416,7 @@ export interface Schema {
   "AccountOrder.Pay": AccountOrder_Pay;
   "AccountOrder.RegisterNode": AccountOrder_RegisterNode;
   "AccountOrder.RegisterOperator": AccountOrder_RegisterOperator;
+  "AccountOrder.SetFee": AccountOrder_SetFee;
   "Accusation": Accusation;
   "Accusation.Kind": Accusation_Kind;
   "BaseDeclaration": BaseDeclaration;
@@ -1418,6 +1437,8 @@ export interface Schema {
   "EpochRequest": EpochRequest;
   "EpochRequest.Kind": EpochRequest_Kind;
   "ExtractPage": ExtractPage;
+  "FeeChange": FeeChange;
+  "FeeSchedule": FeeSchedule;
   "FraudVerdict": FraudVerdict;
   "LedgerCapacity": LedgerCapacity;
   "LedgerLoad": LedgerLoad;
@@ -1665,11 +1686,12 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "AccountOrder": {"domain":17,"fields":[["account","account","public_key"],["nonce","nonce","long"],["instruction","instruction","AccountOrder.Instruction"]]},
   "AccountOrder.AddLiquidity": {"fields":[["ledger","ledger","int"],["amount","amount","long"]]},
   "AccountOrder.Deposit": {"fields":[["wallet","wallet","Address"],["amount","amount","long"]]},
-  "AccountOrder.Instruction": {"variants":[[1,"pay","AccountOrder.Pay"],[2,"deposit","AccountOrder.Deposit"],[3,"add_liquidity","AccountOrder.AddLiquidity"],[4,"register_operator","AccountOrder.RegisterOperator"],[5,"open_ledger","AccountOrder.OpenLedger"],[6,"register_node","AccountOrder.RegisterNode"]]},
+  "AccountOrder.Instruction": {"variants":[[1,"pay","AccountOrder.Pay"],[2,"deposit","AccountOrder.Deposit"],[3,"add_liquidity","AccountOrder.AddLiquidity"],[4,"register_operator","AccountOrder.RegisterOperator"],[5,"open_ledger","AccountOrder.OpenLedger"],[6,"register_node","AccountOrder.RegisterNode"],[7,"set_fee","AccountOrder.SetFee"]]},
   "AccountOrder.OpenLedger": {"fields":[["fee","fee","long"],["minimumHeadroom","minimum_headroom","long"],["quorumSize","quorum_size","int"],["liquidity","liquidity","long"]]},
   "AccountOrder.Pay": {"fields":[["recipient","recipient","public_key"],["amount","amount","long"]]},
   "AccountOrder.RegisterNode": {"fields":[["nodeKey","node_key","public_key"],["consent","consent","signature"],["peerAddress","peer_address","string"],["apiUrl","api_url","string"]]},
   "AccountOrder.RegisterOperator": {"fields":[["peerAddress","peer_address","string"],["apiUrl","api_url","string"]]},
+  "AccountOrder.SetFee": {"fields":[["ledger","ledger","int"],["fee","fee","long"]]},
   "Accusation": {"domain":80,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["accuser","accuser","int"],["accused","accused","int"],["kind","kind","Accusation.Kind"],["expiry","expiry","long"]]},
   "Accusation.Kind": {"constants":["silence","censorship","stall","absence"]},
   "BaseDeclaration": {"domain":150,"fields":[["lostBase","lost_base","UpdateId"],["base","base","UpdateId"],["withdrawals","withdrawals","Result[]"],["withdrawn","withdrawn","long"],["chainHeight","chain_height","long"]]},
@@ -1690,14 +1712,16 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "EpochRequest": {"domain":81,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["signer","signer","int"],["kind","kind","EpochRequest.Kind"]]},
   "EpochRequest.Kind": {"constants":["resign","renew"]},
   "ExtractPage": {"domain":131,"fields":[["ledger","ledger","int"],["fromHeight","from_height","long"],["extracts","extracts","BlockExtract[]"]]},
+  "FeeChange": {"fields":[["announcedAt","announced_at","long"],["effectiveAt","effective_at","long"],["fee","fee","long"]]},
+  "FeeSchedule": {"fields":[["openingFee","opening_fee","long"],["changes","changes","FeeChange[]"]]},
   "FraudVerdict": {"domain":13,"fields":[["invalidUpdate","invalid_update","UpdateId"],["isProposerOnly","is_proposer_only","boolean"]],"plainFieldCount":1,"formats":[1,2]},
   "LedgerCapacity": {"fields":[["ledger","ledger","int"],["peakLoad","peak_load","Load"],["seatClass","seat_class","int"],["relocating","relocating","boolean"]]},
   "LedgerLoad": {"fields":[["ledger","ledger","int"],["load","load","Load"]]},
-  "LedgerRecord": {"fields":[["id","id","int"],["fee","fee","long"],["minimumHeadroom","minimum_headroom","long"],["quorumSize","quorum_size","int"],["createdAt","created_at","long"],["currentEpoch","current_epoch","int"],["pendingEpoch","pending_epoch","int"],["nextEpoch","next_epoch","int"],["stake","stake","long"],["vault","vault","Vault"],["takeover","takeover","Takeover?"],["vacancy","vacancy","Vacancy?"],["removals","removals","Removal[]"],["heldStakes","held_stakes","StakeRecord[]"]],"plainFieldCount":11,"formats":[1,1,1,1,1,1,1,1,1,1,1,2,2,2]},
+  "LedgerRecord": {"fields":[["id","id","int"],["fee","fee","long"],["minimumHeadroom","minimum_headroom","long"],["quorumSize","quorum_size","int"],["createdAt","created_at","long"],["currentEpoch","current_epoch","int"],["pendingEpoch","pending_epoch","int"],["nextEpoch","next_epoch","int"],["stake","stake","long"],["vault","vault","Vault"],["takeover","takeover","Takeover?"],["vacancy","vacancy","Vacancy?"],["removals","removals","Removal[]"],["heldStakes","held_stakes","StakeRecord[]"],["feeChanges","fee_changes","FeeChange[]"]],"plainFieldCount":11,"formats":[1,1,1,1,1,1,1,1,1,1,1,2,2,2,4]},
   "LiquidityTopUp": {"domain":85,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["amount","amount","long"],["chainHeight","chain_height","long"]]},
   "Load": {"fields":[["entryRate","entry_rate","long"],["entryCount","entry_count","long"]]},
   "LoadReport": {"domain":161,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["member","member","int"],["chainHeight","chain_height","long"],["load","load","Load"]]},
-  "LossDeclaration": {"domain":90,"fields":[["operators","operators","int[]"],["recoveredOperators","recovered_operators","int[]"],["withheld","withheld","boolean"],["forced","forced","boolean"],["chainHeight","chain_height","long"]]},
+  "LossDeclaration": {"domain":90,"fields":[["operators","operators","int[]"],["recoveredOperators","recovered_operators","int[]"],["ledger","ledger","int?"],["withheld","withheld","boolean"],["forced","forced","boolean"],["chainHeight","chain_height","long"]]},
   "LostMembers": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["members","members","int[]"]]},
   "MemberPresence": {"domain":83,"fields":[["operator","operator","int"],["chainHeight","chain_height","long"]]},
   "NetworkDescriptor": {"fields":[["version","version","int"],["networkId","network_id","hash"],["chainKey","chain_key","public_key"],["chainUrl","chain_url","string"],["blockIntervalMs","block_interval_ms","int"],["certificateAuthority","certificate_authority","string?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2]},
@@ -1824,7 +1848,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Action.AddLedgerViewKey": {"fields":[["key","key","public_key"]]},
   "Action.AddViewKey": {"fields":[["key","key","public_key"]]},
   "Action.Cancel": {"fields":[]},
-  "Action.CreateGrant": {"fields":[["terms","terms","GrantTerms"]]},
+  "Action.CreateGrant": {"fields":[["terms","terms","GrantTerms"],["maxFee","max_fee","long"]]},
   "Action.EndGrant": {"fields":[["grantId","grant_id","uuid"]]},
   "Action.Enroll": {"fields":[["customer","customer","public_key"],["amount","amount","long"]]},
   "Action.GrantChange": {"variants":[[12,"create_grant","Action.CreateGrant"],[13,"end_grant","Action.EndGrant"]]},
@@ -1839,7 +1863,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Action.Transfer": {"fields":[["recipient","recipient","Address"],["amount","amount","long"],["maxFee","max_fee","long"],["memo","memo","string"],["terms","terms","RequestTerms?"]],"plainFieldCount":4,"formats":[1,1,1,1,3]},
   "Action.Withdraw": {"fields":[["account","account","public_key"],["amount","amount","long"]]},
   "EntryType": {"constants":["open","debit","credit","refund","deposit","withdrawal","fee","liquidity_release","signing_key_set","recovery_key_set","view_key_added","view_key_removed"]},
-  "Grant": {"domain":170,"fields":[["wallet","wallet","public_key"],["id","id","uuid"],["terms","terms","GrantTerms"],["createdMillis","created_millis","long"],["periodIndex","period_index","long"],["spentAmount","spent_amount","long"],["spentFees","spent_fees","long"],["reservedFees","reserved_fees","long"]]},
+  "Grant": {"domain":170,"fields":[["wallet","wallet","public_key"],["id","id","uuid"],["terms","terms","GrantTerms"],["createdMillis","created_millis","long"],["feeLimit","fee_limit","long"],["periodIndex","period_index","long"],["spentAmount","spent_amount","long"],["spentFees","spent_fees","long"],["reservedFees","reserved_fees","long"]]},
   "GrantIds.ScopeInput": {"domain":171,"fields":[["wallet","wallet","public_key"],["key","key","public_key"],["grantId","grant_id","uuid"]]},
   "GrantIds.SuffixInput": {"domain":172,"fields":[["scope","scope","long"],["id","id","uuid"]]},
   "GrantTerms": {"fields":[["key","key","public_key"],["limit","limit","long"],["periodSeconds","period_seconds","long"],["maxAmount","max_amount","long"],["payee","payee","Address?"],["lifetimeSeconds","lifetime_seconds","long"],["isHold","is_hold","boolean"],["hashLock","hash_lock","hash?"]]},

@@ -8,6 +8,7 @@ import org.tarnwell.cli.common.Subcommands;
 import org.tarnwell.cli.common.TextTable;
 import org.tarnwell.client.LedgerSummary;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.protocol.chain.FeeChange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -23,13 +24,21 @@ final class LedgersCommand {
 
     record Ledgers(List<LedgerSummary> ledgers) {}
 
+    private static String describeFee(LedgerSummary row) {
+      FeeChange next = row.nextFee();
+      return row.fee()
+          + (next == null ? "" : " (%d from block %d)".formatted(next.fee(), next.effectiveAt()));
+    }
+
     @Override
     public Integer call() throws IOException {
       try (NetworkClient client = network.openClient()) {
         List<LedgerSummary> ledgers = client.listLedgers().join();
         TextTable table = new TextTable("LEDGER", "FEE", "HEALTH", "HEADROOM", "OPERATOR");
         ledgers.forEach(
-            row -> table.addRow(row.id(), row.fee(), row.health(), row.headroom(), row.operator()));
+            row ->
+                table.addRow(
+                    row.id(), describeFee(row), row.health(), row.headroom(), row.operator()));
         return printResult(new Ledgers(ledgers), table.toString());
       }
     }

@@ -163,6 +163,7 @@ class GrantsIT {
       checkHoldsForOneKey();
       checkSplit();
       checkDocumentedScripts();
+      checkFeeChange();
       cluster.requireCleanAudit();
     }
   }
@@ -280,6 +281,22 @@ class GrantsIT {
               "docs/grants.md", heading, directory, Map.of("BOB", shopAddress))
           .requireSuccess();
     }
+  }
+
+  private void checkFeeChange() throws Exception {
+    for (long fee : List.of(0L, 7L)) {
+      Path operator = cluster.processes.getNode(1).getFiles().directory();
+      cluster
+          .runJoined(List.of("operator", "set-fee", "--dir", operator, "--ledger", 1, "--fee", fee))
+          .requireSuccess();
+    }
+    CommandRun ledgers =
+        cluster.runJoined(
+            List.of("ledgers", "list", "--json", "--network", cluster.processes.getNetworkFile()));
+    assertThat(ledgers.requireSuccess().getString("ledgers", 1, "next_fee", "fee")).isEqualTo("7");
+    TestCluster.waitUntil(
+        () -> cluster.runWallet("pay", shop, "--to", payerAddress, "--amount", 1).requireSuccess(),
+        run -> run.getString("fee").equals("0"));
   }
 
   private void checkSplit() throws Exception {

@@ -106,7 +106,10 @@ final class RouteRelay {
         .retainAll(open.stream().flatMap(epoch -> epoch.listParticipants().stream()).toList());
     return new Update(
         new ChainFact.Route(
-            blocks.getLast().height(), ledger, open, List.copyOf(operators.values())),
+            blocks.getLast().height(),
+            ledger.toRouteRecord(blocks.getLast().height()),
+            open,
+            List.copyOf(operators.values())),
         closed);
   }
 }

@@ -740,9 +740,13 @@ public final class Wallet {
         .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 
+  long getFeeLimit(long amount) {
+    return maxFee == null ? Math.max(USUAL_FEE_LIMIT, amount / 100) : maxFee;
+  }
+
   private Action.Transfer createTransfer(Address recipient, long amount, long fee, String memo) {
     Action.Transfer transfer = new Action.Transfer(recipient, amount, fee, memo);
-    long limit = maxFee == null ? Math.max(USUAL_FEE_LIMIT, amount / 100) : maxFee;
+    long limit = getFeeLimit(amount);
     if (fee > limit) {
       throw new UnusualFeeException(fee, limit, amount);
     }

@@ -30,7 +30,10 @@ public final class WalletGrants {
     // The wallet pays the fees of the grant's payments, so its limit on a fee applies.
     return wallet
         .createTransfer(new Payment(payee, terms.limit(), ""))
-        .thenCompose(_ -> wallet.submitOnce(id, new Action.CreateGrant(terms)))
+        .thenCompose(
+            _ ->
+                wallet.submitOnce(
+                    id, new Action.CreateGrant(terms, wallet.getFeeLimit(terms.limit()))))
         .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 

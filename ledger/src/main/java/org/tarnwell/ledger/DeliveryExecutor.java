@@ -168,7 +168,7 @@ final class DeliveryExecutor {
     // The peer processes in order, so it has accepted every earlier credit that it did not refund.
     releaseAcknowledged(channel, creditSequence - 1);
     if (channel.removeOldest().payload() instanceof ChannelMessage.Credit credit) {
-      long fee = context.ledger.fee();
+      long fee = context.fees.getFeeAt(credit.chainHeight());
       state.accounting.bookRefund(credit.amount() + fee);
       int senderIndex = state.wallets.findIndex(credit.sender());
       GrantExecutor.recordRefund(
@@ -188,8 +188,9 @@ final class DeliveryExecutor {
   private void releaseAcknowledged(Channel channel, long throughSequence) {
     while (channel.getBacklog() > 0 && channel.getAcknowledgedSequence() < throughSequence) {
       if (channel.removeOldest().payload() instanceof ChannelMessage.Credit credit) {
-        state.accounting.bookAcknowledgement(credit.amount(), context.ledger.fee());
-        context.earnFee(context.ledger.fee());
+        long fee = context.fees.getFeeAt(credit.chainHeight());
+        state.accounting.bookAcknowledgement(credit.amount(), fee);
+        context.earnFee(fee);
       }
     }
   }

@@ -15,7 +15,7 @@ final class GrantExecutor {
   static void applyChange(
       LedgerState state, int walletIndex, Request request, Action.GrantChange change, long fee) {
     switch (change) {
-      case Action.CreateGrant(GrantTerms terms) -> {
+      case Action.CreateGrant(GrantTerms terms, _) -> {
         Grant grant = GrantRules.createGrant(request, terms, fee, state.timeMillis);
         state.grants.putRow(walletIndex, new GrantRow(grant, state.chainHeight, false, List.of()));
       }

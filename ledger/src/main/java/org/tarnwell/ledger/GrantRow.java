@@ -53,6 +53,7 @@ record GrantRow(
         grant.id(),
         grant.terms(),
         grant.createdMillis(),
+        grant.feeLimit(),
         grant.periodIndex(),
         Math.max(0, grant.spentAmount() + Math.min(amount, Long.MAX_VALUE - grant.spentAmount())),
         grant.spentFees() + fee,

@@ -90,9 +90,7 @@ final class GrantRules {
       return Reason.NOT_PERMITTED;
     }
     // Otherwise many small payments would pass the wallet's balance to the operator.
-    boolean isFeeAllowed =
-        grant.spentFees() <= terms.limit() - fee || grant.spentFees() / RESERVED_FEE_COUNT < fee;
-    return isFeeAllowed
+    return fee <= grant.feeLimit() - grant.spentFees()
             && transfer.amount() <= grant.getRemainingAmount()
             && (terms.maxAmount() == 0 || transfer.amount() <= terms.maxAmount())
         ? null
@@ -109,7 +107,7 @@ final class GrantRules {
 
   static @Nullable Reason checkCreation(
       LedgerState state, int walletIndex, Request request, GrantTerms terms, long fee) {
-    if (terms.isHold() && fee > (Long.MAX_VALUE - terms.limit()) / RESERVED_FEE_COUNT) {
+    if (fee > (Long.MAX_VALUE - (terms.isHold() ? terms.limit() : 0)) / RESERVED_FEE_COUNT) {
       return Reason.AMOUNT_OVERFLOW;
     }
     Grant grant = createGrant(request, terms, fee, state.timeMillis);
@@ -132,8 +130,9 @@ final class GrantRules {
 
   static Grant createGrant(Request request, GrantTerms terms, long fee, long timeMillis) {
     long reservedFees = terms.isHold() ? fee * Math.min(RESERVED_FEE_COUNT, terms.limit()) : 0;
+    long feeLimit = Math.max(terms.limit(), RESERVED_FEE_COUNT * fee);
     return new Grant(
-        request.wallet().key(), request.id(), terms, timeMillis, 0, 0, 0, reservedFees);
+        request.wallet().key(), request.id(), terms, timeMillis, feeLimit, 0, 0, 0, reservedFees);
   }
 
   /** Returns why the signing key cannot end the grant, or null. */

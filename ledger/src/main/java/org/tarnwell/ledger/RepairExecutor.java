@@ -57,7 +57,7 @@ final class RepairExecutor {
     Deque<ChannelMessage> received = new ArrayDeque<>(step.received());
     while (!sent.isEmpty()
         && RepairRules.canRepeatNext(
-            state, channel, sent.getFirst(), received.peekFirst(), context.ledger.fee())) {
+            state, channel, sent.getFirst(), received.peekFirst(), context.fees)) {
       if (RepairRules.isReceivedNext(channel, sent.getFirst())) {
         ChannelMessage message = received.removeFirst();
         deliveries.repeatMessage(
@@ -84,7 +84,7 @@ final class RepairExecutor {
     if (!(message.payload() instanceof ChannelMessage.Credit credit)) {
       return;
     }
-    long fee = context.ledger.fee();
+    long fee = context.fees.getFeeAt(credit.chainHeight());
     int payerIndex = state.wallets.openIfAbsent(credit.sender());
     context.advances.coverShortfall(payerIndex, credit.amount() + fee, hold.guarantor());
     state.accounting.bookDebit(credit.amount() + fee);

@@ -10,6 +10,7 @@ import org.tarnwell.ledger.HeldChannels.Hold;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.FeeSchedule;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.SignatureCheck;
@@ -81,10 +82,13 @@ final class RepairRules {
       case RepairStep.Cursor step -> checkCursor(channel, hold, step, chainHeight, chain);
       case RepairStep.Checkpoint step ->
           isValidCheckpoint(channel, hold, step) ? Admission.APPLIED : Admission.INVALID;
-      case RepairStep.Messages step -> {
-        long fee = Objects.requireNonNull(chain.findLedger(state.ledgerId)).fee();
-        yield checkMessages(state, channel, hold, step, fee);
-      }
+      case RepairStep.Messages step ->
+          checkMessages(
+              state,
+              channel,
+              hold,
+              step,
+              Objects.requireNonNull(chain.findLedger(state.ledgerId)).getFees());
     };
   }
 
@@ -205,7 +209,7 @@ final class RepairRules {
   }
 
   private static Admission checkMessages(
-      LedgerState state, Channel channel, Hold hold, RepairStep.Messages step, long fee) {
+      LedgerState state, Channel channel, Hold hold, RepairStep.Messages step, FeeSchedule fees) {
     List<ChannelMessage> received = step.received();
     if (hold.sent().isEmpty() || step.sent().isEmpty()) {
       return Admission.INVALID;
@@ -216,7 +220,7 @@ final class RepairRules {
         channel,
         step.sent().getFirst(),
         received.isEmpty() ? null : received.getFirst(),
-        fee)) {
+        fees)) {
       return Admission.DEFERRED;
     }
     return reachesCheckpoint(channel, hold, true, step.sent())
@@ -259,7 +263,7 @@ final class RepairRules {
       Channel channel,
       ChannelMessage nextSent,
       @Nullable ChannelMessage nextReceived,
-      long fee) {
+      FeeSchedule fees) {
     if (isReceivedNext(channel, nextSent)) {
       return nextReceived != null
           && (isRefusedBy(nextSent, nextReceived)
@@ -269,7 +273,9 @@ final class RepairRules {
       case ChannelMessage.Refund _ -> true;
       case ChannelMessage.Acknowledgement _ -> AcknowledgementPolicy.canAnswer(channel);
       case ChannelMessage.Credit credit ->
-          AcknowledgementPolicy.canAnswer(channel) && canRepeatDebit(state, credit, fee);
+          AcknowledgementPolicy.canAnswer(channel)
+              && credit.chainHeight() <= state.chainHeight
+              && canRepeatDebit(state, credit, fees.getFeeAt(credit.chainHeight()));
     };
   }
 

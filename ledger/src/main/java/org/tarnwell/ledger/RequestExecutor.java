@@ -62,7 +62,12 @@ final class RequestExecutor {
       case Action.ReleaseLiquidity release -> applyRelease(request, walletIndex, release.amount());
       case Action.KeyChange change -> applyKeyChange(signed, walletIndex, change);
       case Action.GrantChange change -> {
-        GrantExecutor.applyChange(state, walletIndex, request, change, context.ledger.fee());
+        GrantExecutor.applyChange(
+            state,
+            walletIndex,
+            request,
+            change,
+            context.fees.getMaxAnnouncedFee(state.chainHeight));
         log.appendResult(new Result.GrantOutcome(request));
       }
       case Action.Cancel _ -> throw new IllegalStateException("a cancellation must be rejected");
@@ -74,7 +79,7 @@ final class RequestExecutor {
     if (grant.isFinal()) {
       state.grants.removeRow(walletIndex, id.getMostSignificantBits());
     } else {
-      long fee = context.ledger.fee();
+      long fee = context.getFee();
       GrantExecutor.recordDebit(
           state, walletIndex, id, transfer.amount(), fee, transfer.recipient().ledger(), sequence);
     }
@@ -115,7 +120,7 @@ final class RequestExecutor {
 
   /** Returns the debit's channel sequence. */
   private long applyTransfer(Request request, int senderIndex, Action.Transfer transfer) {
-    long fee = context.ledger.fee();
+    long fee = context.getFee();
     long amount = transfer.amount();
     Address recipient = transfer.recipient();
     String memo = transfer.memo();

@@ -155,8 +155,7 @@ final class RequestRules {
           isPermitted(wallets.getKeys(wallet), signed.getSigner(), change)
               ? null
               : Reason.NOT_PERMITTED;
-      case Action.CreateGrant(GrantTerms terms) ->
-          checkGrantCreation(index, signed.request(), terms);
+      case Action.CreateGrant creation -> checkGrantCreation(index, signed.request(), creation);
       case Action.EndGrant(UUID grantId) -> GrantRules.checkRevocation(state, index, grantId);
       case Action.Cancel _ -> Reason.EXPIRED;
     };
@@ -175,19 +174,25 @@ final class RequestRules {
     if (GrantRules.mayHaveLostPayment(state, request)) {
       return Reason.LEDGER_FULL;
     }
-    Reason reason = GrantRules.checkPayment(grant, transfer, ledger.fee());
+    Reason reason = GrantRules.checkPayment(grant, transfer, getFee());
     return reason != null
         ? reason
         : checkTransfer(
             GrantRules.getSpendableAmount(state, walletIndex, grant, transfer.amount()), transfer);
   }
 
-  private @Nullable Reason checkGrantCreation(int walletIndex, Request request, GrantTerms terms) {
+  private @Nullable Reason checkGrantCreation(
+      int walletIndex, Request request, Action.CreateGrant creation) {
+    long fee = ledger.getFees().getMaxAnnouncedFee(state.chainHeight);
+    if (fee > creation.maxFee()) {
+      return Reason.FEE_TOO_HIGH;
+    }
+    GrantTerms terms = creation.terms();
     Address payee = terms.payee();
     Reason reason = payee == null ? null : checkRecipient(payee);
     return reason != null
         ? reason
-        : GrantRules.checkCreation(state, walletIndex, request, terms, ledger.fee());
+        : GrantRules.checkCreation(state, walletIndex, request, terms, fee);
   }
 
   /**
@@ -240,6 +245,10 @@ final class RequestRules {
     return !(action instanceof Action.Open) || quotas.canOpenWallet(fingerprint);
   }
 
+  private long getFee() {
+    return ledger.getFees().getFeeAt(state.chainHeight);
+  }
+
   private @Nullable Reason checkOpen() {
     return wallets.getWalletCount() >= LedgerLimits.MAX_WALLETS
             || wallets.getUnfundedCount() >= LedgerLimits.MAX_UNFUNDED_WALLETS
@@ -252,7 +261,7 @@ final class RequestRules {
     if (requestReason != null) {
       return requestReason;
     }
-    long fee = ledger.fee();
+    long fee = getFee();
     if (fee > transfer.maxFee()) {
       return Reason.FEE_TOO_HIGH;
     }
@@ -271,7 +280,7 @@ final class RequestRules {
 
   /** After these checks, only {@link #checkRecipient} can reject a row, whatever precedes it. */
   private @Nullable Reason checkMultiTransfer(long balance, Action.MultiTransfer multi) {
-    long fee = ledger.fee();
+    long fee = getFee();
     if (fee > multi.maxFee()) {
       return Reason.FEE_TOO_HIGH;
     }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.UUID;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.FeeSchedule;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.chain.VoidHead;
@@ -26,8 +27,7 @@ final class UpdateContext {
   final ResultLog log;
   final ChainReader chain;
 
-  /** Only the immutable fields may be read. */
-  final LedgerRecord ledger;
+  final FeeSchedule fees;
 
   final RequestRules rules;
   final AdvanceExecutor advances;
@@ -41,7 +41,8 @@ final class UpdateContext {
     this.state = state;
     this.log = log;
     this.chain = chain;
-    ledger = Objects.requireNonNull(chain.findLedger(state.ledgerId), "ledger record");
+    LedgerRecord ledger = Objects.requireNonNull(chain.findLedger(state.ledgerId), "ledger record");
+    fees = ledger.getFees();
     operatorIndex = state.wallets.openIfAbsent(epoch.getAccountKey());
     state.feeds.setOperator(epoch.getAccountKey());
     rules = new RequestRules(state, chain, ledger, epoch);
@@ -59,6 +60,11 @@ final class UpdateContext {
       bookEvent(event, parent);
       advances.collectRepayments();
     }
+  }
+
+  /** Returns the fee of a new debit. A refund or acknowledgement has that of its debit's height. */
+  long getFee() {
+    return fees.getFeeAt(state.chainHeight);
   }
 
   void earnFee(long fee) {

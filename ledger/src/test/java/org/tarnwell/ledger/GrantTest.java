@@ -43,6 +43,10 @@ class GrantTest {
     return new Action.Transfer(recipient, amount, FEE, "");
   }
 
+  private static Action createAction(GrantTerms terms) {
+    return new Action.CreateGrant(terms, FEE);
+  }
+
   private UUID createId(PublicKey key, UUID grantId) {
     return new UUID(GrantIds.computeScope(wallet.key(), key, grantId), ++idCount);
   }
@@ -74,7 +78,7 @@ class GrantTest {
   }
 
   private UUID createGrant(GrantTerms terms) {
-    Entry.Submission entry = ledger.createRequest(wallet, new Action.CreateGrant(terms));
+    Entry.Submission entry = ledger.createRequest(wallet, createAction(terms));
     assertThat(applyEntry(entry)).isNull();
     return entry.request().request().id();
   }
@@ -142,8 +146,7 @@ class GrantTest {
                 applyAsOwner(createTransfer(payee, available - FEE + 1)),
                 applyAsOwner(new Action.Withdraw(KEY, available + 1)),
                 applyEntry(ledger.createMultiTransfer(List.of(payee, payee), available / 2, false)),
-                applyAsOwner(
-                    new Action.CreateGrant(GrantTerms.createHold(KEY, payee, available, DAY))),
+                applyAsOwner(createAction(GrantTerms.createHold(KEY, payee, available, DAY))),
                 payAsGrantee(grantId, payee, available)))
         .containsOnly(Reason.INSUFFICIENT_FUNDS);
     assertThat(applyAsOwner(new Action.EndGrant(id))).isEqualTo(Reason.NOT_PERMITTED);
@@ -201,7 +204,7 @@ class GrantTest {
             ledger.createRequest(wallet, new Action.MultiTransfer(List.of(row), FEE, id, false)),
             signAsGrantee(id, new Action.Withdraw(KEY, 1), false),
             signAsGrantee(id, new Action.SetSigningKey(KEY), false),
-            signAsGrantee(id, new Action.CreateGrant(GrantTerms.createGrant(KEY, 1)), false),
+            signAsGrantee(id, createAction(GrantTerms.createGrant(KEY, 1)), false),
             signAsGrantee(id, new Action.EndGrant(otherId), false))) {
       assertThat(ledger.offerEntry(entry)).as("%s", entry).isEqualTo(Admission.UNAUTHORIZED);
     }
@@ -238,7 +241,7 @@ class GrantTest {
     applyAsOwner(new Action.SetRecoveryKey(RECOVERY_KEY));
     UUID grantId = createGrant(GrantTerms.createGrant(KEY, 10));
     UUID holdId = createHold(payee, 10);
-    Action smallHold = new Action.CreateGrant(GrantTerms.createHold(KEY, payee, 1, DAY));
+    Action smallHold = createAction(GrantTerms.createHold(KEY, payee, 1, DAY));
     ledger.applyEntries(ledger.createTransfer(2, wallet, 900));
     for (int count = 2; count < GrantRules.MAX_WALLET_GRANTS; count++) {
       ledger.applyEntries(ledger.createRequest(wallet, smallHold));
@@ -256,7 +259,7 @@ class GrantTest {
 
   @Test
   void expiryFreesAllHoldsAtOnceAndRemovesABoundedNumber() {
-    Action hold = new Action.CreateGrant(GrantTerms.createHold(KEY, payee, 1, DAY));
+    Action hold = createAction(GrantTerms.createHold(KEY, payee, 1, DAY));
     for (int walletIndex = 3; walletIndex >= 0; walletIndex--) {
       Address payer = ledger.getAddress(walletIndex);
       ledger.applyEntries(
@@ -281,8 +284,7 @@ class GrantTest {
     ledger.applyEntries(ledger.createRequest(unfunded, new Action.Open()));
     assertThat(
             applyEntry(
-                ledger.createRequest(
-                    unfunded, new Action.CreateGrant(GrantTerms.createGrant(KEY, 1)))))
+                ledger.createRequest(unfunded, createAction(GrantTerms.createGrant(KEY, 1)))))
         .isEqualTo(Reason.INSUFFICIENT_FUNDS);
   }
 
@@ -300,7 +302,7 @@ class GrantTest {
       assertThat(builder.addEntry(signAsGrantee(id, excess, false))).isEqualTo(Admission.APPLIED);
     }
     assertThat(builder.addEntry(signAsGrantee(id, excess, false))).isEqualTo(Admission.RATIONED);
-    Action creation = new Action.CreateGrant(GrantTerms.createGrant(KEY, 1));
+    Action creation = createAction(GrantTerms.createGrant(KEY, 1));
     for (int count = 0; count < Quotas.WALLET_SLOTS; count++) {
       assertThat(builder.addEntry(ledger.createRequest(wallet, creation)))
           .isEqualTo(Admission.APPLIED);
@@ -316,8 +318,7 @@ class GrantTest {
     ledger.format = 3;
     assertThat(
             ledger.offerEntry(
-                ledger.createRequest(
-                    wallet, new Action.CreateGrant(GrantTerms.createGrant(KEY, 1)))))
+                ledger.createRequest(wallet, createAction(GrantTerms.createGrant(KEY, 1)))))
         .isEqualTo(Admission.INVALID);
     assertThat(ledger.offerEntry(signAsGrantee(new UUID(1, 1), new Action.Cancel(), false)))
         .isEqualTo(Admission.INVALID);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.FeeChange;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Vault;
@@ -27,6 +28,7 @@ final class TestChain implements ChainReader {
 
   final Map<Integer, Vault> vaults = new TreeMap<>();
   long poolBalance;
+  final List<FeeChange> feeChanges = new ArrayList<>();
   private final Map<Integer, Long> creationHeights = new HashMap<>();
   private final Map<Integer, List<EpochRecord>> epochs = new HashMap<>();
   private final List<TimedEvent> events = new ArrayList<>();
@@ -140,7 +142,11 @@ final class TestChain implements ChainReader {
         epoch + 1,
         0,
         vaults.get(ledger),
-        null);
+        null,
+        null,
+        List.of(),
+        List.of(),
+        List.copyOf(feeChanges));
   }
 
   @Override

@@ -261,7 +261,8 @@ public final class Chain {
             .sorted()
             .map(state.operators::get)
             .toList();
-    return new ChainFact.Route(state.getHeight(), found.toRecord(), epochs, operators);
+    return new ChainFact.Route(
+        state.getHeight(), found.toRecord().toRouteRecord(state.getHeight()), epochs, operators);
   }
 
   /** Returns null unless the ledger, which must exist, is frozen. */

@@ -226,6 +226,7 @@ final class Orders {
                   id));
       case AccountOrder.RegisterOperator registration ->
           registry.prepareRegistration(account, registration);
+      case AccountOrder.SetFee change -> FeeChanges.prepareChange(state, account, change);
       case AccountOrder.OpenLedger opening -> formation.prepareOpenLedger(account, opening);
       case AccountOrder.RegisterNode registration ->
           registry.prepareRegistration(account, registration);

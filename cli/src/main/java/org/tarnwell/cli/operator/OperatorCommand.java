@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
   StatusCommand.class,
   ImportCommand.class,
   LiquidityCommand.class,
+  SetFeeCommand.class,
   RegistryCommands.AddressCommand.class,
   RegistryCommands.SeparateKeyCommand.class,
   BackupCommand.class,

@@ -117,7 +117,7 @@ abstract class GrantCreationCommand extends WalletSubcommand {
     }
     if (failure.getCause() instanceof ConflictException conflict
         && conflict.getProof().result() instanceof Result.Rejection rejection
-        && rejection.request().action() instanceof Action.CreateGrant(GrantTerms terms)
+        && rejection.request().action() instanceof Action.CreateGrant(GrantTerms terms, _)
         && terms.equals(createTerms(terms.key()))) {
       return printRequestResult(
           new RequestResult(

@@ -44,4 +44,8 @@ public record AccountOrder(PublicKey account, long nonce, Instruction instructio
   public record RegisterNode(
       PublicKey nodeKey, Signature consent, String peerAddress, String apiUrl)
       implements Instruction {}
+
+  /** Announces a {@link FeeChange} of a ledger that the account's operator runs. */
+  @Tag(7)
+  public record SetFee(int ledger, long fee) implements Instruction {}
 }

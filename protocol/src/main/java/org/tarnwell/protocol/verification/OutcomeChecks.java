@@ -192,6 +192,7 @@ public final class OutcomeChecks {
               transfer.recipient(), transfer.amount(), 0, transfer.memo(), transfer.terms());
       case Action.MultiTransfer multi ->
           new Action.MultiTransfer(multi.rows(), 0, multi.nonce(), multi.isAtomic());
+      case Action.CreateGrant creation -> new Action.CreateGrant(creation.terms(), 0);
       default -> action;
     };
   }

@@ -175,9 +175,17 @@ public sealed interface Action {
   /** Creates or ends a {@link Grant}. It changes no balance, so it has no history entry. */
   sealed interface GrantChange extends Action {}
 
-  /** Creates a grant or hold, whose id is that of the request. */
+  /**
+   * Creates a grant or hold, whose id is that of the request.
+   *
+   * @param maxFee bounds the ledger's current and announced fees, from which the grant's follow
+   */
   @Tag(12)
-  record CreateGrant(GrantTerms terms) implements GrantChange {}
+  record CreateGrant(GrantTerms terms, long maxFee) implements GrantChange {
+    public CreateGrant {
+      requireValidMaxFee(maxFee);
+    }
+  }
 
   /** Ends a grant. Its own key may sign this, and the signing key unless it is a hold. */
   @Tag(13)

@@ -8,6 +8,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
  * The state of a grant or hold. It changes only with a payment, so read it at a header's time.
  *
  * @param id that of the request that created it
+ * @param feeLimit the sum of the fees in one period, whatever the ledger's fee becomes
  * @param periodIndex the period, from 0, to which spentAmount and spentFees belong
  * @param reservedFees what a hold reserves for the fees of its captures
  */
@@ -17,6 +18,7 @@ public record Grant(
     UUID id,
     GrantTerms terms,
     long createdMillis,
+    long feeLimit,
     long periodIndex,
     long spentAmount,
     long spentFees,
@@ -45,7 +47,7 @@ public record Grant(
       return this;
     }
     long index = (timeMillis - createdMillis) / (1000 * terms.periodSeconds());
-    return new Grant(wallet, id, terms, createdMillis, index, 0, 0, reservedFees);
+    return new Grant(wallet, id, terms, createdMillis, feeLimit, index, 0, 0, reservedFees);
   }
 
   /** Returns what is left of the limit in periodIndex. Only a repair can spend more than it. */

@@ -94,7 +94,10 @@ final class QueryHandler {
     Ledger ledger = Objects.requireNonNull(log.findUnhashedLedger());
     switch (call) {
       case Call.Submit _ -> throw new IllegalArgumentException("a submission is no query");
-      case Call.GetGrant _ -> throw new IllegalArgumentException("a grant is read with its wallet");
+      case Call.GetGrant _ ->
+          reply.accept(
+              Answer.Problem.createProblem(
+                  ProblemCode.MALFORMED, "only ReadAuthorizer serves a GetGrant"));
       case Call.GetOutcome get -> getOutcome(new RequestKey(get.wallet(), get.id()), reply);
       case Call.GetCredit get -> getCredit(ledger, get, reply);
       case Call.Read read -> readWallet(ledger, read, reply);

@@ -61,6 +61,7 @@ class FreezeHistoryTest {
             null,
             null,
             List.of(),
+            List.of(),
             List.of());
     List<EpochRecord> epochs =
         List.of(createEpoch(1, 1, BASE, resumedAt), createEpoch(2, resumedAt, null, 0));

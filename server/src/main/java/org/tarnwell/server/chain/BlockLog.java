@@ -349,13 +349,14 @@ public final class BlockLog {
               ledger.pendingEpoch() != 0,
               epoch.operator(),
               epoch.listMembers(),
-              ledger.fee(),
+              ledger.getFees().getFeeAt(summary.chainHeight()),
               ledger.stake(),
               ledger.vault().balance(),
               reported.health(),
               reported.leader(),
               reported.votingMemberCount(),
-              reported.headroom()));
+              reported.headroom(),
+              ledger.getFees().findPendingChange(summary.chainHeight())));
     }
     return new Overview(
         genesis.networkId(),

@@ -45,7 +45,10 @@ public final class OperatorAdmission {
       case AccountOrder.RegisterOperator _ -> checkRegistration(order.account());
       case AccountOrder.RegisterNode registration -> checkRegistration(registration.nodeKey());
       case AccountOrder.OpenLedger _ -> checkOpening(order.account());
-      case AccountOrder.Pay _, AccountOrder.Deposit _, AccountOrder.AddLiquidity _ -> {}
+      case AccountOrder.Pay _,
+          AccountOrder.Deposit _,
+          AccountOrder.AddLiquidity _,
+          AccountOrder.SetFee _ -> {}
     }
   }
 

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.FeeChange;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -39,7 +40,8 @@ public record Overview(
       Health health,
       int leader,
       int votingMemberCount,
-      long headroom) {}
+      long headroom,
+      @Nullable FeeChange nextFee) {}
 
   /** The recent past, oldest first. */
   public record History(

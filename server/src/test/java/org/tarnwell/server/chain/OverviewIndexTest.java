@@ -166,6 +166,7 @@ class OverviewIndexTest implements ChainReader {
         null,
         vacancy,
         List.of(),
+        List.of(),
         List.of());
   }
 

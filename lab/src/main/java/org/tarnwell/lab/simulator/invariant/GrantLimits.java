@@ -160,7 +160,7 @@ final class GrantLimits implements CommittedUpdateListener {
 
   private void applyChange(Map<UUID, OpenGrant> grants, SignedRequest signed, long timeMillis) {
     Request request = signed.request();
-    if (request.action() instanceof Action.CreateGrant(GrantTerms terms)) {
+    if (request.action() instanceof Action.CreateGrant(GrantTerms terms, _)) {
       grants.put(request.id(), new OpenGrant(terms, timeMillis));
       checkHeldAmount(request.wallet(), timeMillis);
     } else if (request.action() instanceof Action.EndGrant(UUID grantId)) {

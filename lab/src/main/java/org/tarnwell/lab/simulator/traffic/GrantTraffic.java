@@ -50,7 +50,8 @@ final class GrantTraffic {
     Signer key = world.createWalletSigner(wallet.ledger(), 100 + random.nextInt(2));
     GrantTerms terms = drawTerms(key.getPublicKey());
     SignedRequest creation =
-        wallets.signRequest(wallet, new Action.CreateGrant(terms), EXPIRY_BLOCKS);
+        wallets.signRequest(
+            wallet, new Action.CreateGrant(terms, SimulatedWallets.MAX_FEE), EXPIRY_BLOCKS);
     wallets.submitRequest(creation);
     for (int burstCount = random.nextInt(1, 5); burstCount > 0; burstCount--) {
       // A burst starts just before a period ends, so that its refunds arrive in the next one.
