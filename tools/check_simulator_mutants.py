@@ -96,6 +96,18 @@ MUTANTS = {
     "send signatures before their sync": [
         Edit("EpochSession", "member.sendEcho(ready.echo());", "member.sendEcho(ready.echo()); context.host().scheduleTask(0, () -> sendSignatures(ready));"),
     ],
+    # Request tags.
+    "tags: a tag counts without its binding": [Edit("TaggedRequest", "sessions.hasBinding(request, session)", "true")],
+    "tags: any tag is valid": [
+        Edit("TaggedRequest", "MessageDigest.isEqual(tag, key.computeTag(check.digest(), check.signature()))", "true"),
+    ],
+    "tags: rely without the confirmations": [Edit("TaggedUpdates", "member == proposer ||", "true ||")],
+    "tags: a confirmation is not stored": [
+        Edit("ConfirmedUpdates", "rows.putRow(UpdateId.class, createKey(getSlot(update)), update);", ""),
+    ],
+    "tags: a request's signature convicts the voters": [
+        Edit("UpdateIngest", "proposal, true, isConfirmed,", "proposal, false, isConfirmed,"),
+    ],
     # A node that starts from checkpoints. It answers "none" for the blocks that it has skipped.
     "checkpoint: a member executes without the extracts": [
         Edit("UpdateIngest", "!log.requestExtracts(header.chainHeight()) || !log.requestExtracts(epoch.registeredAt())", "false"),

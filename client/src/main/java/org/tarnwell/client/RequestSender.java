@@ -60,7 +60,9 @@ final class RequestSender {
     this.wallet = wallet;
     this.signer =
         new RequestSigner(
-            signer, client.getScheduler(), client.getQueueingDelay(wallet.address().ledger()));
+            tracker.getTagger().createBatchSigner(signer, wallet.address().ledger()),
+            client.getScheduler(),
+            client.getQueueingDelay(wallet.address().ledger()));
     this.publicKey = signer.getPublicKey();
     this.pending = pending;
   }

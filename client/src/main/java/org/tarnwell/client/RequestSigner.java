@@ -2,7 +2,7 @@ package org.tarnwell.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.tarnwell.protocol.crypto.Signer;
+import java.util.function.Function;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
@@ -16,12 +16,15 @@ final class RequestSigner {
 
   private record Waiter(Request request, CompletableFuture<SignedRequest> signed) {}
 
-  private final Signer signer;
+  private final Function<List<Request>, List<SignedRequest>> signer;
   private final Scheduler scheduler;
   private final Coalescer<Waiter> waiters;
 
   /** The window grows with queueing, so that the work per request falls when a ledger is behind. */
-  RequestSigner(Signer signer, Scheduler scheduler, QueueingDelay queueing) {
+  RequestSigner(
+      Function<List<Request>, List<SignedRequest>> signer,
+      Scheduler scheduler,
+      QueueingDelay queueing) {
     this.signer = signer;
     this.scheduler = scheduler;
     this.waiters =
@@ -39,8 +42,7 @@ final class RequestSigner {
 
   private void signBatch(List<Waiter> batch) {
     try {
-      List<SignedRequest> signed =
-          SignedRequest.signRequests(signer, batch.stream().map(Waiter::request).toList());
+      List<SignedRequest> signed = signer.apply(batch.stream().map(Waiter::request).toList());
       for (int index = 0; index < batch.size(); index++) {
         batch.get(index).signed().complete(signed.get(index));
       }

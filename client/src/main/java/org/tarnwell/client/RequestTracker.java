@@ -37,6 +37,7 @@ final class RequestTracker {
   private final LedgerCaller caller;
   private final HistoryReader history;
   private final PayoutCollector payouts;
+  private final RequestTagger tagger;
   private final Verifier verifier;
   private final Scheduler scheduler;
 
@@ -46,6 +47,11 @@ final class RequestTracker {
     this.payouts = new PayoutCollector(caller);
     this.verifier = verifier;
     this.scheduler = caller.getScheduler();
+    this.tagger = new RequestTagger(caller);
+  }
+
+  RequestTagger getTagger() {
+    return tagger;
   }
 
   /**
@@ -108,7 +114,7 @@ final class RequestTracker {
     CompletableFuture<Answer.Outcome> saved =
         caller.startCall(
             signed.request().wallet().ledger(),
-            new Call.Submit(signed),
+            new Call.Submit(signed, tagger.findTags(signed)),
             CredentialSource.NONE,
             deadlineNs,
             submission);

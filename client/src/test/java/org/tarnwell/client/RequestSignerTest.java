@@ -27,7 +27,9 @@ class RequestSignerTest {
             .toList();
     Scheduler scheduler = new Scheduler();
     try {
-      RequestSigner signer = new RequestSigner(key, scheduler, new QueueingDelay());
+      RequestSigner signer =
+          new RequestSigner(
+              batch -> SignedRequest.signRequests(key, batch), scheduler, new QueueingDelay());
       List<CompletableFuture<SignedRequest>> futures =
           requests.stream().map(signer::signRequest).toList();
       List<SignedRequest> signed = futures.stream().map(CompletableFuture::join).toList();

@@ -334,10 +334,11 @@ public final class Auditor {
         headIds.entrySet().stream().sorted(highestFirst).toList()) {
       try {
         HeaderChain headers = new HeaderChain(source, ledger, head.getKey());
-        outcomes.put(
-            ledger,
+        LedgerReplay.Outcome outcome =
             new LedgerReplay(ledger, cutMillis, chain, verifier)
-                .replayHistory(headers, targetHeight, checkpoints, this::reportProgress));
+                .replayHistory(headers, targetHeight, checkpoints, this::reportProgress);
+        outcomes.put(ledger, outcome);
+        findings.addAll(outcome.findings());
         return;
       } catch (FindingException exception) {
         failures.add(exception);

@@ -2,13 +2,16 @@ package org.tarnwell.cli.audit;
 
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntConsumer;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.tarnwell.cli.audit.AuditReport.Check;
 import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.InvalidUpdateException;
@@ -17,6 +20,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Attestation;
@@ -25,6 +29,8 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** Verifies and executes one ledger's updates, as one node serves them. */
 final class LedgerReplay {
@@ -34,6 +40,7 @@ final class LedgerReplay {
    * @param timeMillis that of the audited head
    * @param cutChannels the channels after the last update before the audit's cut. No update
    *     precedes a message that it delivers, so those of all ledgers are consistent.
+   * @param findings those that did not stop the replay
    */
   record Outcome(
       AuditReport.LedgerSummary summary,
@@ -41,7 +48,8 @@ final class LedgerReplay {
       HeaderChain headers,
       Map<Integer, ChannelTally> channels,
       long timeMillis,
-      Map<Integer, ChannelTally> cutChannels) {}
+      Map<Integer, ChannelTally> cutChannels,
+      List<AuditReport.Finding> findings) {}
 
   private final int ledgerId;
   private final ChainHistory chain;
@@ -50,6 +58,7 @@ final class LedgerReplay {
   private final Map<Integer, ChannelTally> channels = new TreeMap<>();
   private final long cutMillis;
   private final Map<Integer, ChannelTally> cutChannels = new TreeMap<>();
+  private final Queue<AuditReport.Finding> findings = new ConcurrentLinkedQueue<>();
   private boolean isPastCut;
   private long signatureCount;
 
@@ -95,7 +104,8 @@ final class LedgerReplay {
         headers,
         channels,
         head == null ? 0 : head.timeMillis(),
-        cutChannels);
+        cutChannels,
+        List.copyOf(findings));
   }
 
   private void readChannelEnds() {
@@ -157,9 +167,11 @@ final class LedgerReplay {
     Set<SignatureCheck> checks = new HashSet<>();
     EpochRecord epoch = chain.findEpoch(ledgerId, header.epoch());
     boolean isSigned = epoch != null && !update.isTrimmed();
-    if (epoch != null && isSigned && !isProposedByParticipant(update, epoch)) {
+    int proposer = epoch != null && isSigned ? findProposer(update, epoch) : -1;
+    if (isSigned && proposer < 0) {
       return -1;
     }
+    Map<SignatureCheck, Request> taggable = new LinkedHashMap<>();
     int deliverySignatureCount = 0;
     for (Entry entry : update.body().entries()) {
       if (entry instanceof Entry.PrunedDelivery && update.body().isPruned()) {
@@ -169,7 +181,9 @@ final class LedgerReplay {
       if (entryChecks == null) {
         return -1;
       }
-      if (!(entry instanceof Entry.Delivery delivery)) {
+      if (entry instanceof Entry.Submission(SignedRequest signed) && signed.batchPath() != null) {
+        taggable.putIfAbsent(entryChecks.getFirst(), signed.request());
+      } else if (!(entry instanceof Entry.Delivery delivery)) {
         checks.addAll(entryChecks);
       } else if (countInvalid(entryChecks) < getSourceMajority(delivery)) {
         deliverySignatureCount += entryChecks.size();
@@ -177,17 +191,44 @@ final class LedgerReplay {
         return -1;
       }
     }
-    return update.hasMatchingCore() && checks.stream().allMatch(verifier::verifySignature)
-        ? checks.size() + deliverySignatureCount + (isSigned ? 1 : 0)
-        : -1;
+    if (!update.hasMatchingCore() || !checks.stream().allMatch(verifier::verifySignature)) {
+      return -1;
+    }
+    taggable.entrySet().stream()
+        .filter(entry -> !verifier.verifySignature(entry.getKey()))
+        .findFirst()
+        .ifPresent(entry -> reportUnsignedRequest(header.height(), entry.getValue(), proposer));
+    return checks.size() + taggable.size() + deliverySignatureCount + (isSigned ? 1 : 0);
   }
 
-  private boolean isProposedByParticipant(Update update, EpochRecord epoch) {
+  /**
+   * Honest members accept a request by its wallet's tags, so this shows only the proposer's fraud.
+   */
+  private void reportUnsignedRequest(long height, Request request, int proposer) {
+    String detail =
+        "request id=%s of wallet=%s has an invalid signature; %s is at fault, while the members may have accepted the wallet's tags"
+            .formatted(
+                request.id(),
+                request.wallet(),
+                proposer < 0
+                    ? "the update's proposer"
+                    : "its proposer, operator=" + proposer + ",");
+    findings.add(createViolation(height, detail).getFinding());
+  }
+
+  /** Returns the participant that signed update, or -1. */
+  private int findProposer(Update update, EpochRecord epoch) {
     Hash digest =
         Hashing.hashRecord(new Attestation(Attestation.Kind.PROPOSE, update.header().computeId()));
-    return Stream.concat(Stream.of(epoch.operatorKey()), epoch.members().stream().map(Seat::key))
-        .anyMatch(
-            key -> verifier.verifySignature(new SignatureCheck(key, digest, update.signature())));
+    Predicate<PublicKey> hasSigned =
+        key -> verifier.verifySignature(new SignatureCheck(key, digest, update.signature()));
+    return hasSigned.test(epoch.operatorKey())
+        ? epoch.operator()
+        : epoch.members().stream()
+            .filter(seat -> hasSigned.test(seat.key()))
+            .mapToInt(Seat::operator)
+            .findFirst()
+            .orElse(-1);
   }
 
   private long countInvalid(List<SignatureCheck> checks) {

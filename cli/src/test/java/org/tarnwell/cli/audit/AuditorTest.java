@@ -26,6 +26,8 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.CreditTotal;
@@ -297,6 +299,23 @@ final class AuditorTest {
     assertOnlyFinding(report, Check.HISTORY, 1, 3);
     assertThat(AuditCommand.formatFinding(report.findings().getFirst()))
         .contains("ledger 1 height 3", "signature");
+  }
+
+  @Test
+  void blamesTheProposerOfARequestThatMayHaveHadTagsAndContinues() throws IOException {
+    Request request = network.createRequest(1, new Action.Open()).request().request();
+    MerklePath path = new MerklePath(0, List.of(Hash.ZERO));
+    network.saveUpdate(
+        1,
+        new Entry.Submission(
+            new SignedRequest(request, network.getSigner(1).signRecord(request), null, path)));
+    network.saveUpdate(1);
+
+    AuditReport report = runAudit();
+
+    assertOnlyFinding(report, Check.HISTORY, 1, 3);
+    assertThat(report.findings().getFirst().detail()).contains("proposer, operator=1,");
+    assertThat(report.ledgers()).hasSize(MemoryNetwork.LEDGER_COUNT);
   }
 
   @Test

@@ -16,7 +16,10 @@ public enum Behavior {
   WITHHOLD_OUTBOUND,
   /** As operator, answers reads from an old state, with truncated histories. */
   SERVE_STALE,
-  /** As operator, proposes deliveries in which its own signature is invalid and has valid tags. */
+  /**
+   * As operator, proposes deliveries in which its own signature is invalid and has valid tags, and
+   * requests whose signature is zero.
+   */
   FORGE_TAGS,
   /**
    * As operator, proposes deliveries in which another's signature is invalid, with the old tags.
@@ -41,7 +44,10 @@ public enum Behavior {
   WITHHOLD_REVEAL,
   /** As member, sends no vote or co-signature, but reports and reveals. */
   WITHHOLD_VOTES,
-  /** As member, sends some or all members false echoes and no acknowledgement of a lock. */
+  /**
+   * As member, sends some or all members false echoes and no acknowledgement of a lock or
+   * confirmation of tags.
+   */
   SELECTIVE_ACKNOWLEDGEMENT,
 
   /** As witness, acknowledges every lock, stores none, and answers each read as empty. */

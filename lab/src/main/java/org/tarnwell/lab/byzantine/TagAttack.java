@@ -25,7 +25,7 @@ import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.replication.message.PeerMessage;
 
-/** Abuses the tags that stand in for the signature checks of a delivery's certificate. */
+/** Abuses the tags that stand in for the signature checks of deliveries and requests. */
 final class TagAttack implements Attack {
   /** An invalid signature that the node's own checks accept, so that it proposes the delivery. */
   private static final Signature FORGED_SIGNATURE = Signature.wrapArray(new byte[Signature.LENGTH]);
@@ -115,7 +115,7 @@ final class TagAttack implements Attack {
 
   @Override
   public @Nullable PeerMessage filterOutbound(int peer, PeerMessage message) {
-    if (message instanceof PeerMessage.ProposalTags
+    if ((message instanceof PeerMessage.ProposalTags || message instanceof PeerMessage.MemberTags)
         && context.appliesAsOperator(Behavior.WITHHOLD_TAGS, message.ledger())
         && isFirstHonestMember(message.ledger(), peer)) {
       return null;

@@ -16,11 +16,14 @@ import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.lab.simulator.traffic.SimulatedWallets;
+import org.tarnwell.lab.simulator.traffic.TagForger;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Thresholds;
+import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Combinations of faults, each steered toward one coverage point of the takeover rules. */
@@ -277,7 +280,7 @@ final class RandomAttacks {
   }
 
   /** Members that accept an invalid signature by its tag may commit it before the others object. */
-  private void forgeTags(EpochRecord epoch) {
+  void forgeTags(EpochRecord epoch) {
     List<Behavior> behaviors =
         new ArrayList<>(
             List.of(random.nextInt(4) == 0 ? Behavior.FORGE_CERTIFICATE : Behavior.FORGE_TAGS));
@@ -296,6 +299,9 @@ final class RandomAttacks {
         simulation.getTraffic().scheduleBurst(source);
       }
     }
+    if (simulation.getWallets().hasTags() && random.nextInt(3) != 0) {
+      forgeRequestTags(epoch.ledger(), honestMembers.getLast());
+    }
     if (random.nextBoolean()) {
       world
           .getLoop()
@@ -306,6 +312,29 @@ final class RandomAttacks {
                 faults.crashNode(honestMembers.getFirst(), random.nextDouble(0.5));
               });
     }
+  }
+
+  /** After the payments that bind a wallet, one follows with tags and no valid signature. */
+  private void forgeRequestTags(int ledger, int honestMember) {
+    SimulatedWallets wallets = simulation.getWallets();
+    TagForger forger = new TagForger(world, simulation.getModel(), wallets);
+    Address wallet = wallets.getAddress(ledger, 0);
+    double intervalBlocks = random.nextDouble(0.02, 0.2);
+    for (int index = 0; index < 3; index++) {
+      world
+          .getLoop()
+          .scheduleAfterBlocks(
+              index * intervalBlocks,
+              () -> wallets.sendPayment(wallet, wallets.getAddress(ledger, 1), 1));
+    }
+    Runnable sendForgery =
+        switch (random.nextInt(8)) {
+          case 0 -> () -> forger.stealWithOtherSession(wallet);
+          case 1 -> () -> forger.stealWithOtherTags(wallet);
+          case 2, 3 -> () -> forger.sendOwnPayment(wallet, member -> member != honestMember);
+          default -> () -> forger.sendOwnPayment(wallet, _ -> true);
+        };
+    world.getLoop().scheduleAfterBlocks(3 * intervalBlocks, sendForgery);
   }
 
   /** The restored disk knows neither the newest epoch nor its own signatures in it. */

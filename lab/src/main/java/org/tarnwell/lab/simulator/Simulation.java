@@ -176,6 +176,9 @@ public final class Simulation {
     if (checkpointBlocks < 4) {
       world.getChain().setCheckpointSchedule(new CheckpointIndex.Schedule(checkpointBlocks, 8));
     }
+    if (Math.floorMod(world.getVerifier().getNetworkId().hashCode() >> 2, 4) != 0) {
+      wallets.enableTags(Long.MAX_VALUE);
+    }
     for (SimulatedNode node : world.getNodes()) {
       node.setCpuCosts(
           CpuCosts.TYPICAL.multiplyCosts(world.getRandom().nextDouble(1, MAX_SLOWDOWN)));

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MerklePath;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.FeedState;
@@ -60,6 +61,10 @@ public sealed interface Answer {
       return new Problem(code, detail, null);
     }
   }
+
+  /** The node's X25519 public key for request tags. A false one only invalidates its own tags. */
+  @Tag(60)
+  record AgreementKey(PublicKey key) implements Answer {}
 
   /** One member's statement. It counts only together with those of a majority. */
   @Tag(6)

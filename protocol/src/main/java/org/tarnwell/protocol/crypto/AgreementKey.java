@@ -23,7 +23,7 @@ public final class AgreementKey {
   private static final PublicKey BASE_POINT = PublicKey.parseHex("09" + "00".repeat(31));
 
   /** Hashed into the MAC key. The two public keys are in ascending order. */
-  @Domain(170)
+  @Domain(210)
   record MacKeyInput(Hash sharedSecret, PublicKey firstKey, PublicKey secondKey) {}
 
   private final PrivateKey privateKey;

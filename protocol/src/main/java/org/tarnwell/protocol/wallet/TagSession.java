@@ -13,7 +13,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
  */
 public record TagSession(PublicKey key, long expiry) {
   /** By signing a tree that holds its hash, signer lets the session's tags stand for signatures. */
-  @Domain(171)
+  @Domain(211)
   public record Binding(PublicKey signer, TagSession session) {}
 
   /** Returns the hash that is the last sibling in the batchPath of signer's tagged requests. */

@@ -24,6 +24,7 @@ final class QueryHandler {
   private static final Answer NO_CERTIFICATE =
       CallGate.createUnavailable("this node holds no certificate yet");
 
+  private final PublicKey agreementKey;
   private final LedgerHead log;
   private final Leadership leadership;
   private final InboundChannels inbound;
@@ -40,6 +41,7 @@ final class QueryHandler {
       PendingCalls pendingCalls,
       Escalations escalations,
       RequestQueue queue) {
+    this.agreementKey = context.macKeys().getClientSessions().getPublicKey();
     this.log = log;
     this.leadership = leadership;
     this.inbound = inbound;
@@ -66,6 +68,7 @@ final class QueryHandler {
     QuorumProof.Certificate certificate = log.findCertificate();
     return switch (call) {
       case Call.GetHead _ -> certificate == null ? null : new Answer.Head(certificate);
+      case Call.GetAgreementKey _ -> new Answer.AgreementKey(agreementKey);
       case Call.GetTotals _ ->
           certificate == null
               ? null
@@ -120,6 +123,7 @@ final class QueryHandler {
       }
       case Call.GetHead _,
           Call.GetTotals _,
+          Call.GetAgreementKey _,
           Call.GetUpdates _,
           Call.GetAbsence _,
           Call.GetCommit _ ->

@@ -53,7 +53,12 @@ public final class ReadAuthorizer {
   public void handleCall(
       Object client, LedgerCall call, ReaderVerifier verifier, Consumer<Answer> reply) {
     switch (call.call()) {
-      case Call.Submit _, Call.GetHead _, Call.GetTotals _, Call.GetCommit _, Call.CheckOpen _ ->
+      case Call.Submit _,
+          Call.GetHead _,
+          Call.GetTotals _,
+          Call.GetAgreementKey _,
+          Call.GetCommit _,
+          Call.CheckOpen _ ->
           node.onCall(client, call, reply);
       case Call.Read read -> readWallet(client, call, verifier, read.wallet(), reply);
       case Call.Watch watch -> readWallet(client, call, verifier, watch.wallet(), reply);

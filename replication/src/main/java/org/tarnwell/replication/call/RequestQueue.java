@@ -42,6 +42,7 @@ public final class RequestQueue {
   private final Leadership leadership;
   private final PendingCalls pendingCalls;
   private final DivergedChannels divergedChannels;
+  private final RelayedTags tags;
 
   /** Escalated requests go first, so that overload never looks like censorship. */
   private final ForwardedItems<SignedRequest> escalated =
@@ -75,6 +76,11 @@ public final class RequestQueue {
     this.leadership = leadership;
     this.pendingCalls = pendingCalls;
     this.divergedChannels = divergedChannels;
+    tags = new RelayedTags(context);
+  }
+
+  public RelayedTags getTags() {
+    return tags;
   }
 
   /** Counts each row of a queued MultiTransfer. */

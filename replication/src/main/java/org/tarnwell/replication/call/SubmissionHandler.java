@@ -99,6 +99,9 @@ final class SubmissionHandler {
           .accept(PendingCalls.createProblem(request, Admission.DESTINATION_UNAVAILABLE));
       return;
     }
+    if (leadership.isLeading()) {
+      queue.getTags().addTags(call.request(), call.tags());
+    }
     gate.addVerifyingWeight(request.getWeight());
     unverified.add(submission);
     if (unverified.size() == 1) {

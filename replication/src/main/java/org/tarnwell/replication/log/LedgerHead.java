@@ -50,6 +50,7 @@ public final class LedgerHead implements LogView {
   private final DamagedUpdates damagedUpdates;
   private final SnapshotStore snapshots;
   private final DroppedUpdates droppedUpdates;
+  private final ConfirmedUpdates confirmedUpdates;
 
   /** The uncertified executions and the newest certified one. */
   private final NavigableMap<Long, Execution> recent = new TreeMap<>();
@@ -75,6 +76,7 @@ public final class LedgerHead implements LogView {
     this.damagedUpdates = log.getDamagedUpdates();
     this.snapshots = new SnapshotStore(context.store(), ledgerId);
     this.droppedUpdates = new DroppedUpdates(context.store(), ledgerId);
+    this.confirmedUpdates = new ConfirmedUpdates(context.store(), ledgerId);
     this.lastCommitMicros = context.getTimeMicros();
   }
 
@@ -244,6 +246,10 @@ public final class LedgerHead implements LogView {
     return droppedUpdates;
   }
 
+  public ConfirmedUpdates getConfirmedUpdates() {
+    return confirmedUpdates;
+  }
+
   public SnapshotStore getSnapshots() {
     return snapshots;
   }
@@ -353,7 +359,8 @@ public final class LedgerHead implements LogView {
     for (long height = getFinalHeight() + 1; ledger != null && height <= getHeight(); height++) {
       Update stored = getStoredUpdate(height);
       // A trimmed update is committed, although a crash has lost its certificate.
-      if (!stored.isTrimmed()) {
+      // A confirmed one has entered the log with no check deferred.
+      if (!stored.isTrimmed() && !confirmedUpdates.containsUpdate(stored.header().computeId())) {
         unchecked.addChecks(stored, UncheckedSignatures.listRequests(stored));
       }
     }

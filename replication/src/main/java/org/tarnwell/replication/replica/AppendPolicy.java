@@ -126,6 +126,18 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
   }
 
   @Override
+  public boolean mayAwaitConfirmations(SignedAttestation proposal) {
+    UpdateId update = proposal.attestation().update();
+    EpochSession session = parts.sessions.findSession(update.epoch());
+    return session != null
+        && session.rules.isMember()
+        && session.rules.canAttest()
+        && !session.rules.isChangingView()
+        && session.rules.getLeader() == proposal.signer()
+        && !session.rules.needsVote(update.height());
+  }
+
+  @Override
   public void onProposal(SignedAttestation proposal, @Nullable SignedAttestation sibling) {
     EpochSession session = parts.sessions.findSession(proposal.attestation().update().epoch());
     if (session != null) {

@@ -255,10 +255,7 @@ final class LogUpdater implements LogWriter {
         session.rules.recordTruncation();
       }
       rollBack(height - 1);
-      parts
-          .synchronizer
-          .getIngest()
-          .rejectUpdate(update, proposal, false, "an entry's signature is invalid");
+      parts.synchronizer.getIngest().rejectRequestSignature(update, proposal);
     }
   }
 }

@@ -5,6 +5,7 @@ import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.LockId;
 import org.tarnwell.replication.message.PeerMessage;
 
@@ -52,6 +53,18 @@ record MessageRouter(ReplicaParts parts) {
         }
         return false;
       }
+      case PeerMessage.MemberTags tags -> {
+        EpochSession session = parts.sessions.findSession(tags.update().epoch());
+        if (session != null && session.rules.getLeader() == peer) {
+          parts.synchronizer.getIngest().getTaggedUpdates().onTags(tags);
+        }
+        return false;
+      }
+      case PeerMessage.Confirm(int _, UpdateId update) ->
+          routeToEpoch(
+              peer,
+              update.epoch(),
+              _ -> parts.synchronizer.getIngest().getTaggedUpdates().onConfirmation(peer, update));
       case PeerMessage.Forward forward -> {
         if (isParticipant && parts.sessions.isLeading()) {
           parts.queue.onForward(peer, forward);

@@ -95,6 +95,7 @@ public final class Replica {
       // The event continues when the hashes arrive.
       return;
     }
+    parts.synchronizer.getIngest().resumeUnconfirmed();
     sessions.listSessions().forEach(EpochSession::updateRole);
     sessions.listSessions().forEach(EpochSession::flushRules);
     int previousLeader = sessions.getLeader();

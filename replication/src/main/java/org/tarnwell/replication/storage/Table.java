@@ -45,7 +45,8 @@ public enum Table {
   SCRUB,
   WITNESS_STATE,
   SOURCE_PROOF,
-  REPAIR_MESSAGE;
+  REPAIR_MESSAGE,
+  CONFIRMED_UPDATE;
 
   /**
    * The tables, keyed by ledger, that hold a copy of a ledger. What the node has signed, and the
@@ -73,6 +74,7 @@ public enum Table {
           SOURCE_CERTIFICATE,
           SOURCE_PROOF,
           REPAIR_MESSAGE,
+          CONFIRMED_UPDATE,
           PURGE);
 
   /** The length of the ordinal and the id, with which every key starts. */

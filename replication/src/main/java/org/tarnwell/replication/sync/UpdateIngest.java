@@ -62,10 +62,14 @@ public final class UpdateIngest {
   private enum Stage {
     UNCHECKED,
     VERIFYING,
+    /** Its requests are authentic by their tags, and not every member has confirmed that yet. */
+    UNCONFIRMED,
     VERIFIED,
     /** A verified certificate covers it, so its entries need no checks. */
     COMMITTED,
     BAD_SIGNATURE,
+    /** A request has an invalid signature, which other members may accept by its tag. */
+    BAD_REQUEST,
     /** Only a delivery has an invalid signature, which other members may accept by its tag. */
     BAD_DELIVERY,
     /** It applies an id that the log holds and the state has forgotten. It needs a certificate. */
@@ -80,6 +84,7 @@ public final class UpdateIngest {
     final EncodedBody encodedBody;
     Stage stage;
     List<SignedRequest> deferredRequests = List.of();
+    long confirmationDeadlineMicros;
 
     Candidate(
         Update update,
@@ -101,8 +106,10 @@ public final class UpdateIngest {
 
   private record Proposer(int epoch, int operator) {}
 
-  /** isProposerOnly is whether the only defect is a delivery's signature. */
-  private record Rejection(int epoch, boolean isProposerOnly) {}
+  /**
+   * isExcusable is whether a freeze may still select the update, and need this member's consent.
+   */
+  private record Rejection(int epoch, boolean isExcusable) {}
 
   private final NodeContext context;
   private final LedgerHead log;
@@ -120,6 +127,7 @@ public final class UpdateIngest {
   private final Map<Hash, Rejection> rejections = new HashMap<>();
 
   private final DeliveryProofs deliveryProofs;
+  private final TaggedUpdates taggedUpdates;
 
   private int lastProposer = -1;
 
@@ -154,6 +162,11 @@ public final class UpdateIngest {
     this.validator = validator;
     this.onAdvanced = onAdvanced;
     deliveryProofs = new DeliveryProofs(context);
+    taggedUpdates = new TaggedUpdates(context, log);
+  }
+
+  public TaggedUpdates getTaggedUpdates() {
+    return taggedUpdates;
   }
 
   /**
@@ -332,9 +345,8 @@ public final class UpdateIngest {
       candidate.stage = Stage.BAD_SIGNATURE;
       return;
     }
-    List<SignedRequest> requests = UncheckedSignatures.listRequests(candidate.update);
-    candidate.deferredRequests = validator.takeDeferrable(candidate.update.header(), requests);
-    checks.addAll(requests);
+    int repairCheckCount = checks.size();
+    boolean usesTags = addRequestChecks(candidate, checks);
     int requestCheckCount = checks.size();
     checks.addAll(deliveryChecks);
     if (checks.isEmpty()) {
@@ -354,15 +366,82 @@ public final class UpdateIngest {
               verifyingBytes -= candidate.encodedBody.getByteCount();
               int firstFailed = passed.nextClearBit(0);
               if (candidate.stage == Stage.VERIFYING) {
-                Stage failure =
-                    firstFailed < requestCheckCount ? Stage.BAD_SIGNATURE : Stage.BAD_DELIVERY;
-                candidate.stage = firstFailed < checks.size() ? failure : Stage.VERIFIED;
+                if (firstFailed < repairCheckCount) {
+                  candidate.stage = Stage.BAD_SIGNATURE;
+                } else if (firstFailed < requestCheckCount) {
+                  candidate.stage = Stage.BAD_REQUEST;
+                } else if (firstFailed < checks.size()) {
+                  candidate.stage = Stage.BAD_DELIVERY;
+                } else if (usesTags) {
+                  confirmCandidate(candidate);
+                } else {
+                  candidate.stage = Stage.VERIFIED;
+                }
                 drainCandidates();
               } else if (wasFull) {
                 // The update after the head may have waited for its checks.
                 drainCandidates();
               }
             });
+  }
+
+  /** Adds the requests that this node checks now to checks. Returns whether it may accept tags. */
+  private boolean addRequestChecks(Candidate candidate, List<Signed> checks) {
+    UpdateId id = candidate.getId();
+    Header header = candidate.update.header();
+    List<SignedRequest> requests = UncheckedSignatures.listRequests(candidate.update);
+    if (log.getConfirmedUpdates().containsUpdate(id)) {
+      // This member can no longer drop the update for a signature, so it defers no check.
+      checks.addAll(validator.isSelected(id) ? List.of() : requests);
+      return false;
+    }
+    List<Signed> tagged =
+        validator.mayAwaitConfirmations(candidate.proposal)
+            ? taggedUpdates.takeTaggedRequests(id, header.chainHeight(), requests)
+            : null;
+    if (tagged == null) {
+      candidate.deferredRequests = validator.takeDeferrable(header, requests);
+    }
+    checks.addAll(tagged == null ? requests : tagged);
+    return tagged != null;
+  }
+
+  private void confirmCandidate(Candidate candidate) {
+    // Another candidate of the same update may have entered the log with deferred checks.
+    if (byParent.get(candidate.update.header().parent()) != candidate
+        || !taggedUpdates.mayConfirm(candidate.getId())) {
+      candidate.stage = Stage.UNCHECKED;
+      return;
+    }
+    candidate.stage = Stage.UNCONFIRMED;
+    candidate.confirmationDeadlineMicros =
+        context.getTimeMicros() + context.getTimeouts().getRetryMicros();
+    taggedUpdates.confirmUpdate(candidate.getId(), getEpoch(candidate).listMembers());
+  }
+
+  /**
+   * Resumes the candidates that every member has confirmed, and checks the signatures of those that
+   * may wait no longer. Call it after each event.
+   */
+  public void resumeUnconfirmed() {
+    boolean hasChanged = false;
+    for (Candidate candidate : byParent.values()) {
+      if (candidate.stage != Stage.UNCONFIRMED) {
+        continue;
+      }
+      if (taggedUpdates.isConfirmedByAll(
+          candidate.getId(), candidate.proposal.signer(), getEpoch(candidate).listMembers())) {
+        candidate.stage = Stage.VERIFIED;
+      } else if (!validator.mayAwaitConfirmations(candidate.proposal)
+          || context.getTimeMicros() >= candidate.confirmationDeadlineMicros) {
+        candidate.stage = Stage.UNCHECKED;
+        beginChecks(candidate);
+      }
+      hasChanged |= candidate.stage != Stage.UNCONFIRMED;
+    }
+    if (hasChanged) {
+      drainCandidates();
+    }
   }
 
   /** Returns null if a repair is invalid whatever its signatures. No member shares these checks. */
@@ -488,6 +567,7 @@ public final class UpdateIngest {
     EpochRecord epoch = getEpoch(candidate);
     if (candidate.stage == Stage.UNCHECKED
         || candidate.stage == Stage.VERIFYING
+        || candidate.stage == Stage.UNCONFIRMED
         || candidate.stage == Stage.REPEATED_ID
         || header.chainHeight() > context.chain().getHeight()
         || !log.isNextIn(epoch)
@@ -533,7 +613,8 @@ public final class UpdateIngest {
           candidate.update,
           candidate.proposal,
           false,
-          "an entry's signature or the handover is invalid");
+          false,
+          "a repair's signature or the handover is invalid");
       return null;
     }
     try {
@@ -548,7 +629,7 @@ public final class UpdateIngest {
   private void rejectExecution(Candidate candidate, InvalidUpdateException exception) {
     writer.reloadState();
     rejectUpdate(
-        candidate.update, candidate.proposal, false, String.valueOf(exception.getMessage()));
+        candidate.update, candidate.proposal, false, false, String.valueOf(exception.getMessage()));
   }
 
   /** Appends an applied candidate, unless it is invalid. Returns whether it did. */
@@ -565,7 +646,13 @@ public final class UpdateIngest {
     // in any way.
     if (candidate.stage == Stage.BAD_DELIVERY) {
       writer.reloadState();
-      rejectUpdate(candidate.update, candidate.proposal, true, "a delivery's signature is invalid");
+      rejectUpdate(
+          candidate.update, candidate.proposal, true, true, "a delivery's signature is invalid");
+      return false;
+    }
+    if (candidate.stage == Stage.BAD_REQUEST) {
+      writer.reloadState();
+      rejectRequestSignature(candidate.update, candidate.proposal);
       return false;
     }
     if (candidate.stage != Stage.COMMITTED) {
@@ -635,8 +722,18 @@ public final class UpdateIngest {
         && successor.registeredAt() <= header.chainHeight();
   }
 
-  public void rejectUpdate(
-      Update update, SignedAttestation proposal, boolean isProposerOnly, String reason) {
+  /** Rejects an update that executes, but has a request with an invalid signature. */
+  public void rejectRequestSignature(Update update, SignedAttestation proposal) {
+    boolean isConfirmed = log.getConfirmedUpdates().containsUpdate(proposal.attestation().update());
+    rejectUpdate(update, proposal, true, isConfirmed, "a request's signature is invalid");
+  }
+
+  private void rejectUpdate(
+      Update update,
+      SignedAttestation proposal,
+      boolean isProposerOnly,
+      boolean isExcusable,
+      String reason) {
     Header header = update.header();
     context
         .host()
@@ -648,16 +745,16 @@ public final class UpdateIngest {
     rejections
         .values()
         .removeIf(rejection -> rejection.epoch() < log.getEpochs().getRecord().currentEpoch());
-    rejections.put(header.computeId().hash(), new Rejection(header.epoch(), isProposerOnly));
+    rejections.put(header.computeId().hash(), new Rejection(header.epoch(), isExcusable));
     if (!update.isTrimmed()) {
       validator.onInvalidUpdate(update, proposal, isProposerOnly);
     }
   }
 
-  /** Returns whether the update with hash has a defect that no proof of a source excuses. */
+  /** Returns whether the update with hash has a defect that no tag or proof of a source excuses. */
   boolean isInvalid(Hash hash) {
     Rejection rejection = rejections.get(hash);
-    return rejection != null && !rejection.isProposerOnly();
+    return rejection != null && !rejection.isExcusable();
   }
 
   /** Returns whether the update with hash has arrived, and extends the head. */
@@ -688,6 +785,7 @@ public final class UpdateIngest {
     Candidate next = byParent.get(log.getId().hash());
     return next != null
         && (next.stage == Stage.VERIFYING
+            || next.stage == Stage.UNCONFIRMED
             || (next.stage == Stage.UNCHECKED && isVerifierFull())
             || isExecutingLargeUpdate
             || usedMicros >= SLICE_MICROS);

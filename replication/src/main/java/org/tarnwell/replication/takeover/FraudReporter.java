@@ -12,6 +12,7 @@ import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Verdict;
 import org.tarnwell.protocol.crypto.SignatureCheck;
+import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.NodeSignature;
@@ -23,6 +24,7 @@ import org.tarnwell.replication.consensus.SignatureCollector;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.log.UncheckedSignatures;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Finds, verifies and spreads evidence of conflicting signatures and invalid updates. */
@@ -39,7 +41,7 @@ public final class FraudReporter {
   /** The peers that were sent this node's side of a disagreement since the last heartbeat. */
   private final Set<Integer> answeredPeers = new HashSet<>();
 
-  /** The peers whose claim of an invalid delivery was checked since the last heartbeat. */
+  /** The peers whose claim of an invalid signature was checked since the last heartbeat. */
   private final Set<Integer> inspectedPeers = new HashSet<>();
 
   /** Each member's unverified signature on the verdict that it last sent. */
@@ -187,8 +189,9 @@ public final class FraudReporter {
   }
 
   /**
-   * Handles a proposal that this node found invalid. If only a delivery's signature is, honest
-   * members may have accepted that by its tag and voted, so the verdict convicts only the proposer.
+   * Handles a proposal that this node found invalid. If only the signature of a request or a
+   * delivery is, honest members may have accepted that by its tag and voted, so the verdict
+   * convicts only the proposer.
    */
   public void onInvalidUpdate(Update update, SignedAttestation proposal, boolean isProposerOnly) {
     if (record.findSeat(context.self()) == null) {
@@ -215,24 +218,31 @@ public final class FraudReporter {
   public void onVerdict(int member, PeerMessage.Invalid verdict) {
     verdicts.put(member, verdict);
     if (verdict.isProposerOnly() && invalidProposal == null && inspectedPeers.add(member)) {
-      inspectDeliveries(verdict.update());
+      inspectTaggedEntries(verdict.update());
     }
     submitInvalidUpdate();
   }
 
   /**
-   * Checks the deliveries of an update in the log, whose tags this node may have accepted. It stays
+   * Checks the entries of an update in the log whose tags this node may have accepted. It stays
    * there.
    */
-  private void inspectDeliveries(Update update) {
+  private void inspectTaggedEntries(Update update) {
     Header header = update.header();
     SignedAttestation proposal =
         header.equals(log.findHeader(header.height())) && update.hasMatchingBody()
             ? log.findProposal(header.height())
             : null;
-    List<SignatureCheck> checks =
+    List<SignatureCheck> deliveryChecks =
         proposal == null ? null : inboundTags.listUntaggedChecks(update, Bytes.EMPTY);
-    if (proposal != null && checks != null && !checks.isEmpty()) {
+    if (proposal == null || deliveryChecks == null) {
+      return;
+    }
+    List<Signed> checks = new ArrayList<>(deliveryChecks);
+    if (log.getConfirmedUpdates().containsUpdate(proposal.attestation().update())) {
+      checks.addAll(UncheckedSignatures.listRequests(update));
+    }
+    if (!checks.isEmpty()) {
       context
           .host()
           .verifySignatures(

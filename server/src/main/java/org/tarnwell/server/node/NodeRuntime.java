@@ -269,6 +269,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     page.addGauge("chain_connected", "1 while the chain answers", follower.isConnected() ? 1 : 0);
     page.addCounter(
         "signature_checks", "Signatures checked in batches", verifier.getCompletedChecks());
+    page.addCounter("request_tags", "Signatures accepted by a tag", verifier.getAcceptedTags());
     page.addCounter(
         "credential_checks", "Signatures of credentials checked", credentials.getCheckCount());
     return () -> {

@@ -3,9 +3,11 @@ package org.tarnwell.lab.simulator.fault;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
@@ -16,6 +18,7 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.wallet.SignedRequest;
 
 /**
  * Tracks which ledgers the promises cover. A ledger is covered until, in one of its epochs, the
@@ -47,6 +50,7 @@ public final class FaultModel implements SimulationObserver {
   private final World world;
   private final Map<EpochKey, EpochFaults> faultsByEpoch = new HashMap<>();
   private final BitSet byzantineNodes = new BitSet();
+  private final Set<SignedRequest> taggedRequests = new HashSet<>();
   private final Map<Integer, IntPredicate> targetsByNode = new HashMap<>();
   private final Map<Integer, Integer> blockedRedrawCounts = new HashMap<>();
   private final BitSet stalledLedgers = new BitSet();
@@ -63,6 +67,15 @@ public final class FaultModel implements SimulationObserver {
   public FaultModel(World world) {
     this.world = world;
     diskLostUntilMicros = new long[world.getNodes().size()];
+  }
+
+  /** Records that a dishonest wallet has tagged request, and not signed it. */
+  public void recordTaggedRequest(SignedRequest request) {
+    taggedRequests.add(request);
+  }
+
+  public boolean isTaggedByWallet(SignedRequest request) {
+    return taggedRequests.contains(request);
   }
 
   public boolean isByzantine(int node) {

@@ -393,8 +393,13 @@ public final class Durability implements SimulationObserver {
     uncommitted.forEach(this::executeUpdate);
   }
 
-  /** Only a Byzantine signer of a delivery's certificate can tag an invalid signature. */
+  /** Only a signer can tag its invalid signature: a wallet, or a Byzantine member of a source. */
   private boolean isAuthentic(Entry entry, List<SignatureCheck> checks) {
+    if (entry instanceof Entry.Submission submission
+        && model.isTaggedByWallet(submission.request())) {
+      world.logEvent("invalid_signature_committed", "id=" + submission.request().request().id());
+      return true;
+    }
     for (int index = 0; index < checks.size(); index++) {
       if (!world.getVerifier().verifySignature(checks.get(index))) {
         if (!(entry instanceof Entry.Delivery delivery)

@@ -28,7 +28,7 @@ public final class Invariants {
         new Solvency(
             world, model, linearHistory, ledger -> getDurability().getReferenceLedger(ledger));
     progress = new Progress(world, model, faults::isNetworkHealthy);
-    noSilentLoss = new NoSilentLoss(world.getVerifier());
+    noSilentLoss = new NoSilentLoss(world.getVerifier(), model);
     durability =
         new Durability(
             world,

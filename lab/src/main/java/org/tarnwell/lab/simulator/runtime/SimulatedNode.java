@@ -433,7 +433,8 @@ public final class SimulatedNode {
               verifier,
               world.getRandom().nextLong(),
               restoreMarkerPresent,
-              world.getTopology().tuning(),
+              // The simulator's updates are too small for tags to pay.
+              world.getTopology().tuning().withConfirmationCost(0),
               world.getTopology().getUpdatePeriodMicros(),
               failoverTimeoutMicros);
       node = new ByzantineNode(settings, disk, this, () -> exitRequested = true);
@@ -594,7 +595,11 @@ public final class SimulatedNode {
     public void verifySignatures(List<? extends Signed> checks, Consumer<BitSet> callback) {
       BitSet passed = new BitSet(checks.size());
       for (int index = 0; index < checks.size(); index++) {
-        passed.set(index, world.getVerifier().verifySignature(checks.get(index).createCheck()));
+        Signed signed = checks.get(index);
+        passed.set(
+            index,
+            signed.verifyCheck(world.getVerifier(), signed.createCheck())
+                != Signed.Validity.INVALID);
       }
       signatureCheckCount += checks.size();
       // Batches queue on a second core.

@@ -51,6 +51,7 @@ public final class SimulatedWallets {
   private final WalletCalls calls;
   private final ProofVerifier proofs;
   private final Map<Address, Signer> signers = new HashMap<>();
+  private @Nullable SimulatedSession session;
 
   public SimulatedWallets(
       World world, FaultModel model, Invariants invariants, SimulatedAccounts accounts) {
@@ -71,6 +72,19 @@ public final class SimulatedWallets {
     Address address = new Address(ledger, signer.getPublicKey());
     signers.put(address, signer);
     return address;
+  }
+
+  /** Makes the wallets bind their keys to one session, and tag their requests. */
+  public void enableTags(long sessionExpiry) {
+    session = new SimulatedSession(world, 0, sessionExpiry);
+  }
+
+  public boolean hasTags() {
+    return session != null;
+  }
+
+  public SimulatedSession getSession() {
+    return Objects.requireNonNull(session);
   }
 
   public @Nullable String findPendingCall() {
@@ -100,8 +114,14 @@ public final class SimulatedWallets {
                         expiry,
                         new Action.Transfer(recipient, amount, MAX_FEE, "")))
             .toList();
-    SignedRequest.signRequests(Objects.requireNonNull(signers.get(sender)), requests)
-        .forEach(this::submitRequest);
+    signRequests(sender, requests).forEach(this::submitRequest);
+  }
+
+  private List<SignedRequest> signRequests(Address wallet, List<Request> requests) {
+    return SignedRequest.signRequests(
+        Objects.requireNonNull(signers.get(wallet)),
+        requests,
+        session == null ? null : session.getId());
   }
 
   /** Signs a MultiTransfer with a row of amount for each recipient. Its ids are of version 7. */
@@ -136,8 +156,7 @@ public final class SimulatedWallets {
 
   public SignedRequest signRequest(Address wallet, UUID id, Action action, int expiryBlocks) {
     Request request = new Request(wallet, id, world.getChain().getHeight() + expiryBlocks, action);
-    return new SignedRequest(
-        request, Objects.requireNonNull(signers.get(wallet)).signRecord(request));
+    return signRequests(wallet, List.of(request)).getFirst();
   }
 
   /** Sends signedRequest until its outcome is proven. It may have been sent before. */
@@ -225,9 +244,14 @@ public final class SimulatedWallets {
 
   private void sendRequest(SimulatedRequest pending) {
     Request request = pending.getRequest();
+    SignedRequest signed = pending.getSignedRequest();
     calls.startCall(
         request.wallet().ledger(),
-        new Call.Submit(pending.getSignedRequest()),
+        new Call.Submit(
+            signed,
+            session == null || signed.batchPath() == null
+                ? null
+                : session.createTags(signed, _ -> true)),
         (node, answer) -> {
           if (answer instanceof Answer.Problem problem && problem.code() == ProblemCode.EXPIRED) {
             proveExpiry(pending);
