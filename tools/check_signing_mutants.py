@@ -125,7 +125,7 @@ MUTANTS = (
     Mutant("execute an invalid selection again", "return rejection != null && !rejection.isProposerOnly();", "return false;", "sync/UpdateIngest.java", "lab", "SelectionFetchTest"),
     Mutant("accept a delivery without its source's proof", "return unprovenHeaders.isEmpty();", "return true;", "sync/DeliveryProofs.java", "lab", "DeliveryTagScenariosTest"),
     Mutant("await a majority after a declaration", "? record.members().size()", "? peers.countAnswers()", "replica/Heartbeats.java", "lab", "SilentMinorityTest"),
-    Mutant("sign a debit on a diverged channel", "&& !parts.divergedChannels.isRefused(update)", "", "replica/AppendPolicy.java", "lab", "DivergedChannelTest"),
+    Mutant("sign a debit on a diverged channel", "&& !divergedChannels.isRefused(update)", "", "replica/AppendPolicy.java", "lab", "DivergedChannelTest"),
     Mutant("send signatures before their sync", "member.sendEcho(ready.echo());", "member.sendEcho(ready.echo()); sendSignatures(ready);", "replica/EpochSession.java", "lab", "SyncBeforeSendTest"),
     Mutant("send a report before its sync", "if (ready.needsSync()) {", "if (ready.report() != null) { sendSignatures(ready); } else if (ready.needsSync()) {", "replica/EpochSession.java", "lab", "SyncBeforeSendTest"),
 )

@@ -5,11 +5,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.tarnwell.ledger.Execution;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.replication.channel.DivergedChannels;
 import org.tarnwell.replication.channel.InboundChannels;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
@@ -50,15 +52,13 @@ public final class CallHandler {
       LedgerHead log,
       Leadership leadership,
       InboundChannels inbound,
-      PendingCalls pendingCalls,
-      Escalations escalations,
-      RequestQueue queue) {
+      DivergedChannels divergedChannels) {
     this.context = context;
     this.log = log;
     this.leadership = leadership;
-    this.pendingCalls = pendingCalls;
-    this.escalations = escalations;
-    this.queue = queue;
+    pendingCalls = new PendingCalls(context, log);
+    escalations = new Escalations(context, log, leadership, inbound, divergedChannels);
+    queue = new RequestQueue(context, log, leadership, pendingCalls, divergedChannels);
     int ledger = log.getLedgerId();
     DenialCheck denialCheck =
         new DenialCheck(
@@ -84,6 +84,14 @@ public final class CallHandler {
             denialCheck,
             this::answerCall);
     queries = new QueryHandler(context, log, leadership, inbound, pendingCalls, escalations, queue);
+  }
+
+  public RequestQueue getQueue() {
+    return queue;
+  }
+
+  public Escalations getEscalations() {
+    return escalations;
   }
 
   public void handleCall(Object client, LedgerCall ledgerCall, Consumer<Answer> reply) {
@@ -165,13 +173,39 @@ public final class CallHandler {
     }
   }
 
+  public void onExecuted(Execution execution) {
+    escalations.onExecuted(execution);
+    pendingCalls.onExecuted(execution);
+  }
+
+  public void onCertified(List<Execution> committed) {
+    pendingCalls.onCertified(committed);
+  }
+
+  public void onTick() {
+    queue.onTick();
+    pendingCalls.expireWaiters();
+    escalations.onTick();
+  }
+
+  /** Fails the calls that wait for a commit, with a retryable problem. */
+  public void failPendingCalls(String detail) {
+    pendingCalls.failAll(detail);
+  }
+
+  /** Also fails the calls that wait for a leader or for room. */
+  public void failAllCalls(String detail) {
+    expireHeldCalls(Long.MAX_VALUE);
+    failPendingCalls(detail);
+  }
+
   public void onPoll() {
     gate.admitWaitingCalls();
     expireHeldCalls(context.getTimeMicros());
   }
 
   /** Refuses the held calls whose deadline is at or before timeMicros. */
-  public void expireHeldCalls(long timeMicros) {
+  private void expireHeldCalls(long timeMicros) {
     gate.expireWaitingCalls(timeMicros);
     while (!heldCalls.isEmpty() && heldCalls.getFirst().deadlineMicros() <= timeMicros) {
       heldCalls

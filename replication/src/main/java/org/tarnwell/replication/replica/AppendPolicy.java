@@ -8,18 +8,27 @@ import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.channel.DivergedChannels;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.consensus.TimeBounds;
+import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.UncheckedSignatures;
 import org.tarnwell.replication.sync.UpdateValidator;
 
 /** Decides which uncommitted updates enter the log, and with which checks. */
-record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
+record AppendPolicy(
+    NodeContext context,
+    LedgerHead log,
+    EpochSessions sessions,
+    DivergedChannels divergedChannels,
+    TimeBounds timeBounds,
+    LogSync sync)
+    implements UpdateValidator {
   @Override
   public Permission getPermission(Update update, SignedAttestation proposal) {
     Header header = update.header();
-    EpochSession session = parts.sessions.findSession(header.epoch());
+    EpochSession session = sessions.findSession(header.epoch());
     if (session == null) {
       return Permission.HOLD;
     }
@@ -28,14 +37,13 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
       return proposal.signer() == rules.getLeader() ? Permission.HOLD : Permission.DROP;
     }
     // Another update would displace the selected one, and each switch reloads the state.
-    if (parts.branchFetcher.isFetchingSelection() && !isSelected(proposal.attestation().update())) {
+    if (sync.branchFetcher.isFetchingSelection() && !isSelected(proposal.attestation().update())) {
       return Permission.DROP;
     }
-    Header head = parts.log.findHeader(parts.log.getHeight());
+    Header head = log.findHeader(log.getHeight());
     long parentMillis = head == null ? 0 : head.timeMillis();
-    long nowMillis = parts.context.clock().getEpochMillis();
-    if (!parts.context.clock().isSynchronized()
-        && hasMajoritySigned(session, header.timeMillis())) {
+    long nowMillis = context.clock().getEpochMillis();
+    if (!context.clock().isSynchronized() && hasMajoritySigned(session, header.timeMillis())) {
       nowMillis = Math.max(nowMillis, header.timeMillis());
     }
     // Other members already hold an inherited update, so refusing it for its age would stall the
@@ -49,21 +57,21 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
     boolean isTimely =
         isAnyAgeAllowed
             ? !TimeBounds.isAhead(update, parentMillis, nowMillis)
-            : parts.timeBounds.isTimely(update, parentMillis, nowMillis);
+            : timeBounds.isTimely(update, parentMillis, nowMillis);
     // This bounds what a dishonest leader can make this node store. It must not depend on the
     // node's own snapshots, or honest members would report different heads.
     long maxHeight = rules.getCertifiedHeight() + LedgerHead.WINDOW;
     return isTimely
             && header.height() <= maxHeight
             && (header.handoverEpoch() == 0 || mayHandOver(header))
-            && !parts.divergedChannels.isRefused(update)
+            && !divergedChannels.isRefused(update)
         ? Permission.APPEND
         : Permission.HOLD;
   }
 
   @Override
   public boolean isSelected(UpdateId update) {
-    return parts.branchFetcher.isSelected(update);
+    return sync.branchFetcher.isSelected(update);
   }
 
   /**
@@ -78,10 +86,7 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
             .filter(
                 signed ->
                     signed != null
-                        && parts
-                            .synchronizer
-                            .getIngest()
-                            .holdsUpdateSince(signed.attestation().update(), timeMillis))
+                        && sync.ingest.holdsUpdateSince(signed.attestation().update(), timeMillis))
             .count()
         >= record.getThresholds().majority();
   }
@@ -91,8 +96,8 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
    * then.
    */
   private boolean mayHandOver(Header header) {
-    EpochRecord next = parts.log.getEpochs().findEpoch(header.handoverEpoch());
-    return parts.log.getEpochs().getRecord().currentEpoch() == header.epoch()
+    EpochRecord next = log.getEpochs().findEpoch(header.handoverEpoch());
+    return log.getEpochs().getRecord().currentEpoch() == header.epoch()
         && next != null
         && next.state() == EpochRecord.State.REGISTERED;
   }
@@ -102,14 +107,14 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
    */
   @Override
   public boolean maySkipIdCheck(List<UpdateId> branch) {
-    EpochSession session = parts.sessions.findSession(branch.getFirst().epoch());
+    EpochSession session = sessions.findSession(branch.getFirst().epoch());
     return session != null
         && session.countHolders(branch) >= session.rules.getRecord().getThresholds().majority();
   }
 
   @Override
   public List<SignedRequest> takeDeferrable(Header header, List<SignedRequest> requests) {
-    EpochSession session = parts.sessions.findSession(header.epoch());
+    EpochSession session = sessions.findSession(header.epoch());
     if (requests.isEmpty()
         || session == null
         || !session.rules.isMember()
@@ -121,14 +126,14 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
     return UncheckedSignatures.takeDeferrable(
         requests,
         header.height(),
-        record.members().indexOf(record.findSeat(parts.context.self())),
+        record.members().indexOf(record.findSeat(context.self())),
         record.getThresholds());
   }
 
   @Override
   public boolean mayAwaitConfirmations(SignedAttestation proposal) {
     UpdateId update = proposal.attestation().update();
-    EpochSession session = parts.sessions.findSession(update.epoch());
+    EpochSession session = sessions.findSession(update.epoch());
     return session != null
         && session.rules.isMember()
         && session.rules.canAttest()
@@ -139,7 +144,7 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
 
   @Override
   public void onProposal(SignedAttestation proposal, @Nullable SignedAttestation sibling) {
-    EpochSession session = parts.sessions.findSession(proposal.attestation().update().epoch());
+    EpochSession session = sessions.findSession(proposal.attestation().update().epoch());
     if (session != null) {
       session.fraud.inspectOwnSignature(proposal);
       session.peers.recordSignature(proposal);
@@ -156,7 +161,7 @@ record AppendPolicy(ReplicaParts parts) implements UpdateValidator {
    */
   @Override
   public void onInvalidUpdate(Update update, SignedAttestation proposal, boolean isProposerOnly) {
-    EpochSession session = parts.sessions.findSession(update.header().epoch());
+    EpochSession session = sessions.findSession(update.header().epoch());
     if (session != null
         && (session.rules.isFrozen()
             || proposal.signer() == session.rules.getLeader()

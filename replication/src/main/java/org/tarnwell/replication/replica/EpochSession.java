@@ -12,6 +12,7 @@ import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.call.RequestQueue;
 import org.tarnwell.replication.consensus.EpochState;
 import org.tarnwell.replication.consensus.Ready;
 import org.tarnwell.replication.consensus.SignatureCollector;
@@ -54,7 +55,11 @@ final class EpochSession {
   final MemberSession member;
   final WitnessReader witnessReader;
   final LostWitnesses lostWitnesses;
-  private final ReplicaParts parts;
+  private final LogUpdater writer;
+  private final LogSync sync;
+  private final RequestQueue queue;
+  private final Channels channels;
+  private final ReplicaTimers timers;
   private final NodeContext context;
   private final LedgerHead log;
   private final Rows rows;
@@ -69,10 +74,21 @@ final class EpochSession {
    */
   private long handledHeight;
 
-  EpochSession(ReplicaParts parts, EpochRecord record) {
-    this.parts = parts;
-    context = parts.context;
-    log = parts.log;
+  EpochSession(
+      NodeContext context,
+      LedgerHead log,
+      LogUpdater writer,
+      RequestQueue queue,
+      Channels channels,
+      ReplicaTimers timers,
+      EpochRecord record) {
+    this.context = context;
+    this.log = log;
+    this.writer = writer;
+    this.queue = queue;
+    this.channels = channels;
+    this.timers = timers;
+    sync = writer.sync;
     epoch = record.epoch();
     handledHeight = log.getCertifiedHeight();
     rows = new Rows(context.store());
@@ -84,7 +100,7 @@ final class EpochSession {
     }
     isStateLossRecorded = rules.getState().hasLostState();
     int view = rules.getView().view();
-    peers = PeerTable.createTable(context, record, parts.clock);
+    peers = PeerTable.createTable(context, record, timers.clock);
     // An epoch that began well after this node's start is no part of a whole-network restart.
     long startupMicros =
         record.registeredAt() > context.startChainHeight() + 1
@@ -99,25 +115,18 @@ final class EpochSession {
             context.self(),
             context.getTimeouts(),
             peers,
-            parts.timers.progress,
-            new Deadline(parts.clock, startupMicros));
+            timers.progress,
+            new Deadline(timers.clock, startupMicros));
     witnessReader = new WitnessReader(context, record);
     lostWitnesses = new LostWitnesses(context.chain(), record);
     witnessWriter = new WitnessWriter(context, rules, witnessReader);
     collector = new SignatureCollector(record.getThresholds(), context::verifyAttestation);
     takeover =
         new TakeoverCoordinator(
-            context,
-            log,
-            rules,
-            peers,
-            parts.writer,
-            witnessWriter,
-            witnessReader,
-            parts.branchFetcher);
-    fraud = new FraudReporter(context, log, rules, collector, parts.inboundTags, takeover);
-    leadPolicy = new LeadPolicy(context, log, rules, peers, parts.meter);
-    viewChanger = new ViewChanger(context, log, rules, peers, parts.synchronizer, parts.writer);
+            context, log, rules, peers, writer, witnessWriter, witnessReader, sync.branchFetcher);
+    fraud = new FraudReporter(context, log, rules, collector, channels.inboundTags, takeover);
+    leadPolicy = new LeadPolicy(context, log, rules, peers, timers.meter);
+    viewChanger = new ViewChanger(context, log, rules, peers, sync.synchronizer, writer);
     failover =
         new Failover(
             context,
@@ -127,9 +136,9 @@ final class EpochSession {
             leadPolicy,
             viewChanger,
             this::isReady,
-            parts.download::isFarBehind);
-    member = new MemberSession(parts, rules, peers, witnessWriter);
-    heartbeats = new Heartbeats(parts, this);
+            sync.download::isFarBehind);
+    member = new MemberSession(context, log, channels.outbound, rules, peers, witnessWriter);
+    heartbeats = new Heartbeats(context, log, sync.synchronizer, timers, this);
     role = rules.isChangingView() ? new Role.AwaitingView(view) : createStartedRole();
   }
 
@@ -139,7 +148,17 @@ final class EpochSession {
 
   private Role createStartedRole() {
     return rules.getLeader() == context.self()
-        ? new LeaderSession(parts, rules, peers, witnessWriter, failover::isYielding)
+        ? new LeaderSession(
+            context,
+            log,
+            writer,
+            queue,
+            channels,
+            timers,
+            rules,
+            peers,
+            witnessWriter,
+            failover::isYielding)
         : new Role.Follower(rules.getView().view());
   }
 
@@ -193,7 +212,7 @@ final class EpochSession {
     }
     takeover.advanceFreeze();
     if (ready.needsChecks() || takeover.needsChecks()) {
-      log.getUncheckedSignatures().startChecks(parts.writer::onChecked);
+      log.getUncheckedSignatures().startChecks(writer::onChecked);
     }
     relayPrevotes();
     heartbeats.broadcastIfChanged();
@@ -206,7 +225,7 @@ final class EpochSession {
    */
   private void relayPrevotes() {
     if (rules.getLeader() != context.self()
-        && (rules.isFrozen() || !parts.timers.progress.hasCommitted(epoch))) {
+        && (rules.isFrozen() || !timers.progress.hasCommitted(epoch))) {
       for (SignedAttestation prevote : collector.takePrevotesToRelay(context.self())) {
         context.sendMessage(rules.getLeader(), new PeerMessage.Attest(log.getLedgerId(), prevote));
       }
@@ -281,7 +300,7 @@ final class EpochSession {
     if (proof instanceof Certificate certificate && proof.header().height() > handledHeight) {
       handledHeight = proof.header().height();
       collector.discardThrough(handledHeight);
-      parts.timers.onCommitted(certificate.header());
+      timers.onCommitted(certificate.header());
       role.onCertified(certificate);
       if (role instanceof LeaderSession) {
         leadPolicy.onLed();
@@ -321,12 +340,12 @@ final class EpochSession {
             ? collector.assembleLock(header, id)
             : null;
     if (certificate != null) {
-      parts.writer.addCertificate(certificate);
+      writer.addCertificate(certificate);
       // Destinations accept the certificate until the chain shows the freeze.
       if (role instanceof LeaderSession
           && rules.isFrozen()
           && rules.getRecord().state() == EpochRecord.State.ACTIVE) {
-        parts.outbound.pushCommittedMessages();
+        channels.outbound.pushCommittedMessages();
       }
     } else if (lock != null) {
       onProof(lock);
@@ -369,8 +388,8 @@ final class EpochSession {
   void onVerdict(int peer, PeerMessage.Invalid verdict) {
     if (rules.getRecord().findSeat(peer) != null) {
       fraud.onVerdict(peer, verdict);
-      parts.synchronizer.offerPushedUpdate(peer, verdict.update(), -1, Bytes.EMPTY);
-      log.getUncheckedSignatures().startChecks(parts.writer::onChecked);
+      sync.synchronizer.offerPushedUpdate(peer, verdict.update(), -1, Bytes.EMPTY);
+      log.getUncheckedSignatures().startChecks(writer::onChecked);
     }
   }
 
@@ -384,9 +403,9 @@ final class EpochSession {
       fraud.inspectProposal(signed);
     } else if (signed.signer() == peer && rules.getRecord().findSeat(peer) != null) {
       if (rules.isMember()) {
-        parts.synchronizer.recordClaim(peer, update.height());
+        sync.synchronizer.recordClaim(peer, update.height());
       }
-      parts.outbound.tags.addTags(signed, attest.tags());
+      channels.outbound.tags.addTags(signed, attest.tags());
       collectAttestation(signed, false);
       // A member that is stuck needs the votes of the others.
       // A convicted one could keep the ledger on the locked path until its seat is redrawn.
@@ -397,7 +416,7 @@ final class EpochSession {
         rules.requestLock(update.height());
       }
       fraud.inspectVote(signed);
-      parts.synchronizer.getIngest().retryIdCheck();
+      sync.ingest.retryIdCheck();
     } else if (signed.attestation().kind() == Attestation.Kind.PREVOTE
         && role instanceof LeaderSession
         && rules.getRecord().findSeat(peer) != null
@@ -430,7 +449,7 @@ final class EpochSession {
   }
 
   void onPoll() {
-    parts.synchronizer.getIngest().retryIdCheck();
+    sync.ingest.retryIdCheck();
     detector.onPoll(isLeading());
     if (!rules.isFrozen() && !rules.hasHandedOver()) {
       failover.onPoll();
@@ -457,7 +476,7 @@ final class EpochSession {
         peers.isConnected()
             && (!rules.canAttest()
                 || lostWitnesses.isRenewalDue()
-                || (leadPolicy.isLeadDue() && !parts.download.isFarBehind())));
+                || (leadPolicy.isLeadDue() && !sync.download.isFarBehind())));
     heartbeats.applyHandshake();
   }
 

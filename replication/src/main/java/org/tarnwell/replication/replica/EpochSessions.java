@@ -3,14 +3,19 @@ package org.tarnwell.replication.replica;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.replication.context.Leadership;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
 
 /** A replica's sessions, one per open epoch that names this node, and who leads the next update. */
 final class EpochSessions implements Leadership {
-  private final ReplicaParts parts;
+  private final NodeContext context;
+  private final LedgerHead log;
+  private final Function<EpochRecord, EpochSession> createSession;
 
   /** Oldest first. It is replaced and never modified, so callers iterate without a copy. */
   private List<EpochSession> sessions = List.of();
@@ -21,8 +26,11 @@ final class EpochSessions implements Leadership {
   private int leaderEpoch;
   private int leaderView;
 
-  EpochSessions(ReplicaParts parts) {
-    this.parts = parts;
+  EpochSessions(
+      NodeContext context, LedgerHead log, Function<EpochRecord, EpochSession> createSession) {
+    this.context = context;
+    this.log = log;
+    this.createSession = createSession;
   }
 
   /** Closes the sessions of all epochs but open. */
@@ -42,7 +50,7 @@ final class EpochSessions implements Leadership {
   EpochSession openSession(EpochRecord record) {
     EpochSession session = findSession(record.epoch());
     if (session == null) {
-      session = new EpochSession(parts, record);
+      session = createSession.apply(record);
       sessions =
           Stream.concat(sessions.stream(), Stream.of(session))
               .sorted(Comparator.comparingInt(each -> each.epoch))
@@ -65,7 +73,7 @@ final class EpochSessions implements Leadership {
   }
 
   @Nullable EpochSession findCurrentSession() {
-    return findSession(parts.log.getEpochs().getRecord().currentEpoch());
+    return findSession(log.getEpochs().getRecord().currentEpoch());
   }
 
   /** Returns the session that the next update belongs to, or else the oldest one. */
@@ -88,8 +96,8 @@ final class EpochSessions implements Leadership {
       next = session.getLeader();
     } else {
       // This node has no part in the epoch of the next update.
-      int announced = parts.context.leaders().getLeader(parts.log.getLedgerId());
-      next = announced == parts.context.self() ? NO_LEADER : announced;
+      int announced = context.leaders().getLeader(log.getLedgerId());
+      next = announced == context.self() ? NO_LEADER : announced;
     }
     boolean isChanged = next != leader || epoch != leaderEpoch || view != leaderView;
     leader = next;
@@ -111,7 +119,7 @@ final class EpochSessions implements Leadership {
 
   @Override
   public boolean isLeading() {
-    return leader == parts.context.self();
+    return leader == context.self();
   }
 
   @Override
@@ -123,13 +131,13 @@ final class EpochSessions implements Leadership {
   @Override
   public boolean hasMemberWithoutHistory() {
     EpochSession live = findLiveSession();
-    return live == null || live.peers.hasMemberWithoutHistory(parts.log.hasHistory());
+    return live == null || live.peers.hasMemberWithoutHistory(log.hasHistory());
   }
 
   @Override
   public boolean hasMajorityWithHistory() {
     EpochSession live = findLiveSession();
-    return live != null && live.peers.hasMajorityWithHistory(parts.log.hasHistory());
+    return live != null && live.peers.hasMajorityWithHistory(log.hasHistory());
   }
 
   @Override

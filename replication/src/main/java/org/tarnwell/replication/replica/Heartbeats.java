@@ -16,12 +16,14 @@ import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.Capacity;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.sync.Synchronizer;
 
 /**
  * An epoch's heartbeats. They drive repair, and are the handshake that detects a rolled-back disk.
  */
 final class Heartbeats {
-  private final ReplicaParts parts;
+  private final Synchronizer synchronizer;
+  private final ReplicaTimers timers;
   private final EpochSession session;
   private final NodeContext context;
   private final LedgerHead log;
@@ -35,11 +37,17 @@ final class Heartbeats {
    */
   private long handshakeDeadlineMicros = Long.MAX_VALUE;
 
-  Heartbeats(ReplicaParts parts, EpochSession session) {
-    this.parts = parts;
+  Heartbeats(
+      NodeContext context,
+      LedgerHead log,
+      Synchronizer synchronizer,
+      ReplicaTimers timers,
+      EpochSession session) {
+    this.synchronizer = synchronizer;
+    this.timers = timers;
     this.session = session;
-    context = parts.context;
-    log = parts.log;
+    this.context = context;
+    this.log = log;
     rules = session.rules;
     peers = session.peers;
     // The head may be in the next epoch, and the proof is then this one's handover.
@@ -72,9 +80,9 @@ final class Heartbeats {
     }
     long height = rules.isMember() ? status.head().height() : status.certifiedHeight();
     if (isRestarted) {
-      parts.synchronizer.fetchNow(peer, height);
+      synchronizer.fetchNow(peer, height);
     } else {
-      parts.synchronizer.recordClaim(peer, height);
+      synchronizer.recordClaim(peer, height);
     }
     Certificate certificate = log.findCertificate();
     if (certificate != null && status.certifiedHeight() < certificate.header().height()) {
@@ -139,7 +147,7 @@ final class Heartbeats {
         || context.chain().isRegisteredSinceStart(rules.getRecord())
         || (hasSetProposalFloor
             && rules.getRecord().operator() != context.self()
-            && parts.timers.isChainUnavailable())) {
+            && timers.isChainUnavailable())) {
       rules.setProposalFloor(0);
     } else if (!hasSetProposalFloor && answerCount >= thresholds.voteThreshold()) {
       hasSetProposalFloor = true;
@@ -180,7 +188,7 @@ final class Heartbeats {
       if (recipient != context.self()) {
         context.sendMessage(recipient, status);
       } else if (isPending()) {
-        parts.handoverPolicy.onStatus(recipient, status);
+        timers.handoverPolicy.onStatus(recipient, status);
       }
     }
   }

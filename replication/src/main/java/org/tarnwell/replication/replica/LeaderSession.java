@@ -19,12 +19,14 @@ import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.call.RequestQueue;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.log.HashingStage;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.sync.LogWriter;
 import org.tarnwell.replication.witness.WitnessWriter;
 
 /** The leader's role in one view: turns waiting work into signed updates. */
@@ -47,7 +49,10 @@ final class LeaderSession implements Role {
    */
   private static final int CHAIN_WAIT_TIMEOUTS = 2;
 
-  private final ReplicaParts parts;
+  private final RequestQueue queue;
+  private final Channels channels;
+  private final ReplicaTimers timers;
+  private final LogWriter writer;
   private final NodeContext context;
   private final LedgerHead log;
   private final SigningRules rules;
@@ -90,14 +95,22 @@ final class LeaderSession implements Role {
   private int idleTickCount;
 
   LeaderSession(
-      ReplicaParts parts,
+      NodeContext context,
+      LedgerHead log,
+      LogWriter writer,
+      RequestQueue queue,
+      Channels channels,
+      ReplicaTimers timers,
       SigningRules rules,
       PeerTable peers,
       WitnessWriter witnessWriter,
       BooleanSupplier isYielding) {
-    this.parts = parts;
-    this.context = parts.context;
-    this.log = parts.log;
+    this.writer = writer;
+    this.queue = queue;
+    this.channels = channels;
+    this.timers = timers;
+    this.context = context;
+    this.log = log;
     this.rules = rules;
     this.peers = peers;
     this.isYielding = isYielding;
@@ -106,9 +119,9 @@ final class LeaderSession implements Role {
     epoch = rules.getRecord().epoch();
     view = rules.getView().view();
     pacer = new Pacer(context);
-    path = new PathPolicy(parts, rules, peers, witnessWriter, pacer);
-    window.setExecutionCost(parts.meter.getMinNanosPerResult());
-    parts.queue.setWindowSize(window.getSize());
+    path = new PathPolicy(context, log, rules, peers, witnessWriter, pacer);
+    window.setExecutionCost(timers.meter.getMinNanosPerResult());
+    queue.setWindowSize(window.getSize());
     chainHeight = context.chain().getHeight();
   }
 
@@ -208,22 +221,22 @@ final class LeaderSession implements Role {
       return;
     }
     // The sources must pause before the execution of a large update, which blocks this thread.
-    long duePauseMicros = window.computePauseMicros(parts.inbound.getMessageCount());
+    long duePauseMicros = window.computePauseMicros(channels.inbound.getMessageCount());
     if (duePauseMicros > pauseMicros * 3 / 2) {
       pauseMicros = duePauseMicros;
-      parts.inbound.pauseSources(pauseMicros);
+      channels.inbound.pauseSources(pauseMicros);
     }
     // Tasks outlive a closed replica, whose state no longer matches the chain that hasWork reads.
     if (scheduledAtMicros == Long.MAX_VALUE && !(canPropose() && hasWork())) {
       return;
     }
     long now = context.getTimeMicros();
-    int entryCount = parts.queue.getRequestCount() + parts.inbound.getMessageCount();
+    int entryCount = queue.getRequestCount() + channels.inbound.getMessageCount();
     boolean isFirstEntry = entryCount > 0 && !linger.hasEntry();
     long delayMicros =
         Math.max(
             pacer.getDelayMicros(
-                entryCount, parts.queue.getRequestCount() >= window.getRequestLimit(0), path),
+                entryCount, queue.getRequestCount() >= window.getRequestLimit(0), path),
             linger.updateDueMicros(now, entryCount, getLingerUnitMicros()) - now);
     // A growing queue shortens the delay; the timer is replaced only when that halves it.
     if (scheduledAtMicros > now + (isFirstEntry ? 1 : 2) * delayMicros + 1000) {
@@ -265,10 +278,10 @@ final class LeaderSession implements Role {
 
   private boolean hasWork() {
     return isEmptyUpdateDue
-        || !parts.queue.isEmpty()
-        || parts.repairs.hasSteps()
-        || parts.inbound.hasDeliveries(chainHeight)
-        || parts.handoverPolicy.findDueSuccessor(epoch, chainHeight) != 0;
+        || !queue.isEmpty()
+        || channels.repairs.hasSteps()
+        || channels.inbound.hasDeliveries(chainHeight)
+        || timers.handoverPolicy.findDueSuccessor(epoch, chainHeight) != 0;
   }
 
   /** Returns whether this node may lack blocks, so that it would stamp a stale chain height. */
@@ -293,7 +306,7 @@ final class LeaderSession implements Role {
     }
     chainHeight = Math.max(chainHeight, ledger.getChainHeight());
     chainHeight = Math.max(chainHeight, ledger.getMinChainHeight(epoch, context.chain()));
-    int handoverEpoch = parts.handoverPolicy.findDueSuccessor(epoch, chainHeight);
+    int handoverEpoch = timers.handoverPolicy.findDueSuccessor(epoch, chainHeight);
     List<Integer> acknowledgements =
         areAcknowledgementsDue
             ? ledger.listDueAcknowledgements(MAX_ACKNOWLEDGEMENTS_PER_TICK)
@@ -303,21 +316,21 @@ final class LeaderSession implements Role {
         ledger.beginUpdate(
             epoch,
             chainHeight,
-            parts.inbound.chooseTimeMillis(),
+            channels.inbound.chooseTimeMillis(),
             context.macKeys().createSalt(ledger.getHeadId()),
             context.chain());
-    parts.queue.addEscalatedRequests(builder);
-    parts.repairs.addSteps(builder);
-    int messageCount = parts.inbound.addDeliveries(builder, chainHeight);
+    queue.addEscalatedRequests(builder);
+    channels.repairs.addSteps(builder);
+    int messageCount = channels.inbound.addDeliveries(builder, chainHeight);
     acknowledgements.forEach(source -> builder.addEntry(new Entry.Acknowledge(source)));
     if (messageCount > 0) {
       ledger
           .listUrgentAcknowledgements()
           .forEach(source -> builder.addEntry(new Entry.Acknowledge(source)));
     }
-    int requestCount = parts.queue.addOtherRequests(builder, window.getRequestLimit(messageCount));
-    boolean hasMemberRead = parts.queue.hasEscalatedNonces();
-    PendingExecution pending = builder.closeUpdate(parts.queue.takeNonces(), handoverEpoch);
+    int requestCount = queue.addOtherRequests(builder, window.getRequestLimit(messageCount));
+    boolean hasMemberRead = queue.hasEscalatedNonces();
+    PendingExecution pending = builder.closeUpdate(queue.takeNonces(), handoverEpoch);
     int itemCount = messageCount + requestCount;
     Runnable sign =
         () -> signUpdate(pending.finishExecution(), itemCount, hasMemberRead, startMicros);
@@ -350,22 +363,22 @@ final class LeaderSession implements Role {
         height,
         new Unsent(
             context.getTimeMicros(),
-            parts.inboundTags.takeMemberTags(update, members),
+            channels.inboundTags.takeMemberTags(update, members),
             takeRequestTags(update, execution.id())));
     pacer.onProposed(height);
     linger.onProposed();
-    parts.writer.appendUpdate(
+    writer.appendUpdate(
         execution,
         SignedAttestation.createProposal(execution.id(), context.self(), update.signature()),
         executionMicros);
-    window.setExecutionCost(parts.meter.getMinNanosPerResult());
+    window.setExecutionCost(timers.meter.getMinNanosPerResult());
     scheduleProposal();
   }
 
   /** Tags need every member's confirmation, so the locked path has none. */
   private Map<Integer, PeerMessage.MemberTags> takeRequestTags(Update update, UpdateId id) {
     Map<Integer, PeerMessage.MemberTags> tags =
-        parts.queue.getTags().takeMemberTags(id, update, rules.getRecord());
+        queue.getTags().takeMemberTags(id, update, rules.getRecord());
     return path.isLocking() ? Map.of() : tags;
   }
 
@@ -415,7 +428,7 @@ final class LeaderSession implements Role {
     long height = certificate.header().height();
     path.onCertified(height);
     window.onCertified(height, pacer.onCertified(height) - path.getExtraLatencyMicros());
-    parts.queue.setWindowSize(window.getSize());
+    queue.setWindowSize(window.getSize());
     boolean hasMemberRead = memberReadHeights.removeIf(readHeight -> readHeight <= height);
     if (hasMemberRead || certificate.header().handoverEpoch() != 0) {
       broadcastCertificate(certificate);

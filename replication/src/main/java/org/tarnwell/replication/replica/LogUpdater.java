@@ -11,25 +11,43 @@ import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.call.CallHandler;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.sync.LogWriter;
+import org.tarnwell.replication.takeover.CertificateSubmitter;
 
 /** The only writer of a replica's log. It tells each change to the parts that follow the log. */
 final class LogUpdater implements LogWriter {
-  private final ReplicaParts parts;
+  /** Makes most of the changes, and follows the others. */
+  final LogSync sync;
+
+  final CertificateSubmitter certificateSubmitter;
+  private final CallHandler calls;
+  private final Channels channels;
+  private final ReplicaTimers timers;
   private final NodeContext context;
   private final LedgerHead log;
   private final EpochSessions sessions;
 
-  LogUpdater(ReplicaParts parts) {
-    this.parts = parts;
-    context = parts.context;
-    log = parts.log;
-    sessions = parts.sessions;
+  LogUpdater(
+      NodeContext context,
+      LedgerHead log,
+      EpochSessions sessions,
+      CallHandler calls,
+      Channels channels,
+      ReplicaTimers timers) {
+    this.context = context;
+    this.log = log;
+    this.sessions = sessions;
+    this.calls = calls;
+    this.channels = channels;
+    this.timers = timers;
+    sync = new LogSync(context, log, this, sessions, channels, timers);
+    certificateSubmitter = new CertificateSubmitter(context, log, sessions);
   }
 
   /** Makes the sessions and the log match the chain's records of the ledger. */
@@ -41,12 +59,12 @@ final class LogUpdater implements LogWriter {
     sessions.retainSessions(open);
     log.getCertificatesAhead().discardVoid(log.getEpochs());
     discardVoidUpdates();
-    parts.snapshotter.commitIfCertified();
+    sync.snapshotter.commitIfCertified();
     UpdateId start = open.getFirst().start();
     if (start != null && log.containsUpdate(start)) {
       log.getUncheckedSignatures().discardThrough(start.height());
     }
-    parts.handoverPolicy.onChainAdvanced();
+    timers.handoverPolicy.onChainAdvanced();
     for (EpochRecord epoch : open) {
       if (LedgerEpochs.isParticipant(epoch, context.self())) {
         EpochSession session = sessions.openSession(epoch);
@@ -58,14 +76,13 @@ final class LogUpdater implements LogWriter {
     }
     EpochSession current = sessions.findCurrentSession();
     log.getDroppedUpdates().discardThrough(log.getCertifiedHeight());
-    parts.branchFetcher.onChainAdvanced();
-    parts.divergedChannels.requestHeads();
-    parts.synchronizer.getIngest().drainCandidates();
-    parts.synchronizer.fetchIfBehindChain();
-    parts.download.onChainAdvanced();
-    parts.certificateSubmitter.onChainAdvanced(
-        current == null ? null : current.rules.getState().proof());
-    parts.inbound.onChainAdvanced();
+    sync.branchFetcher.onChainAdvanced();
+    channels.diverged.requestHeads();
+    sync.ingest.drainCandidates();
+    sync.synchronizer.fetchIfBehindChain();
+    sync.download.onChainAdvanced();
+    certificateSubmitter.onChainAdvanced(current == null ? null : current.rules.getState().proof());
+    channels.inbound.onChainAdvanced();
   }
 
   /** Rolls back the updates that lie beyond, or on a fork of, their epoch's final update. */
@@ -129,40 +146,36 @@ final class LogUpdater implements LogWriter {
         .logEvent("rollback", log.getLedgerId(), "from=" + log.getHeight() + " to=" + height);
     log.truncateLog(height);
     sessions.listSessions().forEach(session -> session.rules.onLogTruncated(log.getHeight()));
-    parts.pendingCalls.failAll("the node rolled back uncommitted updates");
+    calls.failPendingCalls("the node rolled back uncommitted updates");
     reloadState();
   }
 
   @Override
   public void reloadState() {
-    parts.snapshotter.resetSnapshot();
-    parts.outbound.resetChannels();
-    parts.sourceProofs.discardUncommitted();
+    sync.snapshotter.resetSnapshot();
+    channels.resetState();
     log.loadState(
         execution -> {
-          parts.snapshotter.countUpdate(execution);
-          parts.outbound.onExecuted(execution);
-          parts.inbound.onExecuted(execution);
-          parts.sourceProofs.onExecuted(execution);
+          sync.snapshotter.countUpdate(execution);
+          channels.onExecuted(execution);
         });
-    parts.repairs.followState();
-    parts.outbound.loadHeads();
-    parts.outbound.onCertified();
+    channels.repairs.followState();
+    channels.outbound.loadHeads();
+    channels.outbound.onCertified();
   }
 
   @Override
   public void onSnapshotInstalled(int peer, SnapshotManifest manifest) {
-    parts.pendingCalls.failAll("the node replaced its state by a snapshot");
-    parts.backfill.onSnapshotInstalled();
-    parts.timers.silence.resetTimer();
-    parts.snapshotter.resetSnapshot();
-    parts.outbound.resetChannels();
-    parts.sourceProofs.discardUncommitted();
-    parts.repairs.followState();
+    calls.failPendingCalls("the node replaced its state by a snapshot");
+    sync.backfill.onSnapshotInstalled();
+    timers.silence.resetTimer();
+    sync.snapshotter.resetSnapshot();
+    channels.resetState();
+    channels.repairs.followState();
     if (manifest.proof() != null) {
       addCertificate(manifest.proof().certificate());
     }
-    parts.synchronizer.fetchNow(peer, Long.MAX_VALUE);
+    sync.synchronizer.fetchNow(peer, Long.MAX_VALUE);
     applyChain();
     // An operator that is slower than its ledger is behind again by the next heartbeat.
     sessions.listSessions().forEach(session -> session.failover.requestLeadIfDue());
@@ -170,18 +183,14 @@ final class LogUpdater implements LogWriter {
 
   @Override
   public void appendUpdate(Execution execution, SignedAttestation proposal, long executionMicros) {
-    parts.meter.recordExecution(executionMicros, execution.results().size());
+    timers.meter.recordExecution(executionMicros, execution.results().size());
     log.appendUpdate(execution, proposal.signature());
-    parts.snapshotter.onAppended(execution);
-    parts.download.onAppended(execution);
-    parts.outbound.onExecuted(execution);
-    parts.inbound.onExecuted(execution);
-    parts.sourceProofs.onExecuted(execution);
-    parts.repairs.onAppended(execution);
-    parts.escalations.onExecuted(execution);
-    parts.pendingCalls.onExecuted(execution);
+    sync.onAppended(execution);
+    channels.onExecuted(execution);
+    channels.repairs.onAppended(execution);
+    calls.onExecuted(execution);
     EpochSession session = sessions.findSession(execution.header().epoch());
-    parts.timers.onAppended(session, execution.header(), proposal.signer());
+    timers.onAppended(session, execution.header(), proposal.signer());
     if (session != null) {
       session.assembleProof(execution.id().height());
     }
@@ -208,7 +217,7 @@ final class LogUpdater implements LogWriter {
     }
     if (proof instanceof Certificate certificate) {
       addCertificate(certificate);
-      parts.synchronizer.getIngest().drainCandidates();
+      sync.ingest.drainCandidates();
     } else if (session != null) {
       session.onProof(proof);
     }
@@ -224,12 +233,12 @@ final class LogUpdater implements LogWriter {
     boolean showsFork = isNew && own != null && !isHeld && header.epoch() >= log.getId().epoch();
     if (isNew && isHeld) {
       List<Execution> committed = log.applyCertificate(certificate, sessions.isLeading());
-      parts.outbound.onCertified();
-      parts.pendingCalls.onCertified(committed);
-      parts.snapshotter.commitIfCertified();
+      channels.outbound.onCertified();
+      calls.onCertified(committed);
+      sync.snapshotter.commitIfCertified();
     } else if (header.height() > log.getHeight() || showsFork) {
       log.getCertificatesAhead().addCertificate(certificate);
-      parts.synchronizer.getIngest().markCommitted(Hashing.hashRecord(header));
+      sync.ingest.markCommitted(Hashing.hashRecord(header));
     }
     EpochSession session = sessions.findSession(header.epoch());
     if (session != null) {
@@ -237,11 +246,11 @@ final class LogUpdater implements LogWriter {
     }
     if (showsFork) {
       abandonFork(header.height());
-      context.host().scheduleTask(0, parts.synchronizer::fetchIfBehindChain);
+      context.host().scheduleTask(0, sync.synchronizer::fetchIfBehindChain);
     }
     if (header.handoverEpoch() != 0) {
       log.getStorage().putHandover(certificate);
-      parts.certificateSubmitter.onHandover(certificate);
+      certificateSubmitter.onHandover(certificate);
     }
   }
 
@@ -255,7 +264,7 @@ final class LogUpdater implements LogWriter {
         session.rules.recordTruncation();
       }
       rollBack(height - 1);
-      parts.synchronizer.getIngest().rejectRequestSignature(update, proposal);
+      sync.ingest.rejectRequestSignature(update, proposal);
     }
   }
 }

@@ -12,6 +12,7 @@ import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.call.HistoryGap;
+import org.tarnwell.replication.channel.OutboundChannels;
 import org.tarnwell.replication.channel.OutboundPrevotes;
 import org.tarnwell.replication.channel.OutboundTags;
 import org.tarnwell.replication.consensus.SigningRules;
@@ -58,13 +59,18 @@ final class MemberSession {
   private long uncheckableHeight;
 
   MemberSession(
-      ReplicaParts parts, SigningRules rules, PeerTable peers, WitnessWriter witnessWriter) {
+      NodeContext context,
+      LedgerHead log,
+      OutboundChannels outbound,
+      SigningRules rules,
+      PeerTable peers,
+      WitnessWriter witnessWriter) {
     this.peers = peers;
     this.witnessWriter = witnessWriter;
-    this.context = parts.context;
-    this.log = parts.log;
-    this.tags = parts.outbound.tags;
-    this.prevotes = parts.outbound.prevotes;
+    this.context = context;
+    this.log = log;
+    this.tags = outbound.tags;
+    this.prevotes = outbound.prevotes;
     this.rules = rules;
     relay = new AcknowledgementRelay(context, rules);
     activeTickCount =

@@ -6,57 +6,68 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.call.RequestQueue;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.LockId;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Passes each type of peer message to the part of a replica that handles it. */
-record MessageRouter(ReplicaParts parts) {
+record MessageRouter(
+    NodeContext context,
+    LedgerHead log,
+    EpochSessions sessions,
+    LogUpdater writer,
+    LogSync sync,
+    Channels channels,
+    RequestQueue queue,
+    ReplicaTimers timers) {
   /** Returns whether the message may have changed the log or the signing rules. */
   boolean routeMessage(int peer, PeerMessage message) {
     // This node may have no session of the sender's epoch.
-    boolean isParticipant = parts.log.getEpochs().listParticipants().contains(peer);
-    for (EpochSession session : parts.sessions.listSessions()) {
+    boolean isParticipant = log.getEpochs().listParticipants().contains(peer);
+    for (EpochSession session : sessions.listSessions()) {
       session.peers.recordMessage(peer);
     }
     switch (message) {
       case PeerMessage.Deliver deliver -> {
-        parts.inboundPrevotes.onDeliver(peer, deliver);
+        channels.inboundPrevotes.onDeliver(peer, deliver);
         return false;
       }
       case PeerMessage.DirectPrevote prevote -> {
-        parts.inboundPrevotes.onPrevote(peer, prevote);
+        channels.inboundPrevotes.onPrevote(peer, prevote);
         return false;
       }
       case PeerMessage.ChannelNotice notice -> {
-        parts.inbound.expectMessages(notice.source(), notice.sequence(), peer);
+        channels.inbound.expectMessages(notice.source(), notice.sequence(), peer);
         return false;
       }
       case PeerMessage.ChannelComparison comparison -> {
-        parts.divergedChannels.onComparison(peer, comparison);
+        channels.diverged.onComparison(peer, comparison);
         return false;
       }
       case PeerMessage.SignedCursor cursor -> {
-        parts.repairs.onCursor(peer, cursor);
+        channels.repairs.onCursor(peer, cursor);
         return false;
       }
       case PeerMessage.VoidHeadProof proof -> {
-        parts.repairs.onVoidHead(peer, proof);
+        channels.repairs.onVoidHead(peer, proof);
         return false;
       }
       case PeerMessage.MessagePage page -> {
-        parts.repairs.onPage(peer, page);
+        channels.repairs.onPage(peer, page);
         return false;
       }
       case PeerMessage.ProposalTags tags -> {
         if (isParticipant) {
-          parts.inboundTags.onProposalTags(peer, tags.tags());
+          channels.inboundTags.onProposalTags(peer, tags.tags());
         }
         return false;
       }
       case PeerMessage.MemberTags tags -> {
-        EpochSession session = parts.sessions.findSession(tags.update().epoch());
+        EpochSession session = sessions.findSession(tags.update().epoch());
         if (session != null && session.rules.getLeader() == peer) {
-          parts.synchronizer.getIngest().getTaggedUpdates().onTags(tags);
+          sync.ingest.getTaggedUpdates().onTags(tags);
         }
         return false;
       }
@@ -64,19 +75,19 @@ record MessageRouter(ReplicaParts parts) {
           routeToEpoch(
               peer,
               update.epoch(),
-              _ -> parts.synchronizer.getIngest().getTaggedUpdates().onConfirmation(peer, update));
+              _ -> sync.ingest.getTaggedUpdates().onConfirmation(peer, update));
       case PeerMessage.Forward forward -> {
-        if (isParticipant && parts.sessions.isLeading()) {
-          parts.queue.onForward(peer, forward);
+        if (isParticipant && sessions.isLeading()) {
+          queue.onForward(peer, forward);
         }
         return false;
       }
       case PeerMessage.SilenceCount count -> {
-        parts.timers.onSilenceCount(peer, count);
+        timers.onSilenceCount(peer, count);
         return false;
       }
       case PeerMessage.Echo echo -> {
-        EpochSession session = parts.sessions.findSession(echo.update().epoch());
+        EpochSession session = sessions.findSession(echo.update().epoch());
         return session != null && session.rules.applyEcho(peer, echo.update());
       }
       case PeerMessage.Locked locked ->
@@ -89,7 +100,7 @@ record MessageRouter(ReplicaParts parts) {
               peer,
               lock.header().epoch(),
               session -> {
-                parts.writer.offerProof(lock);
+                writer.offerProof(lock);
                 session.member.relay.onRequest(peer, lock.header().height());
               });
       case PeerMessage.SignedLocked signed ->
@@ -112,16 +123,15 @@ record MessageRouter(ReplicaParts parts) {
         }
       }
       case PeerMessage.Status status -> {
-        parts.handoverPolicy.onStatus(peer, status);
+        timers.handoverPolicy.onStatus(peer, status);
         routeToEpoch(peer, status.epoch(), session -> session.heartbeats.onStatus(peer, status));
       }
-      case PeerMessage.Certified certified -> parts.writer.offerProof(certified.proof());
-      case PeerMessage.Updates updates -> parts.synchronizer.onUpdates(peer, updates);
-      case PeerMessage.SnapshotChunk chunk -> parts.download.onChunk(peer, chunk);
-      case PeerMessage.History history -> parts.backfill.onHistory(peer, history);
+      case PeerMessage.Certified certified -> writer.offerProof(certified.proof());
+      case PeerMessage.Updates updates -> sync.synchronizer.onUpdates(peer, updates);
+      case PeerMessage.SnapshotChunk chunk -> sync.download.onChunk(peer, chunk);
+      case PeerMessage.History history -> sync.backfill.onHistory(peer, history);
       case PeerMessage.Announce announce ->
-          parts
-              .sessions
+          sessions
               .listSessions()
               .forEach(session -> session.viewChanger.offerView(announce.justification()));
       case PeerMessage.Attest attest -> {
@@ -130,8 +140,8 @@ record MessageRouter(ReplicaParts parts) {
             attest.attestation().attestation().update().epoch(),
             session -> session.onAttestation(peer, attest));
         // The attestation may confirm the time of an update that is ahead of the machine's clock.
-        if (!parts.context.clock().isSynchronized()) {
-          parts.synchronizer.getIngest().drainCandidates();
+        if (!context.clock().isSynchronized()) {
+          sync.ingest.drainCandidates();
         }
       }
       case PeerMessage.Beacon beacon ->
@@ -176,9 +186,8 @@ record MessageRouter(ReplicaParts parts) {
       case PeerMessage.RelayLock(int _, LockId lock) ->
           routeToEpoch(
               peer, lock.update().epoch(), session -> session.takeover.onRelayedLock(lock));
-      case PeerMessage.Branch branch -> parts.branchFetcher.onBranch(peer, branch);
-      case PeerMessage.SourceProof(int _, HeaderProof proof) ->
-          parts.synchronizer.getIngest().onSourceProof(proof);
+      case PeerMessage.Branch branch -> sync.branchFetcher.onBranch(peer, branch);
+      case PeerMessage.SourceProof(int _, HeaderProof proof) -> sync.ingest.onSourceProof(proof);
       case PeerMessage.Conflict(int _, Transaction.Equivocation evidence) ->
           routeToEpochs(
               peer, session -> session.fraud.inspectPair(evidence.first(), evidence.second()));
@@ -220,15 +229,15 @@ record MessageRouter(ReplicaParts parts) {
         header.epoch(),
         session -> session.member.sendEcho(session.rules.echoProposal(peer, header)));
     if (propose.certificate() != null) {
-      parts.writer.offerProof(propose.certificate());
+      writer.offerProof(propose.certificate());
     }
-    parts.synchronizer.offerPushedUpdate(
-        peer, propose.update(), peer, parts.inboundTags.takeProposalTags(peer));
+    sync.synchronizer.offerPushedUpdate(
+        peer, propose.update(), peer, channels.inboundTags.takeProposalTags(peer));
     routeToEpoch(peer, header.epoch(), session -> session.onLeaderMessage(peer));
   }
 
   private void routeToEpoch(int peer, int epoch, Consumer<EpochSession> handler) {
-    EpochSession session = parts.sessions.findSession(epoch);
+    EpochSession session = sessions.findSession(epoch);
     if (session != null && session.peers.isParticipant(peer)) {
       handler.accept(session);
     }
@@ -236,7 +245,7 @@ record MessageRouter(ReplicaParts parts) {
 
   /** For the messages whose handlers check that the sender is a witness of epoch. */
   private void routeFromWitness(int epoch, Consumer<EpochSession> handler) {
-    EpochSession session = parts.sessions.findSession(epoch);
+    EpochSession session = sessions.findSession(epoch);
     if (session != null) {
       handler.accept(session);
     }
@@ -244,6 +253,6 @@ record MessageRouter(ReplicaParts parts) {
 
   /** For the messages whose handlers check the epoch of each signature themselves. */
   private void routeToEpochs(int peer, Consumer<EpochSession> handler) {
-    parts.sessions.listSessions().forEach(session -> routeToEpoch(peer, session.epoch, handler));
+    sessions.listSessions().forEach(session -> routeToEpoch(peer, session.epoch, handler));
   }
 }

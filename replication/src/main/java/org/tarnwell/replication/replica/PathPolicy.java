@@ -43,13 +43,14 @@ final class PathPolicy {
   private long probationEndMicros;
 
   PathPolicy(
-      ReplicaParts parts,
+      NodeContext context,
+      LedgerHead log,
       SigningRules rules,
       PeerTable peers,
       WitnessWriter witnessWriter,
       Pacer pacer) {
-    context = parts.context;
-    log = parts.log;
+    this.context = context;
+    this.log = log;
     this.rules = rules;
     this.peers = peers;
     this.pacer = pacer;

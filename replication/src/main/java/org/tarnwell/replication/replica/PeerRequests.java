@@ -76,28 +76,26 @@ public final class PeerRequests {
           sendResponse(
               peer,
               () -> {
-                Certificate certificate =
-                    replica == null ? null : replica.parts.log.findCertificate();
+                Certificate certificate = replica == null ? null : replica.log.findCertificate();
                 return certificate == null
                     ? null
                     : new PeerMessage.Certified(fetch.ledger(), certificate);
               });
       case PeerMessage.ChannelPull pull ->
           sendResponse(
-              peer, () -> replica == null ? null : replica.parts.outbound.findDelivery(pull));
+              peer, () -> replica == null ? null : replica.channels.outbound.findDelivery(pull));
       case PeerMessage.CompareChannel request ->
           sendResponse(
               peer,
-              () ->
-                  replica == null ? null : replica.parts.divergedChannels.compareChannel(request));
+              () -> replica == null ? null : replica.channels.diverged.compareChannel(request));
       case PeerMessage.FetchCursor fetch ->
           sendResponse(
-              peer, () -> replica == null ? null : replica.parts.repairServer.signCursor(fetch));
+              peer, () -> replica == null ? null : replica.channels.repairServer.signCursor(fetch));
       case PeerMessage.FetchVoidHead fetch ->
           sendResponse(peer, () -> SourceProofs.findVoidHead(new Rows(context.store()), fetch));
       case PeerMessage.FetchMessages fetch -> {
         if (replica != null) {
-          replica.parts.repairServer.onFetchMessages(peer, fetch);
+          replica.channels.repairServer.onFetchMessages(peer, fetch);
         }
       }
       case PeerMessage.WriteLock write -> witness.onWrite(peer, write.lock());
@@ -186,9 +184,8 @@ public final class PeerRequests {
               fetch.ledger(), fetch.throughHeight(), fetch.firstBlock(), List.of(), List.of()));
     }
     // A peer can name a block that no update has.
-    if (replica != null && !replica.parts.log.isClosed() && fetch.firstBlock() == 0) {
+    if (replica != null && !replica.log.isClosed() && fetch.firstBlock() == 0) {
       replica
-          .parts
           .log
           .getDamagedUpdates()
           .recordFetch(
@@ -203,7 +200,7 @@ public final class PeerRequests {
           PeerMessage chunk = createWithinBudget(peer, () -> archive.findSnapshotChunk(fetch));
           if (chunk != null) {
             if (fetch.height() == 0 && replica != null) {
-              replica.parts.certificateSubmitter.sendUnrecordedHandover(peer);
+              replica.writer.certificateSubmitter.sendUnrecordedHandover(peer);
             }
             context.sendMessage(peer, chunk);
           }
@@ -211,7 +208,7 @@ public final class PeerRequests {
     if (fetch.height() == 0
         && replica != null
         && admitRequest(peer)
-        && replica.parts.snapshotter.refreshSnapshot()) {
+        && replica.sync.snapshotter.refreshSnapshot()) {
       runAfterSnapshot(replica, SNAPSHOT_POLLS_PER_TICK, send);
     } else {
       send.run();
@@ -220,7 +217,7 @@ public final class PeerRequests {
 
   /** Gives up after a tick, by when the requester has asked again. */
   private void runAfterSnapshot(Replica replica, int remainingPollCount, Runnable task) {
-    if (!replica.parts.snapshotter.prioritizeSnapshot()) {
+    if (!replica.sync.snapshotter.prioritizeSnapshot()) {
       task.run();
     } else if (remainingPollCount > 0) {
       context

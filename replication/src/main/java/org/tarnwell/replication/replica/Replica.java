@@ -17,6 +17,7 @@ import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.call.CallHandler;
 import org.tarnwell.replication.chain.LiquidityManager;
 import org.tarnwell.replication.chain.PayoutSubmitter;
 import org.tarnwell.replication.context.NodeContext;
@@ -42,16 +43,24 @@ public final class Replica {
    */
   private static final int MIN_LIMITING_LOAD_PERCENT = 60;
 
-  final ReplicaParts parts;
+  final LedgerHead log;
+  final LogUpdater writer;
+  final LogSync sync;
+  final Channels channels;
+  final ReplicaTimers timers;
   final HistoryConfirmer confirmer;
   private final HistoryScrubber scrubber;
   private final EvidenceTrimmer trimmer;
   private final LoadReporter loadReporter;
   private final ReplacedStoreCheck replacedStores;
   private final NodeContext context;
+
+  /** Its callbacks end with {@link #finishEvent}. */
+  private final NodeContext drivenContext;
+
   private final StoppableHost host;
   private final HashingStage hashing;
-  private final LedgerHead log;
+  private final CallHandler calls;
   private final EpochSessions sessions;
   private final MessageRouter router;
   private final PayoutSubmitter payouts;
@@ -65,15 +74,23 @@ public final class Replica {
     host = new StoppableHost(context.host());
     hashing = new HashingStage(host, this::finishEvent);
     NodeContext own = context.withHost(hashing.createSuspendingHost());
-    parts = new ReplicaParts(own, id, hashing, this::finishEvent);
-    log = parts.log;
-    sessions = parts.sessions;
+    drivenContext = own.withHost(new DrivenHost(own.host(), this::finishEvent));
+    log = new LedgerHead(drivenContext, id, hashing);
+    sessions = new EpochSessions(drivenContext, log, this::createSession);
+    // Calls and channels change neither the log nor the rules, so their events skip the driver.
+    channels = new Channels(own, log, sessions, this::resumeHeldUpdates);
+    calls = new CallHandler(own, log, sessions, channels.inbound, channels.diverged);
+    timers = new ReplicaTimers(drivenContext, log, calls.getEscalations(), channels.repairs);
+    writer = new LogUpdater(drivenContext, log, sessions, calls, channels, timers);
+    sync = writer.sync;
     scrubber = new HistoryScrubber(own, log);
     confirmer = new HistoryConfirmer(own, log);
     trimmer = new EvidenceTrimmer(context, log);
     loadReporter = new LoadReporter(context, log);
     replacedStores = new ReplacedStoreCheck(context.store(), id);
-    router = new MessageRouter(parts);
+    router =
+        new MessageRouter(
+            drivenContext, log, sessions, writer, sync, channels, calls.getQueue(), timers);
     payouts =
         new PayoutSubmitter(
             context.settings(),
@@ -85,8 +102,16 @@ public final class Replica {
     liquidity =
         new LiquidityManager(
             context.settings(), context.host(), context.chain(), id, context.self());
-    parts.writer.reloadState();
+    writer.reloadState();
     log.resetChecks();
+  }
+
+  private EpochSession createSession(EpochRecord record) {
+    return new EpochSession(drivenContext, log, writer, calls.getQueue(), channels, timers, record);
+  }
+
+  private void resumeHeldUpdates() {
+    drivenContext.host().scheduleTask(0, sync.ingest::drainCandidates);
   }
 
   /** Carries out what follows from the event's changes. Nothing that it calls re-enters it. */
@@ -95,7 +120,7 @@ public final class Replica {
       // The event continues when the hashes arrive.
       return;
     }
-    parts.synchronizer.getIngest().resumeUnconfirmed();
+    sync.ingest.resumeUnconfirmed();
     sessions.listSessions().forEach(EpochSession::updateRole);
     sessions.listSessions().forEach(EpochSession::flushRules);
     int previousLeader = sessions.getLeader();
@@ -109,11 +134,10 @@ public final class Replica {
           .announceLead(
               context, new PeerMessage.Announce(log.getLedgerId(), view, log.findCertificate()));
     }
-    parts.timers.censorship.suspendCheck();
-    parts.calls.onLeaderChanged();
+    timers.censorship.suspendCheck();
+    calls.onLeaderChanged();
     if (sessions.getLeader() != previousLeader) {
-      parts.inbound.onLeaderChanged();
-      parts.outbound.onLeaderChanged();
+      channels.onLeaderChanged();
     }
   }
 
@@ -133,13 +157,13 @@ public final class Replica {
 
   /** Applies the chain's current records of this ledger. Called at start and after blocks. */
   public void onChainAdvanced() {
-    parts.writer.applyChain();
+    writer.applyChain();
     finishEvent();
   }
 
   /** Resumes the updates that waited for the extracts of skipped blocks. */
   public void onExtractsFetched() {
-    parts.synchronizer.getIngest().drainCandidates();
+    sync.ingest.drainCandidates();
     finishEvent();
   }
 
@@ -150,60 +174,60 @@ public final class Replica {
   }
 
   public void onCall(Object client, LedgerCall call, Consumer<Answer> reply) {
-    parts.calls.handleCall(client, call, reply);
+    calls.handleCall(client, call, reply);
   }
 
   /** Reads the update at height, which starts its repair if it is damaged. */
   public void checkUpdate(long height) {
-    LedgerLog storage = parts.log.getStorage();
+    LedgerLog storage = log.getStorage();
     storage.getDamagedUpdates().readIfIntact(() -> storage.findUpdate(height));
   }
 
   public void onPeerReset(int peer) {
-    parts.outbound.onPeerReset(peer);
+    channels.outbound.onPeerReset(peer);
     sessions.listSessions().forEach(session -> session.onPeerReset(peer));
     finishEvent();
   }
 
   /** Reacts to a change of any ledger's epoch. */
   public void onEpochChanged(EpochRecord epoch) {
-    parts.outbound.onEpochChanged(epoch);
+    channels.outbound.onEpochChanged(epoch);
   }
 
   /** Reacts to a new leader of any ledger. */
   public void onLeaderAnnounced(int ledger) {
-    parts.outbound.repeatPush(ledger);
+    channels.outbound.repeatPush(ledger);
   }
 
   /** Runs the failover timers. hostDelayMicros is the wait in the host's queues. */
   public void onPoll(long hostDelayMicros) {
-    parts.clock.onTimer();
+    timers.clock.onTimer();
     // A request that is refused for lack of room queues in its client instead.
     boolean isRefusing =
-        parts.queue.takeHasRefused()
+        calls.getQueue().takeHasRefused()
             && context.host().getLoadPercent() >= MIN_LIMITING_LOAD_PERCENT;
-    parts.meter.onPoll(context.getTimeMicros(), isRefusing ? Long.MAX_VALUE : hostDelayMicros);
+    timers.meter.onPoll(context.getTimeMicros(), isRefusing ? Long.MAX_VALUE : hostDelayMicros);
     sessions.listSessions().forEach(EpochSession::onPoll);
     // A wait for the tick could make the freeze miss a block.
     EpochSession live = sessions.findLiveSession();
     if (live != null && live.detector.lacksVoteThreshold()) {
       live.takeover.accuseParticipant(live.rules.getRecord().operator(), Accusation.Kind.STALL);
     }
-    parts.inbound.onPoll();
-    parts.calls.onPoll();
+    channels.inbound.onPoll();
+    calls.onPoll();
     finishEvent();
   }
 
   /** Runs the timers that count in blocks. */
   public void onTick() {
     boolean isHeartbeat = ++tickCount % 2 == 0;
-    parts.clock.onTimer();
-    parts.timeBounds.onTick();
+    timers.clock.onTimer();
+    timers.timeBounds.onTick();
     EpochSession live = getLiveSession();
-    parts.timers.onTick(live, parts.download.isFarBehind());
+    timers.onTick(live, sync.download.isFarBehind());
     sessions.listSessions().forEach(session -> session.onTick(isHeartbeat));
     if (isHeartbeat) {
-      parts.escalations.forwardAll();
+      calls.getEscalations().forwardAll();
       submitAccusations();
     }
     // The next epoch certifies nothing without its newcomer's vote, so until then the base is the
@@ -212,7 +236,7 @@ public final class Replica {
     if (live.rules.isMember()
         && live.rules.isFrozen()
         && thresholds.voteThreshold() == thresholds.memberCount()) {
-      parts.snapshotter.snapshotHead();
+      sync.snapshotter.snapshotHead();
     }
     stalledTickCount =
         !live.isReady() || live.detector.isCommitOverdue() ? stalledTickCount + 1 : 0;
@@ -221,21 +245,12 @@ public final class Replica {
         && stalledTickCount % NodeContext.TICKS_PER_BLOCK == (live.isReady() ? 1 : 0)) {
       context.leaders().announceStall(context, log.getLedgerId());
     }
-    parts.synchronizer.onTick();
-    parts.download.onTick(live.leadPolicy.isLeadDue());
-    parts.backfill.onTick();
-    parts.divergedChannels.onTick();
-    parts.inbound.onTick();
-    parts.inboundPrevotes.onTick();
-    parts.sourceProofs.storeProofs();
-    parts.repairs.onTick();
+    sync.onTick(live.leadPolicy.isLeadDue());
+    channels.onTick();
     trimmer.onTick(live.rules.getRecord(), peer -> getKnownHeight(live, peer));
     scrubber.onTick();
-    parts.outbound.onTick();
-    parts.queue.onTick();
-    parts.pendingCalls.expireWaiters();
-    parts.escalations.onTick();
-    parts.certificateSubmitter.onTick();
+    calls.onTick();
+    writer.certificateSubmitter.onTick();
     loadReporter.onTick();
     Ledger ledger = log.findLedger();
     Certificate certificate = log.findCertificate();
@@ -261,13 +276,13 @@ public final class Replica {
     if (current == null || current.rules.hasHandedOver()) {
       return;
     }
-    Accusation.Kind fault = parts.timers.findOperatorFault();
+    Accusation.Kind fault = timers.findOperatorFault();
     if (fault != null) {
       current.takeover.accuseParticipant(current.rules.getRecord().operator(), fault);
     }
     Set<Integer> absent = new TreeSet<>(current.detector.listAbsentMembers());
     if (current.peers.isConnected()) {
-      absent.addAll(parts.handoverPolicy.listAbsentMembers());
+      absent.addAll(timers.handoverPolicy.listAbsentMembers());
     }
     absent.forEach(member -> current.takeover.accuseParticipant(member, Accusation.Kind.ABSENCE));
   }
@@ -310,23 +325,19 @@ public final class Replica {
 
   /** Stops as in a crash. It keeps what it has signed, so a new replica may continue its epochs. */
   public void pauseReplica() {
-    parts.download.stopDownload();
-    parts.snapshotter.resetSnapshot();
-    parts.calls.expireHeldCalls(Long.MAX_VALUE);
-    parts.pendingCalls.failAll("the node's disk is nearly full");
+    sync.stopSnapshots();
+    calls.failAllCalls("the node's disk is nearly full");
     log.closeLog();
     host.stopCallbacks();
   }
 
   public void closeReplica() {
     log.closeLog();
-    parts.timers.closeTimers();
+    timers.closeTimers();
     sessions.retainSessions(List.of());
     sessions.updateLeader();
-    parts.download.stopDownload();
-    parts.snapshotter.resetSnapshot();
-    parts.calls.expireHeldCalls(Long.MAX_VALUE);
-    parts.pendingCalls.failAll("the node left the ledger");
+    sync.stopSnapshots();
+    calls.failAllCalls("the node left the ledger");
   }
 
   public boolean hasSession(int epoch) {
@@ -361,7 +372,7 @@ public final class Replica {
             getLiveSession(),
             sessions.getLeader(),
             liquidity.getMissingLiquidity(),
-            parts.divergedChannels.listDivergedLedgers()));
+            channels.diverged.listDivergedLedgers()));
   }
 
   public Credential.@Nullable Payment findRefusedPayment(Header header, Result.Refusal refusal) {

@@ -13,10 +13,12 @@ import org.tarnwell.replication.consensus.TimeBounds;
 import org.tarnwell.replication.context.Deadline;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.context.RunClock;
+import org.tarnwell.replication.context.Timeouts;
 import org.tarnwell.replication.detection.CensorshipCheck;
 import org.tarnwell.replication.detection.ChainLiveness;
 import org.tarnwell.replication.detection.ProgressTimer;
 import org.tarnwell.replication.detection.SilenceTimer;
+import org.tarnwell.replication.failover.CapacityMeter;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.repair.ChannelRepairs;
@@ -31,16 +33,17 @@ final class ReplicaTimers {
   /** A newcomer observes this much of a silence itself, whatever the former members counted. */
   private static final int MIN_OBSERVED_BLOCKS = 3;
 
+  final RunClock clock;
+  final CapacityMeter meter;
+  final HandoverPolicy handoverPolicy;
+  final TimeBounds timeBounds;
   final ProgressTimer progress;
   final SilenceTimer silence;
   final CensorshipCheck censorship;
   private final NodeContext context;
   private final LedgerHead log;
-  private final RunClock clock;
   private final Escalations escalations;
   private final ChannelRepairs repairs;
-  private final HandoverPolicy handoverPolicy;
-  private final TimeBounds timeBounds;
   private final FirstCommitTimeout firstCommit;
   private final Rows rows;
 
@@ -64,20 +67,18 @@ final class ReplicaTimers {
   private long overdueAtHeight;
 
   ReplicaTimers(
-      NodeContext context,
-      LedgerHead log,
-      RunClock clock,
-      Escalations escalations,
-      ChannelRepairs repairs,
-      HandoverPolicy handoverPolicy,
-      TimeBounds timeBounds) {
+      NodeContext context, LedgerHead log, Escalations escalations, ChannelRepairs repairs) {
     this.context = context;
     this.log = log;
-    this.clock = clock;
     this.escalations = escalations;
     this.repairs = repairs;
-    this.handoverPolicy = handoverPolicy;
-    this.timeBounds = timeBounds;
+    Timeouts timeouts = context.getTimeouts();
+    clock =
+        new RunClock(
+            context::getTimeMicros, Math.min(timeouts.getPollMicros(), timeouts.getTickMicros()));
+    meter = new CapacityMeter(timeouts, context.startedAtMicros(), context.getTimeMicros());
+    handoverPolicy = new HandoverPolicy(context, log, clock);
+    timeBounds = new TimeBounds(timeouts.convertToTicks(timeouts.getQueueingMicros()));
     rows = new Rows(context.store());
     storedSilence =
         Objects.requireNonNullElse(

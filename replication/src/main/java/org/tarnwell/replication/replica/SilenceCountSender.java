@@ -34,14 +34,14 @@ public final class SilenceCountSender {
 
   /** Call it before replica applies the change of epoch. */
   public void onEpochChanged(EpochRecord epoch, Replica replica) {
-    long unheardBlocks = replica.parts.timers.silence.getState().unheardBlocks();
+    long unheardBlocks = replica.timers.silence.getState().unheardBlocks();
     // A log that lacks the epoch's end may lack a later update of the operator.
     if (unheardBlocks > 0
         && epoch.end() != null
         && epoch.findSeat(context.self()) != null
         && replica.hasSession(epoch.epoch())
-        && replica.parts.timers.silence.getState().operator() == epoch.operator()
-        && replica.parts.log.containsUpdate(epoch.end())) {
+        && replica.timers.silence.getState().operator() == epoch.operator()
+        && replica.log.containsUpdate(epoch.end())) {
       countsByLedger.put(epoch.ledger(), new Count(epoch, unheardBlocks));
     }
   }

@@ -1,0 +1,72 @@
+package org.tarnwell.replication.replica;
+
+import org.tarnwell.ledger.Execution;
+import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.log.Snapshotter;
+import org.tarnwell.replication.sync.Backfill;
+import org.tarnwell.replication.sync.BranchFetcher;
+import org.tarnwell.replication.sync.LogWriter;
+import org.tarnwell.replication.sync.SnapshotDownload;
+import org.tarnwell.replication.sync.Synchronizer;
+import org.tarnwell.replication.sync.UpdateIngest;
+
+/**
+ * Takes a replica's updates, snapshots and history from its peers, and writes its own snapshots.
+ */
+final class LogSync {
+  final Snapshotter snapshotter;
+  final SnapshotDownload download;
+  final Backfill backfill;
+  final Synchronizer synchronizer;
+  final UpdateIngest ingest;
+  final BranchFetcher branchFetcher;
+  private final EpochSessions sessions;
+
+  LogSync(
+      NodeContext context,
+      LedgerHead log,
+      LogWriter writer,
+      EpochSessions sessions,
+      Channels channels,
+      ReplicaTimers timers) {
+    this.sessions = sessions;
+    snapshotter = new Snapshotter(context, log, channels.outbound::storeHeads);
+    download =
+        new SnapshotDownload(
+            context, log, writer, timers.meter::getMinNanosPerResult, this::getUnservedHeight);
+    backfill = new Backfill(context, log, writer, this::isHistoryAwaited);
+    AppendPolicy policy =
+        new AppendPolicy(context, log, sessions, channels.diverged, timers.timeBounds, this);
+    synchronizer = new Synchronizer(context, log, writer, download, channels.inboundTags, policy);
+    ingest = synchronizer.getIngest();
+    branchFetcher = synchronizer.getBranchFetcher();
+  }
+
+  private long getUnservedHeight(int peer) {
+    return synchronizer.getUnservedHeight(peer);
+  }
+
+  /** Requests with an undated id wait while no majority of the members holds the history. */
+  private boolean isHistoryAwaited() {
+    EpochSession live = sessions.findLiveSession();
+    return live != null && !live.peers.hasMajorityWithHistory(false);
+  }
+
+  void onAppended(Execution execution) {
+    snapshotter.onAppended(execution);
+    download.onAppended(execution);
+  }
+
+  void onTick(boolean isLeadDue) {
+    synchronizer.onTick();
+    download.onTick(isLeadDue);
+    backfill.onTick();
+  }
+
+  /** Abandons the snapshots that are being written or fetched. */
+  void stopSnapshots() {
+    download.stopDownload();
+    snapshotter.resetSnapshot();
+  }
+}
