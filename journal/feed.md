@@ -29,6 +29,8 @@ denial already needs a majority.
 The operator's feed could have been the updates' whole results trees, with no state and the whole history. It would have been a second protocol in each SDK.
 A view key that covers the ledger needs no client code, and starts when it is added. It was first a flag of `AddViewKey`; the encoding cannot extend a record that starts with a key.
 
+The cursor was first a bare count. Another key's cursor, or one from before a declared base, then skipped events silently whenever the feed was long enough. It now carries 48 bits of the head.
+
 ## Quota
 
 A wallet's first three entries may be its opening, a recovery key and a view key without using the shared allowance. The wallets themselves are rationed, so the
@@ -49,4 +51,4 @@ Bounding the concurrency was the wrong guess: a closed loop of reads, each with 
 ## What remains
 
 A wallet with 16 view keys that no other wallet shares makes each of its entries cost 16 segments. Feeds are never removed, since a cursor would change its meaning.
-A cursor holds no hash, so after a declared base it can point into other events. A revoked wallet costs its follower one escalated read per page.
+A revoked wallet costs its follower one escalated read per page.

@@ -27,7 +27,7 @@ class Books:
         self.lock = threading.Lock()
         self.database = sqlite3.connect(path, check_same_thread=False)
         self.database.executescript("""
-            CREATE TABLE IF NOT EXISTS orders (number PRIMARY KEY, hold_id);
+            CREATE TABLE IF NOT EXISTS orders (number PRIMARY KEY, hold_id UNIQUE);
             CREATE TABLE IF NOT EXISTS events (id PRIMARY KEY, delivery_count DEFAULT 1);
             CREATE TABLE IF NOT EXISTS postings (address, sequence, amount);
         """)
@@ -45,7 +45,9 @@ class Books:
             if repeat.rowcount > 0:
                 return
             self.database.execute("INSERT INTO events (id) VALUES (?)", [event["id"]])
-            entry = event["data"]["entry"]
+            entry = event["data"].get("entry")
+            if entry is None:
+                return  # The wallet has replaced the gateway's key.
             sign = -1 if entry["type"] in ("debit", "withdrawal") else 1
             amount = sign * (int(entry["amount"]) + int(entry["fee"]))
             self.database.execute(

@@ -136,7 +136,11 @@ class FeedIT {
 
     FeedCursor end = events.getLast().cursor();
     assertThatThrownBy(() -> client.readFeed(createKey(), end, _ -> {}).join())
-        .hasMessageContaining("has only 0 events");
+        .hasMessageContaining("is no position in this key's feed");
+    for (String forged : List.of("0:70:0123456789ab", "1:301:0123456789ab")) {
+      assertThatThrownBy(() -> readEvents(client, FeedCursor.parseCursor(forged)))
+          .hasMessageContaining("is no position in this key's feed");
+    }
     assertThat(client.readFeed(createKey(), START, _ -> {}).join()).isEqualTo(START);
     assertThatThrownBy(() -> readEvents(client, FeedCursor.createStart(99)))
         .hasMessageContaining("99");
@@ -238,7 +242,7 @@ class FeedIT {
         .anyMatch(line -> line.contains(firstAddress) && line.contains("view_key_added"))
         .anyMatch(line -> line.contains(secondAddress))
         .last()
-        .matches(line -> line.contains("\"2:1,3:1\""));
+        .matches(line -> line.matches(".*\"2:1:\\w{12},3:1:\\w{12}\".*"));
     assertThat(cluster.runWallet("feed", ledgerWide, "--cursor", "2:1").output().lines())
         .hasSize(3)
         .allMatch(line -> line.contains(firstAddress));

@@ -1,5 +1,9 @@
 package org.tarnwell.client;
 
+import org.tarnwell.protocol.verification.FeedChecks.LinkedItem;
+import org.tarnwell.client.FeedCursor.Position;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.update.FeedState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -54,12 +58,12 @@ final class FeedReader {
 
   /** Without follows, the result is the cursor after every event that preceded this call. */
   CompletableFuture<FeedCursor> startReading(boolean follows) {
-    List<CompletableFuture<Long>> passes =
-        cursor.sequences().entrySet().stream()
+    List<CompletableFuture<Position>> passes =
+        cursor.positions().entrySet().stream()
             .map(start -> new LedgerPass(start.getKey(), start.getValue()))
             .map(pass -> caller.getScheduler().runBlocking(() -> pass.readEvents(follows)))
             .toList();
-    for (CompletableFuture<Long> pass : passes) {
+    for (CompletableFuture<Position> pass : passes) {
       pass.whenComplete(
           (_, failure) -> {
             if (failure != null) {
@@ -76,26 +80,23 @@ final class FeedReader {
   private final class LedgerPass {
     private final int ledger;
     private final ReadKey credentials;
-    private long sequence;
+    private Position position;
 
-    LedgerPass(int ledger, long sequence) {
+    LedgerPass(int ledger, Position position) {
       this.ledger = ledger;
       this.credentials = new ReadKey(viewKey, ledger);
-      this.sequence = sequence;
+      this.position = position;
     }
 
     /** A watch cannot prove that nothing happened, so a linearizable read follows each block. */
-    long readEvents(boolean follows) throws InterruptedException {
+    Position readEvents(boolean follows) throws InterruptedException {
       do {
-        long length = readLength();
-        if (sequence > length) {
-          throw new ClientException(
-              ProblemCode.CONFLICT,
-              "the cursor has sequence=%d on ledger=%d, but the key's feed has only %d events there"
-                  .formatted(sequence, ledger, length));
+        FeedState state = readState();
+        if (position.sequence() >= state.sequence()) {
+          requirePosition(state.sequence(), state.head());
         }
-        while (sequence < length) {
-          long minCount = Math.min(length - sequence, Limits.FEED_PAGE_ENTRIES);
+        while (position.sequence() < state.sequence()) {
+          long minCount = Math.min(state.sequence() - position.sequence(), Limits.FEED_PAGE_ENTRIES);
           deliverItems(readPage(false, minCount, deadlinesNs.getAsLong()));
         }
         long watchDeadlineNs = System.nanoTime() + caller.getTiming().blockNs();
@@ -103,19 +104,29 @@ final class FeedReader {
           deliverItems(readPage(true, 1, watchDeadlineNs));
         }
       } while (follows);
-      return sequence;
+      return position;
     }
 
-    private long readLength() throws InterruptedException {
+    /** Throws unless the cursor is at sequence, where the feed has head. */
+    private void requirePosition(long sequence, Hash head) {
+      if (position.sequence() != sequence || !head.toString().startsWith(position.checksum())) {
+        throw new ClientException(
+            ProblemCode.CONFLICT,
+            "the cursor's sequence=%d on ledger=%d is no position in this key's feed. It is another key's, or a declared base has voided its event"
+                .formatted(position.sequence(), ledger));
+      }
+    }
+
+    private FeedState readState() throws InterruptedException {
       Call.GetFeedHead call = new Call.GetFeedHead(viewKey.getPublicKey(), UUID.randomUUID());
-      AnswerHandler<Long> handler =
+      AnswerHandler<FeedState> handler =
           answer -> {
             Answer.FeedHead head = AnswerHandler.requireType(Answer.FeedHead.class, answer);
-            long length = FeedChecks.verifyHead(caller.getProofs(), ledger, call, head);
+            FeedState state = FeedChecks.verifyHead(caller.getProofs(), ledger, call, head);
             caller.recordCertificate(head.header().certificate());
-            return length;
+            return state;
           };
-      CompletableFuture<Long> length =
+      CompletableFuture<FeedState> state =
           caller.startCall(
               ledger,
               call,
@@ -123,25 +134,25 @@ final class FeedReader {
               deadlinesNs.getAsLong(),
               handler.withDisposition(Disposition.FAIL_IF_CONFIRMED, ProblemCode.NOT_FOUND));
       try {
-        return awaitCall(length);
+        return awaitCall(state);
       } catch (ClientException exception) {
         // The chain's NOT_FOUND for an unknown ledger is no statement about the feed.
         if (exception.getCode() != ProblemCode.NOT_FOUND
             || caller.getDirectory(ledger).findRoute() == null) {
           throw exception;
         }
-        return 0;
+        return new FeedState(call.key(), 0, Hash.ZERO);
       }
     }
 
     /** Returns at least minCount items, or none if the call waits and times out. */
-    private List<FeedItem> readPage(boolean waits, long minCount, long deadlineNs)
+    private List<LinkedItem> readPage(boolean waits, long minCount, long deadlineNs)
         throws InterruptedException {
-      Call.GetFeedPage call = new Call.GetFeedPage(viewKey.getPublicKey(), sequence, waits);
-      AnswerHandler<List<FeedItem>> handler =
+      Call.GetFeedPage call = new Call.GetFeedPage(viewKey.getPublicKey(), position.sequence(), waits);
+      AnswerHandler<List<LinkedItem>> handler =
           answer -> {
             Answer.FeedPage page = AnswerHandler.requireType(Answer.FeedPage.class, answer);
-            List<FeedItem> items = FeedChecks.verifyPage(caller.getProofs(), ledger, call, page);
+            List<LinkedItem> items = FeedChecks.verifyPage(caller.getProofs(), ledger, call, page);
             if (items.size() < minCount) {
               throw new ClientException(
                   ProblemCode.UNAVAILABLE,
@@ -159,10 +170,12 @@ final class FeedReader {
       }
     }
 
-    private void deliverItems(List<FeedItem> items) throws InterruptedException {
+    private void deliverItems(List<LinkedItem> items) throws InterruptedException {
       Set<Address> revokedWallets = new HashSet<>();
-      for (FeedItem item : items) {
-        switch (item) {
+      for (LinkedItem linked : items) {
+        requirePosition(position.sequence(), linked.previous());
+        position = Position.createPosition(position.sequence() + 1, linked.head());
+        switch (linked.item()) {
           case FeedItem.Disclosed(Result.WalletEntry entry) ->
               deliverEvent(new Address(ledger, entry.wallet()), entry.sequence(), entry);
           case FeedItem.Withheld withheld -> {
@@ -197,7 +210,7 @@ final class FeedReader {
         if (result.isDone()) {
           throw new InterruptedException("the pass over the feed has ended");
         }
-        cursor = cursor.withSequence(ledger, ++sequence);
+        cursor = cursor.withPosition(ledger, position);
         consumer.accept(new FeedEvent(wallet, entrySequence, entry, cursor));
       } catch (RuntimeException | Error failure) {
         // No later event may carry a cursor past the one that failed.

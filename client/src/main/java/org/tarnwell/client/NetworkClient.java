@@ -530,7 +530,7 @@ public final class NetworkClient implements AutoCloseable {
    * Passes consumer every event past after in the feed of viewKey, which holds the entries of all
    * wallets that it may read on the cursor's ledgers. Events arrive once, one at a time and in each
    * ledger's order, through any outage. The future ends only when it is cancelled, consumer throws
-   * or the cursor exceeds the feed (CONFLICT). consumer may block.
+   * or the cursor is not of this feed (CONFLICT). consumer may block.
    */
   public CompletableFuture<?> followFeed(
       Signer viewKey, FeedCursor after, Consumer<FeedEvent> consumer) {

@@ -28,12 +28,12 @@ record GatewayEvents(
         FeedCursor.createStart(config.ledgers().stream().mapToInt(ledger -> ledger).toArray());
     // A cursor lacks the ledgers that were added to the configuration after it.
     for (var position :
-        input.parseParameter("cursor", FeedCursor::parseCursor, start).sequences().entrySet()) {
+        input.parseParameter("cursor", FeedCursor::parseCursor, start).positions().entrySet()) {
       if (!config.ledgers().contains(position.getKey())) {
         throw new IllegalArgumentException(
             "the cursor has ledger=" + position.getKey() + ", which gateway.json lacks");
       }
-      start = start.withSequence(position.getKey(), position.getValue());
+      start = start.withPosition(position.getKey(), position.getValue());
     }
     List<FeedEvent> events = new ArrayList<>();
     boolean hasMore = false;

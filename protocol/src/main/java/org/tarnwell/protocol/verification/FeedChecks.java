@@ -1,5 +1,7 @@
 package org.tarnwell.protocol.verification;
 
+import java.util.ArrayList;
+import org.tarnwell.protocol.update.FeedState;
 import static org.tarnwell.protocol.verification.VerificationException.requireEqual;
 
 import java.util.List;
@@ -17,8 +19,11 @@ import org.tarnwell.protocol.update.Result;
 public final class FeedChecks {
   private FeedChecks() {}
 
-  /** Returns the feed's length in an update that is newer than call. */
-  public static long verifyHead(
+  /** An item, and the feed's head before and after it. */
+  public record LinkedItem(Hash previous, FeedItem item, Hash head) {}
+
+  /** Returns the feed's state in an update that is newer than call. */
+  public static FeedState verifyHead(
       ProofVerifier proofs, int ledger, Call.GetFeedHead call, Answer.FeedHead head) {
     Header header = head.header().getHeader();
     requireEqual("state.key", call.key(), head.state().key());
@@ -31,11 +36,11 @@ public final class FeedChecks {
         header.readsRoot(),
         head.noncePath().computeRoot(Hashing.hashRecord(new ReadNonce(call.nonce()))));
     proofs.verifyHeader(ledger, head.header());
-    return head.state().sequence();
+    return head.state();
   }
 
   /** Returns the page's items from the position after call's cursor on: at least one. */
-  public static List<FeedItem> verifyPage(
+  public static List<LinkedItem> verifyPage(
       ProofVerifier proofs, int ledger, Call.GetFeedPage call, Answer.FeedPage page) {
     if (!(page.anchor().result() instanceof Result.FeedSegment segment)) {
       throw new VerificationException("the anchor of a feed page must be a FeedSegment");
@@ -48,13 +53,16 @@ public final class FeedChecks {
           "a page of %d items that ends at sequence=%d does not continue after=%d"
               .formatted(items.size(), segment.state().sequence(), call.after()));
     }
+    List<LinkedItem> linked = new ArrayList<>();
     Hash head = page.previous();
     for (FeedItem item : items) {
       FeedItem.Withheld link = item.withholdEntry();
-      head = new FeedLink(head, link.wallet(), link.sequence(), link.entryHash()).computeHash();
+      Hash previous = head;
+      head = new FeedLink(previous, link.wallet(), link.sequence(), link.entryHash()).computeHash();
+      linked.add(new LinkedItem(previous, item, head));
     }
     requireEqual("hash of the last link", segment.state().head(), head);
     proofs.verifyResult(ledger, page.anchor());
-    return items.subList(items.size() - (int) newCount, items.size());
+    return linked.subList(items.size() - (int) newCount, items.size());
   }
 }
