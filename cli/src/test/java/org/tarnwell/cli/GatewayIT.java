@@ -322,7 +322,8 @@ class GatewayIT {
     // Without its cursor, the gateway repeats every event of the buyer's and the seller's ledger.
     gateway.destroy();
     gateway.waitFor();
-    assertThat(Files.readString(gatewayDirectory.resolve("cursor-0"))).matches("0:2[567]:[0-9a-f]+\n");
+    assertThat(Files.readString(gatewayDirectory.resolve("cursor-0")))
+        .matches("0:2[567]:[0-9a-f]+\n");
     Files.delete(gatewayDirectory.resolve("cursor-0"));
     startGateway();
     String lastLine = runExample("marketplace", "--orders=10").lines().toList().getLast();

@@ -1,9 +1,5 @@
 package org.tarnwell.client;
 
-import org.tarnwell.protocol.verification.FeedChecks.LinkedItem;
-import org.tarnwell.client.FeedCursor.Position;
-import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.update.FeedState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,14 +11,18 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.AnswerHandler.Disposition;
+import org.tarnwell.client.FeedCursor.Position;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.FeedItem;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.FeedState;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.verification.FeedChecks;
+import org.tarnwell.protocol.verification.FeedChecks.LinkedItem;
 import org.tarnwell.protocol.wallet.Address;
 
 /** One pass over a view key's feed (docs/feed.md), with a virtual thread per ledger. */
@@ -96,7 +96,8 @@ final class FeedReader {
           requirePosition(state.sequence(), state.head());
         }
         while (position.sequence() < state.sequence()) {
-          long minCount = Math.min(state.sequence() - position.sequence(), Limits.FEED_PAGE_ENTRIES);
+          long minCount =
+              Math.min(state.sequence() - position.sequence(), Limits.FEED_PAGE_ENTRIES);
           deliverItems(readPage(false, minCount, deadlinesNs.getAsLong()));
         }
         long watchDeadlineNs = System.nanoTime() + caller.getTiming().blockNs();
@@ -148,7 +149,8 @@ final class FeedReader {
     /** Returns at least minCount items, or none if the call waits and times out. */
     private List<LinkedItem> readPage(boolean waits, long minCount, long deadlineNs)
         throws InterruptedException {
-      Call.GetFeedPage call = new Call.GetFeedPage(viewKey.getPublicKey(), position.sequence(), waits);
+      Call.GetFeedPage call =
+          new Call.GetFeedPage(viewKey.getPublicKey(), position.sequence(), waits);
       AnswerHandler<List<LinkedItem>> handler =
           answer -> {
             Answer.FeedPage page = AnswerHandler.requireType(Answer.FeedPage.class, answer);

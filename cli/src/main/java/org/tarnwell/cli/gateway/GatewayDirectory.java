@@ -79,7 +79,8 @@ record GatewayDirectory(Path path) {
   FeedCursor readCursor(int ledger) throws IOException {
     String name = getCursorName(ledger);
     return Files.exists(path.resolve(name))
-        ? FeedCursor.parseCursor(readLine(name, ledger + ":[0-9]{1,18}(:[0-9a-f]{12})?", "a cursor of ledger=" + ledger))
+        ? FeedCursor.parseCursor(
+            readLine(name, ledger + ":[0-9]{1,18}(:[0-9a-f]{12})?", "a cursor of ledger=" + ledger))
         : FeedCursor.createStart(ledger);
   }
 

@@ -1,9 +1,8 @@
 package org.tarnwell.protocol.verification;
 
-import java.util.ArrayList;
-import org.tarnwell.protocol.update.FeedState;
 import static org.tarnwell.protocol.verification.VerificationException.requireEqual;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -11,6 +10,7 @@ import org.tarnwell.protocol.api.FeedItem;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.update.FeedLink;
+import org.tarnwell.protocol.update.FeedState;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.update.Result;
