@@ -49,13 +49,17 @@ final class LeaderTracker {
   /** A moving average over the answers that needed an update. */
   private volatile long latencyNs;
 
+  private volatile long lastProgressNs;
+
+  /** False only if failureTimesNs is empty. */
+  private volatile boolean hasFailures;
+
   // Guarded by this.
   private final Map<Node, Long> failureTimesNs = new HashMap<>();
   private final SequencedSet<DelayedCall> delayedCalls = new LinkedHashSet<>();
   private final SequencedSet<DelayedCall> delayedWatches = new LinkedHashSet<>();
   private List<Node> participants = List.of();
   private int epoch;
-  private long lastProgressNs;
   private long lastProbeNs;
   private long lastNotificationNs;
   private int probeIndex;
@@ -107,22 +111,30 @@ final class LeaderTracker {
   }
 
   /** Records a verified answer that a node without a working quorum could not keep giving. */
-  synchronized void recordProgress(Node node, long sampleNs) {
-    if (!failureTimesNs.isEmpty()) {
-      failureTimesNs.remove(node);
-    }
-    if (!node.equals(leader) && isLeaderSuspect() && participants.contains(node)) {
-      setLeader(node);
+  void recordProgress(Node node, long sampleNs) {
+    // Nearly every answer is the leader's, and takes no lock. A lost sample is harmless.
+    if (hasFailures || !node.equals(leader)) {
+      recordRecovery(node);
     }
     if (node.equals(leader)) {
       lastProgressNs = clockNs.getAsLong();
-      latencyNs = latencyNs == 0 ? sampleNs : latencyNs + (sampleNs - latencyNs) / 8;
+      long averageNs = latencyNs;
+      latencyNs = averageNs == 0 ? sampleNs : averageNs + (sampleNs - averageNs) / 8;
+    }
+  }
+
+  private synchronized void recordRecovery(Node node) {
+    failureTimesNs.remove(node);
+    hasFailures = !failureTimesNs.isEmpty();
+    if (!node.equals(leader) && isLeaderSuspect() && participants.contains(node)) {
+      setLeader(node);
     }
   }
 
   /** Records that node is unreachable or cannot serve, and replaces it if it is the leader. */
   synchronized void recordFailure(Node node) {
     failureTimesNs.put(node, clockNs.getAsLong());
+    hasFailures = true;
     if (!node.equals(leader)) {
       return;
     }

@@ -17,7 +17,7 @@ public final class Hashing {
    * The JDK's SHA-256 saves a native call, but uses the processor's SHA instructions only under the
    * C2 compiler, and is five times slower than the provider without it (journal/transfer-cpu.md).
    */
-  private static final boolean IS_C1_ONLY =
+  static final boolean IS_C1_ONLY =
       System.getProperty("java.vm.info", "").contains("emulated-client");
 
   private static final ThreadLocal<Hashing> INSTANCE = ThreadLocal.withInitial(Hashing::new);

@@ -28,7 +28,8 @@ public final class MacKey {
 
   /** Returns the tag by which a signer vouches for its signature on digest. */
   public byte[] computeTag(Hash digest, Signature signature) {
-    byte[] message = Arrays.copyOf(digest.getArray(), Hash.LENGTH + Signature.LENGTH);
+    byte[] message = new byte[Hash.LENGTH + Signature.LENGTH];
+    digest.copyBytes(message, 0);
     System.arraycopy(signature.getArray(), 0, message, Hash.LENGTH, Signature.LENGTH);
     return Arrays.copyOf(computeMac(message), TAG_BYTES);
   }
@@ -45,7 +46,9 @@ public final class MacKey {
 
   private static Mac createMac() {
     try {
-      return Mac.getInstance(ALGORITHM, Corretto.PROVIDER);
+      return Hashing.IS_C1_ONLY
+          ? Mac.getInstance(ALGORITHM, Corretto.PROVIDER)
+          : Mac.getInstance(ALGORITHM);
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException(ALGORITHM + " is unavailable", exception);
     }
