@@ -1,7 +1,5 @@
 package org.tarnwell.cli;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -15,14 +13,15 @@ final class SmallDisk implements AutoCloseable {
   private final Process holder;
   private final Path root;
 
-  /**
-   * Skips the test if this user may create no mount namespace, with or without a user namespace.
-   */
+  /** Throws if this user may create no mount namespace, with or without a user namespace. */
   SmallDisk(Path mountPoint, long sizeBytes) throws IOException {
     Files.createDirectories(mountPoint);
     Process unprivileged = mountTmpfs("-Urm", mountPoint, sizeBytes);
     Process mounted = unprivileged == null ? mountTmpfs("-m", mountPoint, sizeBytes) : unprivileged;
-    assumeTrue(mounted != null, "unshare -Urm or unshare -m can mount a tmpfs");
+    if (mounted == null) {
+      throw new IOException(
+          "neither unshare -Urm nor unshare -m can mount a tmpfs; run as root, or allow user namespaces");
+    }
     holder = mounted;
     root = Path.of("/proc/" + holder.pid() + "/root" + mountPoint.toAbsolutePath());
   }

@@ -42,6 +42,14 @@ public interface Store {
     return reader.get();
   }
 
+  /**
+   * Returns the exception to throw if the row of key is absent although other rows show that it was
+   * written. It has the effect of a read of a damaged row.
+   */
+  default RuntimeException createMissingRowException(byte[] key) {
+    return new IllegalStateException("the store lacks key=" + Bytes.wrapArray(key));
+  }
+
   /** Returns how many reads, through any view, have met a damaged row of ledger's updates. */
   default long getDamageCount(int ledger) {
     return 0;

@@ -109,7 +109,7 @@ public final class LedgerHead implements LogView {
     context.host().recordExecution(restored.getWalletCount());
     restored.replayUpdates(
         LongStream.rangeClosed(restored.getHeadId().height() + 1, getHeight())
-            .mapToObj(this::getStoredUpdate)
+            .mapToObj(log::getUpdate)
             .iterator(),
         context.chain(),
         execution -> {
@@ -117,14 +117,6 @@ public final class LedgerHead implements LogView {
           cacheExecution(execution);
           listener.accept(execution);
         });
-  }
-
-  private Update getStoredUpdate(long height) {
-    Update stored = log.findUpdate(height);
-    if (stored == null) {
-      throw new IllegalStateException("ledger=" + ledgerId + " lacks stored height=" + height);
-    }
-    return stored;
   }
 
   private boolean canStartEmpty() {
@@ -206,7 +198,7 @@ public final class LedgerHead implements LogView {
   /** Removes the updates above height. The caller must {@link #loadState} afterwards. */
   public void truncateLog(long height) {
     for (long dropped = Math.max(height, getFinalHeight()) + 1; dropped <= getHeight(); dropped++) {
-      droppedUpdates.addUpdate(getStoredUpdate(dropped));
+      droppedUpdates.addUpdate(log.getUpdate(dropped));
     }
     SnapshotManifest manifest = snapshots.findManifest();
     if (manifest != null && manifest.header().height() > height) {
@@ -357,7 +349,7 @@ public final class LedgerHead implements LogView {
   /** Treats every request's signature in the uncommitted updates as unchecked, as after a start. */
   public void resetChecks() {
     for (long height = getFinalHeight() + 1; ledger != null && height <= getHeight(); height++) {
-      Update stored = getStoredUpdate(height);
+      Update stored = log.getUpdate(height);
       // A trimmed update is committed, although a crash has lost its certificate.
       // A confirmed one has entered the log with no check deferred.
       if (!stored.isTrimmed() && !confirmedUpdates.containsUpdate(stored.header().computeId())) {

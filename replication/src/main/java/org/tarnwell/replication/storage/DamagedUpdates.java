@@ -12,7 +12,7 @@ import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.replication.host.Store;
 
-/** Records the heights at which a read met a damaged row, and overwrites such rows. */
+/** Records the heights at which a read met a damaged or missing row, and overwrites such rows. */
 public final class DamagedUpdates {
   private static final int MAX_RECORDED_HEIGHTS = 1024;
 
@@ -100,7 +100,7 @@ public final class DamagedUpdates {
           log.findUpdate(height);
           log.getResults().listResults(height);
           log.findCertificate(height);
-          return false;
+          return log.isIncomplete(height);
         },
         _ -> true);
   }

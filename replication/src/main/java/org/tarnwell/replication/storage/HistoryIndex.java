@@ -1,12 +1,10 @@
 package org.tarnwell.replication.storage;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Call;
@@ -27,9 +25,6 @@ public final class HistoryIndex {
   private static final long HISTORY_KEYS = -1;
 
   private static final long CREDIT_KEYS = -2;
-
-  private static final VarHandle LONG_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   /** Separates the hashes of one wallet in its different roles. */
   private enum Role {
@@ -93,11 +88,14 @@ public final class HistoryIndex {
   }
 
   private final ResultStore resultStore;
+  private final LongConsumer requireResults;
   private final LocationIndex locations;
   private final long seed;
   private final HistoryCache cache = new HistoryCache();
 
-  HistoryIndex(RunStore runs, ResultStore resultStore) {
+  /** requireResults throws if the store has lost results of the update at a height. */
+  HistoryIndex(RunStore runs, ResultStore resultStore, LongConsumer requireResults) {
+    this.requireResults = requireResults;
     this.resultStore = resultStore;
     locations = new LocationIndex(runs);
     seed = runs.getSeed();
@@ -324,7 +322,9 @@ public final class HistoryIndex {
     for (long bits : candidates) {
       Location location = Location.unpackBits(bits);
       Result result = resultStore.findResult(location);
-      if (result != null && resultFilter.test(result)) {
+      if (result == null) {
+        requireResults.accept(location.height());
+      } else if (resultFilter.test(result)) {
         return location;
       }
     }
@@ -363,8 +363,8 @@ public final class HistoryIndex {
 
   private long hashKey(PublicKey key, int variant) {
     long hash = IndexKey.mixBits(seed + variant);
-    for (int offset = 0; offset < PublicKey.LENGTH; offset += Long.BYTES) {
-      hash = IndexKey.mixBits(hash ^ (long) LONG_VIEW.get(key.getArray(), offset));
+    for (int word = 0; word < PublicKey.LENGTH / Long.BYTES; word++) {
+      hash = IndexKey.mixBits(hash ^ key.getWord(word));
     }
     return hash;
   }

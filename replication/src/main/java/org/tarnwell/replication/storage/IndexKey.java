@@ -22,6 +22,15 @@ public record IndexKey(long high, long low, int owner) implements Comparable<Ind
     return computeHash(high, low, owner);
   }
 
+  /**
+   * Returns a number that ids of about the same time share: 64 ms of version 7 ids, or 1,024
+   * sequential ones. All keys with a high part of -1, whose low parts are random, share one.
+   */
+  long computeRange() {
+    boolean isVersionSeven = (high & 0xf000) == 0x7000;
+    return isVersionSeven || high == -1 ? high >>> 22 : high + (low >>> 10);
+  }
+
   @Override
   public int compareTo(IndexKey other) {
     return compareTo(other.high, other.low, other.owner);

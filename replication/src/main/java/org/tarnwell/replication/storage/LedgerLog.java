@@ -105,7 +105,8 @@ public final class LedgerLog {
 
   private HistoryIndex openIndex() {
     if (index == null) {
-      index = new HistoryIndex(new RunStore(store, ledger, indexSeed), results);
+      index =
+          new HistoryIndex(new RunStore(store, ledger, indexSeed), results, this::requireResults);
     }
     return index;
   }
@@ -114,6 +115,10 @@ public final class LedgerLog {
   boolean replayIndex() {
     for (int work = 0; work < MAX_REPLAY_WORK && replayHeight <= state.headHeight(); ) {
       List<Result> stored = results.listResults(replayHeight);
+      // A missing block ends the list at a block's boundary.
+      if (stored.size() % ResultStore.BLOCK_RESULTS == 0) {
+        requireResults(replayHeight);
+      }
       openIndex().addResults(replayHeight++, stored);
       work += 1 + stored.size();
     }
@@ -336,6 +341,43 @@ public final class LedgerLog {
   public @Nullable Update findUpdate(long height) {
     List<Update> updates = listUpdates(height, height, Integer.MAX_VALUE);
     return updates.isEmpty() ? null : updates.getFirst();
+  }
+
+  /** Returns an update that the log must hold. */
+  public Update getUpdate(long height) {
+    Update update = findUpdate(height);
+    if (update == null) {
+      Table table = findArchivedHeader(height) == null ? Table.HEADER : Table.BODY;
+      throw store.createMissingRowException(table.createKey(ledger, height));
+    }
+    return update;
+  }
+
+  /** Returns whether the log must hold the update at height, but lacks a row of it. */
+  boolean isIncomplete(long height) {
+    return mustHoldUpdate(height)
+        && (findArchivedUpdate(height) == null || findMissingResultKey(height) != null);
+  }
+
+  private boolean mustHoldUpdate(long height) {
+    return height >= 1
+        && height <= state.headHeight()
+        && (height > state.backfillHeight() || height <= state.backfillFloor());
+  }
+
+  /** Reports missing results as damage, because a reader would take their ids for unused. */
+  private void requireResults(long height) {
+    byte[] key = mustHoldUpdate(height) ? findMissingResultKey(height) : null;
+    if (key != null) {
+      throw store.createMissingRowException(key);
+    }
+  }
+
+  private byte @Nullable [] findMissingResultKey(long height) {
+    SignedHeader signed = findArchivedHeader(height);
+    return signed == null || signed.header().resultsRoot().equals(Hash.ZERO)
+        ? null
+        : results.findMissingKey(height);
   }
 
   /**

@@ -6,9 +6,6 @@ final class Memtable {
 
   private static final int RANGE_SLOT_BITS = 12;
 
-  /** The bits of a key's high part below its range, which for a version 7 id spans 64 ms. */
-  private static final int RANGE_SHIFT = 22;
-
   private final IndexEntries entries;
 
   /**
@@ -76,8 +73,7 @@ final class Memtable {
   }
 
   private static int getRangeSlot(IndexKey key) {
-    return (int)
-        (((key.high() >>> RANGE_SHIFT) * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - RANGE_SLOT_BITS));
+    return (int) ((key.computeRange() * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - RANGE_SLOT_BITS));
   }
 
   private static int createMask(long keyHash) {

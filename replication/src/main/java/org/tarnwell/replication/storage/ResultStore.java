@@ -160,6 +160,19 @@ public final class ResultStore {
     return results;
   }
 
+  /** Returns the key of the first absent block of an update that has results, or null. */
+  byte @Nullable [] findMissingKey(long height) {
+    for (int blockIndex = 0; ; blockIndex++) {
+      byte[] key = createBlockKey(ledger, height, blockIndex);
+      Block block = rows.findRow(Block.class, key);
+      if (block == null) {
+        return key;
+      } else if (block.isLast(blockIndex)) {
+        return null;
+      }
+    }
+  }
+
   int getLedger() {
     return ledger;
   }

@@ -298,8 +298,7 @@ final class RunStore {
   private ByteBuffer loadFilter(Run run, int pageIndex) {
     ByteBuffer filter = run.filters.get(pageIndex);
     if (filter == null) {
-      filter =
-          ByteBuffer.wrap(getValue(store, run, createFilterKey(run.descriptor.id(), pageIndex)));
+      filter = ByteBuffer.wrap(getValue(store, createFilterKey(run.descriptor.id(), pageIndex)));
       evictEntry(other -> other.filters, CACHED_FILTERS);
       run.filters.put(pageIndex, filter);
     }
@@ -327,15 +326,13 @@ final class RunStore {
   /** Thread-safe if source is. */
   IndexEntries readPage(Store source, Run run, int pageIndex) {
     return IndexEntries.decodeEntries(
-        getValue(source, run, createPageKey(run.descriptor.id(), pageIndex)));
+        getValue(source, createPageKey(run.descriptor.id(), pageIndex)));
   }
 
-  private byte[] getValue(Store source, Run run, byte[] key) {
+  private static byte[] getValue(Store source, byte[] key) {
     byte[] value = source.getValue(key);
     if (value == null) {
-      throw new IllegalStateException(
-          "ledger=%d lacks key=%s of index run=%s"
-              .formatted(ledger, Bytes.wrapArray(key), run.descriptor));
+      throw source.createMissingRowException(key);
     }
     return value;
   }

@@ -1,6 +1,7 @@
 package org.tarnwell.replication.storage;
 
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.Header;
@@ -68,7 +69,8 @@ public final class SnapshotStore {
   public Bytes getChunk(int chunkIndex) {
     Bytes chunk = findChunk(chunkIndex);
     if (chunk == null) {
-      throw new IllegalStateException("ledger=" + ledger + " lacks snapshot chunk=" + chunkIndex);
+      throw store.createMissingRowException(
+          createKey(Objects.requireNonNull(committed).slot(), chunkIndex));
     }
     return chunk;
   }

@@ -20,7 +20,7 @@ final class IncomingKeyPrefixTest {
   void findsTheCreditOfTheRequestedWallet() {
     MemoryStore store = new MemoryStore();
     ResultStore results = new ResultStore(new Rows(store), 0);
-    HistoryIndex index = new HistoryIndex(new RunStore(store, 0, 1), results);
+    HistoryIndex index = new HistoryIndex(new RunStore(store, 0, 1), results, _ -> {});
     PublicKey merchant = createKey(1, 0);
     List<Result> credits =
         List.of(

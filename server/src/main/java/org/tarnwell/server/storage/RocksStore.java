@@ -254,6 +254,18 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
+  public RuntimeException createMissingRowException(byte[] key) {
+    RuntimeException exception = createLossException(key);
+    handleReadFailure(exception, key, false);
+    return exception;
+  }
+
+  private CorruptStoreException createLossException(byte[] key) {
+    return new CorruptStoreException(
+        engine.getDatabase().getDirectory(), "key=" + Bytes.wrapArray(key) + " is missing", null);
+  }
+
+  @Override
   public Store getTolerantView() {
     return tolerantView;
   }
@@ -341,6 +353,11 @@ public final class RocksStore implements Store, AutoCloseable {
         tolerateDamage(exception, fromKey);
       }
       return rows;
+    }
+
+    @Override
+    public RuntimeException createMissingRowException(byte[] key) {
+      return createLossException(key);
     }
 
     private void tolerateDamage(RuntimeException exception, byte[] key) {

@@ -40,6 +40,7 @@ public final class SimulatedDisk implements Store {
   private final List<Store> quarantinedStores = new ArrayList<>();
   private final RowPool pool;
   private final Set<Bytes> damagedKeys = new HashSet<>();
+  private final Set<Bytes> lostKeys = new HashSet<>();
   private final Map<Integer, Long> damageCounts = new HashMap<>();
   private final Store tolerantView = new TolerantView();
   private long currentEvent;
@@ -158,6 +159,20 @@ public final class SimulatedDisk implements Store {
    */
   public Set<Bytes> getDamagedKeys() {
     return damagedKeys;
+  }
+
+  /** Removes a row durably, so that no read reports damage. */
+  public void loseRow(byte[] key) {
+    lostKeys.add(Bytes.wrapArray(key));
+    rows.replaceValue(key, null);
+  }
+
+  /** Any other missing row is a bug, which must fail the simulation. */
+  @Override
+  public RuntimeException createMissingRowException(byte[] key) {
+    return lostKeys.contains(Bytes.wrapArray(key))
+        ? new DamagedRowException(key)
+        : Store.super.createMissingRowException(key);
   }
 
   @Override
