@@ -2,7 +2,6 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -34,13 +33,12 @@ class MissingRowTest {
   void nodeThatNeedsTheRowForItsStartRecoversFromItsPeers(Table table) {
     byte[] key = commitPayment(table);
     byte[] value = Objects.requireNonNull(member.getDisk().getValue(key));
-    List<String> events = scenario.recordEvents(_ -> true);
     member.killNode();
     member.getDisk().loseRow(key);
     member.startNode();
     scenario.simulation.runBlocks(8);
 
-    assertThat(events).contains("store_corrupt");
+    assertThat(member.getDisk().listQuarantinedStores()).hasSize(1);
     assertThat(member.getDisk().getValue(key)).isEqualTo(value);
     scenario.finishScenario();
   }

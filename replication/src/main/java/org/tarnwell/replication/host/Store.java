@@ -2,6 +2,7 @@ package org.tarnwell.replication.host;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,22 @@ public interface Store {
   void putValue(byte[] key, byte[] value);
 
   void deleteKey(byte[] key);
+
+  /**
+   * As {@link #putValue}, for a row that can be fetched again. It delays no sync, and a crash may
+   * lose it although it keeps later writes, until {@link #flushUnloggedValues} has finished.
+   */
+  default void putUnloggedValue(byte[] key, byte[] value) {
+    putValue(key, value);
+  }
+
+  /**
+   * Returns a condition. Once that holds, a crash that keeps any later write also keeps the values
+   * of all earlier calls of {@link #putUnloggedValue}.
+   */
+  default BooleanSupplier flushUnloggedValues() {
+    return () -> true;
+  }
 
   /** Returns up to limit rows with fromKey <= key < toKey, in ascending order. */
   List<Row> scanRange(byte[] fromKey, byte[] toKey, int limit);

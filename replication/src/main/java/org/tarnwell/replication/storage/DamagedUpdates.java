@@ -129,7 +129,7 @@ public final class DamagedUpdates {
    */
   public void replacePart(UpdatePart part) {
     long height = part.getHeader().height();
-    part.storeRows(store);
+    part.visitRows(store::putValue);
     if (part.getNextBlock() > 0) {
       return;
     }

@@ -1,15 +1,21 @@
 package org.tarnwell.replication.storage;
 
+import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.replication.host.Store;
 
 /**
- * Fills a log's gap, newest first. Rows are stored as they arrive. Their index entries collect in
- * memory, and the log's backfillHeight follows only with the run that holds them.
+ * Fills a log's gap, newest first. Rows are stored as they arrive, outside the write-ahead log.
+ * Their index entries collect in memory. The log's backfillHeight follows only once the rows are
+ * flushed and a run holds the entries.
  */
 public final class GapWriter {
   /** 4 MB of memory. A larger run would save merges. */
   private static final int RUN_ENTRIES = 1 << 17;
+
+  /** The state of the gap after a run. */
+  private record Progress(long height, Hash hash, BooleanSupplier isFlushed) {}
 
   private final Store store;
   private final LedgerLog log;
@@ -18,6 +24,9 @@ public final class GapWriter {
 
   /** The buffer of the previous run. Each new one would be copied into the old generation. */
   private IndexEntries previousEntries = new IndexEntries(1);
+
+  /** That of the stored runs which the log's state does not show yet, oldest first. */
+  private final ArrayDeque<Progress> pending = new ArrayDeque<>();
 
   private boolean hasUnindexedRows;
   private long height;
@@ -52,7 +61,9 @@ public final class GapWriter {
 
   /** part must be the next. */
   public void storePart(UpdatePart part) {
-    part.storeRows(store);
+    // The page may raise the certified height to this update, which must then survive a crash.
+    part.visitRows(
+        height < log.getState().certifiedHeight() ? store::putUnloggedValue : store::putValue);
     entries.copyEntries(part.entries);
     hasUnindexedRows = true;
     blockIndex = part.getNextBlock();
@@ -69,20 +80,19 @@ public final class GapWriter {
 
   /**
    * Hands the collected entries to the index's maintenance, unless that is behind. listener runs
-   * once they are stored.
+   * once they are stored, and should call {@link #commitProgress}.
    */
   public void startRun(Runnable listener) {
     LocationIndex index = log.getIndex().getLocations();
     if (!hasUnindexedRows || !index.canStoreEntries()) {
       return;
     }
-    long runHeight = height;
-    Hash runHash = hash;
+    Progress progress = new Progress(height, hash, store.flushUnloggedValues());
     index.storeEntries(
         entries,
         () -> {
           if (isValid()) {
-            log.setBackfillHeight(runHeight, runHash);
+            pending.add(progress);
             listener.run();
           }
         });
@@ -91,5 +101,18 @@ public final class GapWriter {
     entries = reused;
     entries.clearEntries();
     hasUnindexedRows = false;
+  }
+
+  /** Lowers the log's backfillHeight for the runs whose rows are flushed. The gap must be valid. */
+  public void commitProgress() {
+    while (!pending.isEmpty() && pending.getFirst().isFlushed().getAsBoolean()) {
+      Progress progress = pending.removeFirst();
+      log.setBackfillHeight(progress.height(), progress.hash());
+    }
+  }
+
+  /** Returns whether {@link #commitProgress} waits for the store. */
+  public boolean hasPendingProgress() {
+    return !pending.isEmpty();
   }
 }

@@ -2,6 +2,7 @@ package org.tarnwell.replication.storage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
@@ -118,7 +119,7 @@ public final class UpdatePart {
     return nextBlock;
   }
 
-  void storeRows(Store store) {
-    rows.forEach(row -> store.putValue(row.key().getArray(), row.value().getArray()));
+  void visitRows(BiConsumer<byte[], byte[]> visitor) {
+    rows.forEach(row -> visitor.accept(row.key().getArray(), row.value().getArray()));
   }
 }

@@ -272,13 +272,19 @@ public final class Backfill {
   }
 
   private void startRun(GapWriter current) {
-    current.startRun(this::logIfFinished);
+    current.startRun(() -> commitProgress(current));
     log.getIndexMaintenance().scheduleWork();
   }
 
-  private void logIfFinished() {
+  private void commitProgress(GapWriter current) {
+    if (log.isClosed() || !current.isValid() || !current.hasPendingProgress()) {
+      return;
+    }
+    current.commitProgress();
     LedgerLog.State state = log.getStorage().getState();
-    if (state.backfillHeight() == 0) {
+    if (current.hasPendingProgress()) {
+      context.host().scheduleTask(RETRY_MICROS, () -> commitProgress(current));
+    } else if (state.backfillHeight() == 0) {
       context
           .host()
           .logEvent(

@@ -289,7 +289,7 @@ final class LedgerLogTest {
     log.getIndex().collectEntries(header.height(), 0, executed.results(), entries);
     GapWriter writer = new GapWriter(store, log);
     writer.storePart(new UpdatePart(header, 0, 0, List.of(), entries));
-    writer.startRun(() -> {});
+    writer.startRun(writer::commitProgress);
     assertThat(log.getState().backfillHeight()).isEqualTo(header.height());
     while (log.needsMaintenance()) {
       log.runMaintenance();

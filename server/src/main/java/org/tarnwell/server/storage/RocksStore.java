@@ -10,11 +10,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -70,6 +73,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private final Store tolerantView = new TolerantView();
   private final LatencyHistogram syncLatency = new LatencyHistogram();
   private NavigableMap<byte[], byte[]> writes = createWriteMap();
+  private Set<byte[]> unloggedKeys = createKeySet();
   private List<Runnable> callbacks = new ArrayList<>();
   private @Nullable Batch inFlight;
   private long bufferedBytes;
@@ -98,6 +102,10 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private static NavigableMap<byte[], byte[]> createWriteMap() {
     return new TreeMap<>(Arrays::compareUnsigned);
+  }
+
+  private static Set<byte[]> createKeySet() {
+    return new TreeSet<>(Arrays::compareUnsigned);
   }
 
   /** Returns whether nothing has ever been written. */
@@ -150,6 +158,7 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void putValue(byte[] key, byte[] value) {
     writes.put(key, value);
+    unloggedKeys.remove(key);
     bufferedBytes += key.length + value.length + ENTRY_OVERHEAD_BYTES;
     if (bufferedBytes >= WRITE_THRESHOLD_BYTES) {
       requestCommit();
@@ -165,6 +174,26 @@ public final class RocksStore implements Store, AutoCloseable {
             requestCommit();
           });
     }
+  }
+
+  @Override
+  public void putUnloggedValue(byte[] key, byte[] value) {
+    // A logged write that this one replaces must still reach the log.
+    boolean replacesLoggedWrite = writes.containsKey(key) && !unloggedKeys.contains(key);
+    putValue(key, value);
+    if (!replacesLoggedWrite) {
+      unloggedKeys.add(key);
+    }
+  }
+
+  @Override
+  public BooleanSupplier flushUnloggedValues() {
+    CompletableFuture<Void> flushed = new CompletableFuture<>();
+    syncWrites(
+        () -> {
+          var _ = engine.flushUnloggedRows().thenAccept(flushed::complete);
+        });
+    return flushed::isDone;
   }
 
   @Override
@@ -442,9 +471,12 @@ public final class RocksStore implements Store, AutoCloseable {
       callbacks.clear();
       return;
     }
-    Batch batch = new Batch(writes, callbacks, System.nanoTime(), engine.writeBatch(writes, sync));
+    Batch batch =
+        new Batch(
+            writes, callbacks, System.nanoTime(), engine.writeBatch(writes, unloggedKeys, sync));
     inFlight = batch;
     writes = createWriteMap();
+    unloggedKeys = createKeySet();
     callbacks = new ArrayList<>();
     bufferedBytes = 0;
     writesOverdue = false;

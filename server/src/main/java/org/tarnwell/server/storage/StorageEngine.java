@@ -9,11 +9,16 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -25,8 +30,9 @@ import org.tarnwell.server.config.ResourceLimits;
 
 /**
  * The durable part of a store (journal/storage.md). The writer thread appends each batch to the
- * log. The flusher thread moves each full segment of the log into the database. Reads consult the
- * segments, then the database. Thread-safe.
+ * log. The flusher thread moves each full segment of the log into the database. Unlogged rows wait
+ * for the flusher in memory. Reads consult the segments, those rows, then the database.
+ * Thread-safe.
  */
 final class StorageEngine implements AutoCloseable {
   /** With this many segments unflushed, the writer waits for the flusher. */
@@ -34,6 +40,9 @@ final class StorageEngine implements AutoCloseable {
 
   /** A recovery reads each segment into one buffer on the heap. */
   private static final long MAX_SEGMENT_BYTES = 64L << 20;
+
+  /** Unlogged rows go to the flusher in buffers of this size. */
+  private static final int UNLOGGED_BUFFER_BYTES = 2 << 20;
 
   private interface IoTask {
     void runTask() throws IOException;
@@ -46,6 +55,12 @@ final class StorageEngine implements AutoCloseable {
 
   /** Newest first. A segment leaves only once the database holds its writes. */
   private final List<LogSegment> segments = new CopyOnWriteArrayList<>();
+
+  /**
+   * Newest first. A row is here only if no segment held its key then, and it is flushed before any
+   * segment that was open afterwards. So a segment's write of the same key is newer.
+   */
+  private final Deque<NavigableMap<byte[], byte[]>> unloggedBuffers = new ConcurrentLinkedDeque<>();
 
   private final ExecutorService writer = createExecutor("store-writer");
   private final ExecutorService flusher = createExecutor("store-flusher");
@@ -61,6 +76,10 @@ final class StorageEngine implements AutoCloseable {
   private final ArrayDeque<CompletableFuture<Void>> flushes = new ArrayDeque<>();
   private @Nullable LogSegment openSegment;
   private long nextSequence;
+
+  /** The size of the first of unloggedBuffers, or 0 if that is sealed. */
+  private long openBufferBytes;
+
   private boolean hasUnsyncedRecords;
 
   /** Opens or creates the files; throws {@link CorruptStoreException} if synced data is damaged. */
@@ -86,7 +105,7 @@ final class StorageEngine implements AutoCloseable {
       throw exception;
     }
     flusher.execute(ThreadPriority::lowerPriority);
-    List.copyOf(segments).reversed().forEach(this::scheduleFlush);
+    List.copyOf(segments).reversed().forEach(segment -> scheduleFlush(() -> flushSegment(segment)));
   }
 
   private static ExecutorService createExecutor(String name) {
@@ -98,7 +117,7 @@ final class StorageEngine implements AutoCloseable {
   }
 
   boolean isFlushBehind() {
-    return segments.size() > MAX_SEALED_SEGMENTS / 4;
+    return segments.size() + unloggedBuffers.size() > MAX_SEALED_SEGMENTS / 4;
   }
 
   boolean isEmpty() {
@@ -124,6 +143,12 @@ final class StorageEngine implements AutoCloseable {
           return segment.requireIntact(extent, value);
         }
       }
+      for (NavigableMap<byte[], byte[]> buffer : unloggedBuffers) {
+        byte[] value = buffer.get(key);
+        if (value != null) {
+          return value;
+        }
+      }
       return database.readValue(key, cache);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -138,19 +163,25 @@ final class StorageEngine implements AutoCloseable {
   void visitRows(
       byte[] fromKey, byte[] toKey, GroupCache cache, BiPredicate<byte[], byte[]> visitor) {
     // The database's iterator may be older than a flush, so the segments are listed first.
-    RecentRows recent = new RecentRows(List.copyOf(segments), fromKey, visitor);
+    List<NavigableMap<byte[], ?>> sources = new ArrayList<>();
+    segments.forEach(segment -> sources.add(segment.extents));
+    sources.addAll(unloggedBuffers);
+    RecentRows recent = new RecentRows(sources, fromKey, visitor);
     if (database.visitRows(fromKey, toKey, cache, recent::visitThrough)) {
       recent.visitBefore(toKey);
     }
   }
 
-  /** Merges the segments' rows into a scan of the database. */
+  /** Merges the unflushed rows into a scan of the database. */
   private final class RecentRows {
-    private final List<LogSegment> sources;
+    private final List<NavigableMap<byte[], ?>> sources;
     private final BiPredicate<byte[], byte[]> visitor;
     private byte @Nullable [] nextKey;
 
-    RecentRows(List<LogSegment> sources, byte[] fromKey, BiPredicate<byte[], byte[]> visitor) {
+    RecentRows(
+        List<NavigableMap<byte[], ?>> sources,
+        byte[] fromKey,
+        BiPredicate<byte[], byte[]> visitor) {
       this.sources = sources;
       this.visitor = visitor;
       seekKey(fromKey);
@@ -158,8 +189,8 @@ final class StorageEngine implements AutoCloseable {
 
     private void seekKey(byte[] fromKey) {
       nextKey = null;
-      for (LogSegment segment : sources) {
-        byte[] key = segment.extents.ceilingKey(fromKey);
+      for (NavigableMap<byte[], ?> source : sources) {
+        byte[] key = source.ceilingKey(fromKey);
         if (key != null && (nextKey == null || Arrays.compareUnsigned(key, nextKey) < 0)) {
           nextKey = key;
         }
@@ -193,20 +224,91 @@ final class StorageEngine implements AutoCloseable {
    * all earlier batches are durable.
    */
   CompletableFuture<Void> writeBatch(Map<byte[], byte[]> writes, boolean sync) {
+    return writeBatch(writes, Set.of(), sync);
+  }
+
+  /** The values of unloggedKeys are exempt from the atomicity and the sync. */
+  CompletableFuture<Void> writeBatch(
+      Map<byte[], byte[]> writes, Set<byte[]> unloggedKeys, boolean sync) {
     CompletableFuture<Void> written = new CompletableFuture<>();
     writer.execute(
         () -> {
           try {
-            runOrFail(() -> appendBatch(writes, sync));
+            runOrFail(() -> appendBatch(bufferUnloggedRows(writes, unloggedKeys), sync));
             written.complete(null);
             if (openSegment != null && openSegment.endOffset >= segmentBytes) {
               runOrFail(this::sealSegment);
+            } else if (openBufferBytes >= UNLOGGED_BUFFER_BYTES) {
+              runOrFail(this::sealBuffer);
             }
           } catch (CompletionException exception) {
             written.completeExceptionally(exception);
           }
         });
     return written;
+  }
+
+  /** Returns the writes that need the log. */
+  private Map<byte[], byte[]> bufferUnloggedRows(
+      Map<byte[], byte[]> writes, Set<byte[]> unloggedKeys) {
+    if (unloggedKeys.isEmpty()) {
+      return writes;
+    }
+    Map<byte[], byte[]> logged = new TreeMap<>(Arrays::compareUnsigned);
+    writes.forEach(
+        (key, value) -> {
+          // A segment's older write would later overwrite the row in the database.
+          if (!unloggedKeys.contains(key)
+              || segments.stream().anyMatch(segment -> segment.extents.containsKey(key))) {
+            logged.put(key, value);
+            return;
+          }
+          if (openBufferBytes == 0) {
+            unloggedBuffers.addFirst(new ConcurrentSkipListMap<>(Arrays::compareUnsigned));
+          }
+          unloggedBuffers.getFirst().put(key, value);
+          openBufferBytes += 1 + key.length + value.length;
+        });
+    return logged;
+  }
+
+  /** Completes once the unlogged rows of all earlier batches are durable. */
+  CompletableFuture<Void> flushUnloggedRows() {
+    return CompletableFuture.runAsync(() -> runOrFail(this::sealBuffer), writer)
+        .thenRunAsync(this::requireOpen, flusher);
+  }
+
+  private void requireOpen() {
+    runOrFail(() -> {});
+    if (isClosed) {
+      throw new CompletionException(new IOException("the store is closed"));
+    }
+  }
+
+  private void sealBuffer() throws IOException {
+    if (openBufferBytes == 0) {
+      return;
+    }
+    // A crash must not keep the rows without the writes that preceded them.
+    if (openSegment != null) {
+      syncSegment(openSegment);
+    }
+    NavigableMap<byte[], byte[]> buffer = unloggedBuffers.getFirst();
+    openBufferBytes = 0;
+    scheduleFlush(() -> flushBuffer(buffer));
+    awaitFlushes();
+  }
+
+  private void flushBuffer(NavigableMap<byte[], byte[]> buffer) throws IOException {
+    List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>(buffer.entrySet());
+    rows.sort(Map.Entry.comparingByKey(ArchiveFiles.ROW_ORDER));
+    try (Database.Batch batch = database.createBatch()) {
+      for (Map.Entry<byte[], byte[]> row : rows) {
+        batch.putValue(row.getKey(), row.getValue());
+      }
+      batch.commitWrites(database.readAppliedSequence());
+    }
+    unloggedBuffers.removeLast();
   }
 
   private void appendBatch(Map<byte[], byte[]> writes, boolean sync) throws IOException {
@@ -234,24 +336,34 @@ final class StorageEngine implements AutoCloseable {
   }
 
   private void sealSegment() throws IOException {
-    if (openSegment != null) {
-      syncSegment(openSegment);
-      scheduleFlush(openSegment);
+    sealBuffer();
+    LogSegment segment = openSegment;
+    if (segment != null) {
+      syncSegment(segment);
+      scheduleFlush(() -> flushSegment(segment));
       openSegment = null;
     }
+    awaitFlushes();
+  }
+
+  private void awaitFlushes() {
     while (flushes.size() > MAX_SEALED_SEGMENTS) {
       flushes.removeFirst().join();
     }
   }
 
-  private void scheduleFlush(LogSegment segment) {
-    flushes.add(CompletableFuture.runAsync(() -> runOrFail(() -> flushSegment(segment)), flusher));
+  private void scheduleFlush(IoTask flush) {
+    flushes.add(
+        CompletableFuture.runAsync(
+            () -> {
+              if (!isClosed) {
+                runOrFail(flush);
+              }
+            },
+            flusher));
   }
 
   private void flushSegment(LogSegment segment) throws IOException {
-    if (isClosed) {
-      return;
-    }
     List<Map.Entry<byte[], LogSegment.Extent>> writes = new ArrayList<>();
     segment.extents.forEach((key, extent) -> writes.add(Map.entry(key, extent)));
     writes.sort(Map.Entry.comparingByKey(ArchiveFiles.ROW_ORDER));
@@ -284,11 +396,8 @@ final class StorageEngine implements AutoCloseable {
     return CompletableFuture.runAsync(() -> runOrFail(this::sealSegment), writer)
         .thenRunAsync(
             () -> {
-              runOrFail(() -> {});
+              requireOpen();
               try {
-                if (isClosed) {
-                  throw new IOException("the store is closed");
-                }
                 database.createCheckpoint(target);
               } catch (IOException exception) {
                 throw new CompletionException(exception);

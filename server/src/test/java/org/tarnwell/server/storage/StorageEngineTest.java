@@ -15,10 +15,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -121,6 +124,54 @@ class StorageEngineTest {
     }
     assertThat(listFiles(ArchiveFiles.FILE_SUFFIX)).isNotEmpty();
     assertThat(failure).isNotDone();
+  }
+
+  /** Closing the engine loses what a killed process loses. */
+  @Test
+  void unloggedRowsKeepTheirOrderAmongLoggedOnesAndSurviveOnceFlushed() throws IOException {
+    NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
+    for (int start = 0; start < 4; start++) {
+      try (StorageEngine engine = openEngine()) {
+        model.forEach((key, value) -> assertThat(engine.readValue(key)).isEqualTo(value));
+        for (int round = 0; round < 150; round++) {
+          checkRange(engine, model);
+          Map<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
+          Set<byte[]> unloggedKeys = new TreeSet<>(Arrays::compareUnsigned);
+          for (int count = random.nextInt(6); count > 0; count--) {
+            byte[] value = createValue(random.nextInt(random.nextInt(6) == 0 ? 200_000 : 4));
+            writes.put(createKey(), random.nextInt(4) == 0 ? Database.TOMBSTONE : value);
+          }
+          writes.keySet().stream()
+              .filter(key -> !Database.isTombstone(writes.get(key)) && random.nextBoolean())
+              .forEach(unloggedKeys::add);
+          engine.writeBatch(writes, unloggedKeys, false).join();
+          model.putAll(writes);
+          model.values().removeIf(Database::isTombstone);
+          if (random.nextInt(20) == 0) {
+            engine.flushUnloggedRows().join();
+          }
+        }
+        engine.flushUnloggedRows().join();
+      }
+    }
+    assertThat(failure).isNotDone();
+  }
+
+  @Test
+  void crashLosesOnlyTheUnloggedRowsThatWereNotFlushed() throws IOException {
+    byte[] value = createValue(100);
+    List<byte[]> keys =
+        LongStream.range(0, 3).mapToObj(height -> Table.BODY.createKey(0, height)).toList();
+    try (StorageEngine engine = openEngine()) {
+      engine.writeBatch(Map.of(keys.get(0), value), Set.of(keys.get(0)), false).join();
+      engine.flushUnloggedRows().join();
+      engine
+          .writeBatch(Map.of(keys.get(1), value, keys.get(2), value), Set.of(keys.get(1)), true)
+          .join();
+    }
+    try (StorageEngine engine = openEngine()) {
+      assertThat(keys).map(engine::readValue).containsExactly(value, null, value);
+    }
   }
 
   private void checkRange(StorageEngine engine, NavigableMap<byte[], byte[]> model) {

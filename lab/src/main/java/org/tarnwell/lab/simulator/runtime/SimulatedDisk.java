@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -37,6 +38,10 @@ public final class SimulatedDisk implements Store {
 
   private final SortedRows rows = new SortedRows();
   private final ArrayDeque<Undo> unsyncedWrites = new ArrayDeque<>();
+
+  /** By key, what undoes the unlogged writes that are neither flushed nor overwritten. */
+  private final Map<Bytes, Undo> unloggedWrites = new HashMap<>();
+
   private final List<Store> quarantinedStores = new ArrayList<>();
   private final RowPool pool;
   private final Set<Bytes> damagedKeys = new HashSet<>();
@@ -192,9 +197,7 @@ public final class SimulatedDisk implements Store {
 
   @Override
   public void putValue(byte[] key, byte[] value) {
-    if (!damagedKeys.isEmpty()) {
-      damagedKeys.remove(Bytes.wrapArray(key));
-    }
+    recordOverwrite(key);
     writtenBytes += key.length + value.length;
     Row row = pool.internRow(key, value);
     byte[] previousValue = rows.replaceValue(row.key().getArray(), row.value().getArray());
@@ -202,10 +205,27 @@ public final class SimulatedDisk implements Store {
   }
 
   @Override
-  public void deleteKey(byte[] key) {
-    if (!damagedKeys.isEmpty()) {
+  public void putUnloggedValue(byte[] key, byte[] value) {
+    putValue(key, value);
+    unloggedWrites.put(Bytes.wrapArray(key), unsyncedWrites.getLast());
+  }
+
+  @Override
+  public BooleanSupplier flushUnloggedValues() {
+    unloggedWrites.clear();
+    return () -> true;
+  }
+
+  private void recordOverwrite(byte[] key) {
+    if (!damagedKeys.isEmpty() || !unloggedWrites.isEmpty()) {
       damagedKeys.remove(Bytes.wrapArray(key));
+      unloggedWrites.remove(Bytes.wrapArray(key));
     }
+  }
+
+  @Override
+  public void deleteKey(byte[] key) {
+    recordOverwrite(key);
     unsyncedWrites.add(new Undo(currentEvent, key, rows.replaceValue(key, null)));
   }
 
@@ -291,8 +311,13 @@ public final class SimulatedDisk implements Store {
     }
   }
 
-  /** Keeps the unsynced writes of a random number of events, most often of none. */
+  /**
+   * Keeps the unsynced writes of a random number of events, most often of none, and no unlogged
+   * one.
+   */
   void simulatePowerLoss(SplittableRandom random) {
+    unloggedWrites.values().forEach(undo -> rows.replaceValue(undo.key(), undo.previousValue()));
+    unloggedWrites.clear();
     if (unsyncedWrites.isEmpty()) {
       return;
     }
