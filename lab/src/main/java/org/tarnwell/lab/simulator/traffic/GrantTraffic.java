@@ -53,9 +53,11 @@ final class GrantTraffic {
         wallets.signRequest(
             wallet, new Action.CreateGrant(terms, SimulatedWallets.MAX_FEE), EXPIRY_BLOCKS);
     wallets.submitRequest(creation);
+    if (terms.periodSeconds() > 0 && terms.payee() == null) {
+      scheduleLateRefunds(creation.request(), terms, key);
+    }
     for (int burstCount = random.nextInt(1, 5); burstCount > 0; burstCount--) {
-      // A burst starts just before a period ends, so that its refunds arrive in the next one.
-      long startMicros = 1_000_000L * random.nextInt(1, 12) - random.nextLong(100_000);
+      long startMicros = random.nextLong(12_000_000);
       for (int count = random.nextInt(1, 7); count > 0; count--) {
         world
             .getLoop()
@@ -63,6 +65,31 @@ final class GrantTraffic {
                 startMicros + random.nextLong(200_000),
                 () -> startOperation(creation.request(), terms, key));
       }
+    }
+  }
+
+  /** Pays an absent wallet just before the first period ends, and others while that is refunded. */
+  private void scheduleLateRefunds(Request creation, GrantTerms terms, Signer key) {
+    Address wallet = creation.wallet();
+    Address absent =
+        wallets.getAddress(
+            (wallet.ledger() + 1) % world.getLedgerCount(), Topology.WALLETS_PER_LEDGER);
+    long scope = GrantIds.computeScope(wallet.key(), terms.key(), creation.id());
+    long endMicros = 1_000_000 * terms.periodSeconds();
+    for (long offsetMicros : List.of(-60_000, -20_000, -5_000, 5_000, 20_000, 300_000, 600_000)) {
+      Action payment =
+          new Action.Transfer(
+              offsetMicros < 0 ? absent : wallet,
+              terms.limit() * 2 / 5,
+              SimulatedWallets.MAX_FEE,
+              "");
+      world
+          .getLoop()
+          .scheduleTask(
+              endMicros + offsetMicros,
+              () ->
+                  wallets.submitRequest(
+                      signAsGrantee(creation, key, new UUID(scope, random.nextLong()), payment)));
     }
   }
 
