@@ -96,8 +96,8 @@ class CheckerScenariosTest {
     Scenario scenario = new Scenario(createTopology(7), 1);
     scenario.faults.pauseNode(0, 0.3);
     scenario.awaitOutcome(scenario.payLocally(), 1);
-    scenario.simulation.runBlocks(0.4);
-    assertThat(scenario.getReplica(0).leader()).isPositive();
+    scenario.simulation.runUntil(
+        "the operator's return", 1, () -> scenario.getReplica(0).leader() > 0);
     scenario.corruptNodes(List.of(0), behavior);
     scenario.awaitOutcome(scenario.payLocally(), 1);
 

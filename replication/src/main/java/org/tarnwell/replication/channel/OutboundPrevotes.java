@@ -54,8 +54,8 @@ public final class OutboundPrevotes {
   }
 
   void onChannelHead(Execution execution, int index, Result.ChannelHead head) {
-    Long previous = lastSequences.put(head.destination(), head.sequence());
-    long afterSequence = previous != null ? previous : head.sequence() - 1;
+    long afterSequence =
+        Objects.requireNonNullElse(lastSequences.put(head.destination(), head.sequence()), 0L);
     long messageCount = head.sequence() - afterSequence;
     if (messageCount > 0 && messageCount <= ChannelRun.MAX_MESSAGES) {
       byHeight
