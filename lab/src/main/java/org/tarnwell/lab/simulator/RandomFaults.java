@@ -168,6 +168,7 @@ final class RandomFaults {
                 PeerMessage.Attest.class,
                 PeerMessage.Certified.class,
                 PeerMessage.Deliver.class,
+                PeerMessage.DirectPrevote.class,
                 PeerMessage.Reports.class,
                 PeerMessage.Endorse.class,
                 PeerMessage.Suspect.class,

@@ -154,7 +154,10 @@ final class PathPolicy {
   /** The member that sent no prevote would send no acknowledgement either. */
   private void startFallback(long height) {
     witnessPolicy.writeUntilAcknowledged(height);
-    minCosignedHeight = Math.max(minCosignedHeight, height);
+    // Otherwise the locked path waits for the slow member too, and for three of its syncs.
+    if (canBypassMember()) {
+      minCosignedHeight = Math.max(minCosignedHeight, height);
+    }
     isLocking = true;
     requestLock(log.getHeight());
   }
