@@ -65,6 +65,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [header-proofs](header-proofs.md): Proving a header through a descendant
 - [history-index](history-index.md): Storing results and indexing history
 - [id-horizon](id-horizon.md): Ids that need no history
+- [idle-compiler](idle-compiler.md): The optimizing compiler on one core
 - [keys-by-default](keys-by-default.md): Recovery keys by default, and passphrases as bytes
 - [late-credit-reports](late-credit-reports.md): Credits that a tester's checker reported as late
 - [latency-trace](latency-trace.md): Where a transfer's time goes
@@ -102,6 +103,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [replica-driver](replica-driver.md): One driver per replica, and proofs before execution
 - [replication-review](replication-review.md): Review of the new storage, driver, timers and admission
 - [replication-structure](replication-structure.md): The structure of the replication core
+- [request-tags](request-tags.md): Request tags in place of the members' signature checks
 - [reserves-and-netting](reserves-and-netting.md): Reserves and netting
 - [rollback](rollback.md): Rolling back by reloading a snapshot
 - [roofline](roofline.md): Roofline
@@ -113,6 +115,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [simulated-cpu](simulated-cpu.md): Simulated CPU time
 - [simulator-exemptions](simulator-exemptions.md): What the simulator exempts
 - [simulator-findings](simulator-findings.md): Simulator findings
+- [slow-members](slow-members.md): One slow, cold or dead member
 - [snapshots](snapshots.md): Snapshots and index growth without pauses
 - [storage](storage.md): Storage
 - [stored-records](stored-records.md): The stored records of format 4

@@ -1,6 +1,6 @@
 # The echoes' latency, and unanimity timeouts
 
-**Status: analysis only.** The options below are reasoned, not built or model-checked.
+**Status: [option A is built](#direct-prevotes), so a transfer takes 8 trips.** The other options are only reasoned. [slow-members.md](slow-members.md) continues the last section.
 
 ## Cost
 
@@ -29,6 +29,30 @@ A commit cannot return to two trips: [reports would then be ambiguous](echoes-an
 A comes first. It needs a review of one point: a certificate would exist that the source's leader has never seen. A dishonest leader can already show one to a destination alone, so the freeze rule covers it,
 but the honest leader's recovery and the stall timers have not been tested with it. Send direct prevotes only for updates with few destinations, and not from loaded small machines, where packets are the cost.
 A and B together restore 7 trips. Without B, a transfer takes 8.
+
+## Direct prevotes
+
+In the simulator, with trips of 20 ms and syncs of 2 ms, at the same interval:
+
+| Transfers a second | Before: p50, p99, ms | With A | Peer messages |
+| --- | --- | --- | --- |
+| 2 | 189, 199 | 169, 179 | +2% |
+| 15 | 190, 224 | 170, 204 | +7% |
+| 100 | 206, 223 | 186, 203 | +7% |
+
+The counts include the idle traffic of 16 ledgers, without heartbeats and beacons. An update of 5 members and one destination has 26 messages instead of 21.
+That is a better trade than a shorter interval, which needs about 40% more updates for the same 20 ms. On real processes it was measured only [together with other changes](tiny-updates.md).
+
+It differs from the prototype in three ways:
+
+- **A member sends the messages,** with its prevote, so the source's leader sends nothing more. To the destination it is that member's delivery, which any peer may send, with the same quota and checks.
+- **The push stays.** It costs one packet, and is dropped before any check. In return the leader keeps no state about what the destination assembled, and no recovery changed.
+- **A busy destination declines.** The national workload's busiest receiver would otherwise get some 35,000 more packets a second (estimated). So transfers to it still take 9 trips.
+
+**The review.** A certificate can exist that no participant of the source has seen. It has every member's synced prevote, so every report and every view's suffix holds its update.
+A dishonest member could already assemble one from the prevotes that heartbeats share. `DirectPrevoteTest` credits such a debit, kills the leader and freezes the source. The coalition drops, alters, replays and re-signs the new messages.
+
+A first version took the unknown previous head of a channel for the last message's predecessor. A large first run then looked like a gap, and caused a pull.
 
 ## Unanimity timeouts without faults
 

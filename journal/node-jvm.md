@@ -1,5 +1,7 @@
 # A node's JVM and threads
 
+[idle-compiler.md](idle-compiler.md) replaces this entry's choice of compilers for one and two cores.
+
 ## Problem
 
 A node's first seconds had a p99 of 0.7 to 1.2 s. `nproc` gave a one-CPU container the options of a large machine. Nodes of two cores had no

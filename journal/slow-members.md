@@ -26,11 +26,12 @@ The changes were measured together, but each row mostly shows one of them.
 
 ## Changes
 
-- **An early fallback** (the pauses). It starts 30 ms after the average commit latency, if the missing prevotes could all be one member's fault. Any pause now costs at most about 140 ms, instead of 260.
-  A fallback costs about 500 messages and 15 witnesses' checks, so it has a budget; without one, a network that is merely slow would load itself further. It starts no hold time.
+- **An early fallback** (the pauses). It starts 30 ms after the average commit latency, if the missing prevotes could all be one member's fault. Any pause now costs at most about 140 ms, instead of 260, and 20 more since direct prevotes serve only the unanimous path.
+  A fallback costs 500 to 1,000 messages and the witnesses' checks, so it has a budget; without one, a network that is merely slow would load itself further. It starts no hold time.
 - **Members still prevote an overdue update.** Otherwise the early fallback would lengthen the pauses that end during its first two trips. The model of the echo rule already allows a prevote after a vote.
   The rule that keeps an uncheckable id out of the reports still stops these prevotes.
 - **The return to unanimity waits for the overdue height.** The old test compared with the certified height, which the paused member had long voted for. So a long pause cost a second timeout, and a longer hold.
+  A quorum of 3 keeps the old test. Its locked path waits for three of the slow member's syncs, and with syncs of 6 s the new one got the quorum redrawn sooner.
 - **The pacer forgets a pause when it ends.** Its queueing term takes the lesser of the average and the last latency.
 - **A small update waits for the next write** (the dead member). Its entries used to wait up to 68 ms for the interval, and then up to 100 ms for the witnesses.
 - **A cold member is bypassed until it has been prompt for 2 s.** The writes used to stop at its first acknowledgement. From then on the ledger ran at its pace: the timeout follows the average latency, and so seldom fired.

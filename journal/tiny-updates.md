@@ -1,7 +1,36 @@
 # The CPU cost of tiny updates
 
-**Status: the target is missed, and the pacing is unchanged.** The target is 0.75 times the server CPU per transfer of `0d0bfe35`. `f17e1c7e` takes 1.08 times.
-A longer interval reached 0.83, but below saturation each saving raised the p99, which matters more.
+**Status: the target is missed.** It is 0.75 times the server CPU per transfer of `0d0bfe35`. `2429e507` takes 0.90 times in the benchmark's seconds 15 to 35, and 0.73 times without its compiler thread.
+`f17e1c7e` took 1.08 times, at the same p99.
+
+## With the optimizing compiler
+
+[Optimized code](idle-compiler.md), [direct prevotes](echo-latency.md) and an interval that follows the load. Three alternating pairs on 32 quiet cores; the three cases ran side by side. All promise checks passed.
+
+| Case | Build | Server µs per transfer | Of which C2 | Ratio of medians | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 300/s, seconds 15 to 35 | `0d0bfe35` | 6,960; 6,463; 5,902 | | | 185; 181; 177 | 213; 206; 202 |
+| | `2429e507` | 5,805; 6,066; 5,697 | 1,061; 1,069; 988 | 0.90 | 221; 222; 220 | 270; 269; 269 |
+| 300/s, seconds 42 to 54 | `0d0bfe35` | 6,261; 6,538; 5,621 | | | 178; 180; 175 | 203; 205; 199 |
+| | `2429e507` | 5,207; 5,611; 5,229 | 563; 635; 482 | 0.84 | 218; 217; 217 | 263; 265; 264 |
+| 2,700/s, seconds 40 to 52 | `0d0bfe35` | 1,521; 1,528; 1,366 | | | 211; 212; 200 | 266; 271; 254 |
+| | `2429e507` | 1,183; 1,282; 1,177 | 97; 116; 100 | 0.78 | 217; 221; 216 | 261; 266; 261 |
+
+**The interval is a trade.** With the old 55% of the commit latency, one run on the shared machine had a p50 of 203 ms, a p99 of 242 and 6,200 µs after 35 s.
+Two runs with the new interval had 213 and 219, 257 and 276, and 4,300 and 5,700 µs; that machine's speed varied. Cheaper code had lowered the load below the linger's threshold, and so bought latency and no CPU.
+The interval now grows from 40% at 5% load to 80% at 20%. Idle machines get the latency, and loaded ones the capacity. For the lowest p99 at this load, raise `BUSY_LOAD_PERCENT`.
+
+**The rest is flat.** A profile of one optimized node, in percent without the compilers:
+
+| Work | Share | Why it stays |
+| --- | --- | --- |
+| Signatures of requests and deliveries | 13.5 | A leader that trusted tags could include an invalid signature, and be convicted for it |
+| Of proposals, prevotes and certificates | 4.1, 4.0, 2.3 | The first is the evidence against a leader. The others go into receipts and reports, so no MAC replaces them |
+| The store's writer | 9.5 | Ledgers already share a sync. The marker's is 2.9, and [is needed](bugs/j11-unsynced-marker.md) |
+| Flushes with TLS; reads with TLS and framing; `epoll` | 7.1; 8.2; 3.9 | A turn's messages to one peer already share a write. Holding them longer [costs latency](node-jvm.md#compiler) |
+| Execution; HTTP; the lab's delay timers | 5.5; 5.0; 2.4 | |
+
+None of these was changed. The sections below describe the earlier attempts.
 
 ## Six one-core nodes at a third of their capacity
 
@@ -58,8 +87,3 @@ execution as a member 6; hashing 6; encoding 5; C1's dispatch stubs and subtype 
 
 An update of 5 members takes 5 proposals, 10 echoes and 5 prevotes. The leader checks each prevote once, a member only every twelfth certificate and one per tick, and tags replace a member's checks of deliveries.
 [The model](echoes-and-witnesses.md) needs every echo. The second sync is the marker's, about 2% of the process, without which [a bug](bugs/j11-unsynced-marker.md) returns.
-
-## Next steps
-
-1. Decide whether this target is worth its latency. If so, restore `5d840bb9`, and measure it on unshared cores, where it has not run, and on a large network.
-2. The remaining cost is per packet and per wake-up. The only known large saving is [the optimizing compiler's code](linger.md#what-failed): a quarter of the core thread, if it need not be compiled under load.
