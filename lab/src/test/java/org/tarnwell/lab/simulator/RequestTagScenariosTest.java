@@ -125,6 +125,23 @@ final class RequestTagScenariosTest {
     scenario.finishScenario();
   }
 
+  /** Member 1 reports the update, and member 3 sends no report that would exclude it. */
+  @Test
+  void memberEndorsesAConfirmedUpdateThatItHasFoundInvalid() {
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    scenario.dropMessages(
+        (_, recipient, message) -> recipient == 2 && message instanceof PeerMessage.Confirm);
+    UpdateId forged = proposeForgery(() -> forger.sendOwnPayment(wallet, _ -> true));
+    scenario.faults.crashNode(3, Scenario.UNTIL_HEALED);
+
+    TakeoverOutcome outcome = scenario.awaitOutcome();
+
+    assertThat(events).contains("invalid_update");
+    assertThat(outcome.base().height()).isGreaterThanOrEqualTo(forged.height());
+    assertOnlyOperatorIsConvicted(outcome);
+    scenario.finishScenario();
+  }
+
   /** The others vote for the update, which member 2 calls invalid after its own check. */
   @Test
   void convictsNoMemberThatVotedByItsTags() {
