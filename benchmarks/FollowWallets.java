@@ -51,6 +51,7 @@ void followWallets(NetworkClient client, Wallet payer, Wallet viewer, int wallet
   events.acquire(walletCount + 61);
   IO.println("events=%d caught_up_within_ms=%d".formatted(walletCount + 61, getElapsedMs(startNs)));
   timePayments("following", payer, viewer.getAddress(), events);
+  IO.println("connections=" + countConnections() + ", with those of the payments and the chain");
   Files.readAllLines(Path.of("/proc/self/status")).stream()
       .filter(line -> line.startsWith("VmHWM"))
       .forEach(IO::println);
@@ -70,6 +71,20 @@ void timePayments(String phase, Wallet payer, Address recipient, Semaphore event
   }
   Arrays.sort(latenciesMs);
   IO.println("%s: p50_ms=%d max_ms=%d".formatted(phase, latenciesMs[10], latenciesMs[19]));
+}
+
+long countConnections() throws IOException {
+  Set<String> links = new HashSet<>();
+  try (var descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+    for (Path descriptor : descriptors) {
+      links.add(Files.readSymbolicLink(descriptor).toString());
+    }
+  }
+  return Stream.concat(
+          Files.readAllLines(Path.of("/proc/net/tcp")).stream(),
+          Files.readAllLines(Path.of("/proc/net/tcp6")).stream())
+      .filter(row -> links.contains("socket:[" + row.strip().split(" +")[9] + "]"))
+      .count();
 }
 
 RequestResult requireCompleted(RequestResult result) {

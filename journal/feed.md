@@ -36,6 +36,19 @@ The cursor was first a bare count. Another key's cursor, or one from before a de
 A wallet's first three entries may be its opening, a recovery key and a view key without using the shared allowance. The wallets themselves are rationed, so the
 storage stays bounded. Exempting every key change among the first three would also have exempted a rotation, which `QuotasTest` expects to be rationed.
 
+## Cost
+
+`LedgerBenchmark 20000 2000 1`, with the view keys put into the state by a patch, on a busy machine. A member's CPU µs per debit, in three alternating runs:
+
+| | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| The parent commit | 5.78 | 5.83 | 4.11 |
+| No view key | 5.87 | 4.48 | 4.34 |
+| One view key on all wallets | 8.15 | 6.58 | 6.59 |
+| 16 keys per wallet, none shared; one shorter run | 54 | | |
+
+The first two rows differ by less than the runs do, and allocate the same. The last rows include hashing the keys in each wallet's state, which is not new.
+
 ## Followers of single wallets
 
 `followHistory` stays, and must not starve its client. Twenty payments beside 50,000 followers with a key each, with four nodes and the client on three cores; one run each:
@@ -50,5 +63,7 @@ Bounding the concurrency was the wrong guess: a closed loop of reads, each with 
 
 ## What remains
 
-A wallet with 16 view keys that no other wallet shares makes each of its entries cost 16 segments. Feeds are never removed, since a cursor would change its meaning.
+A wallet with 16 view keys that no other wallet shares makes each of its entries cost 16 segments, ten times the usual execution. No limit of an update counts them.
+A feed only for keys that ask for one, at most one per wallet, would bound that, but a view key would then silently miss the wallets that added it the ordinary way.
+Feeds are never removed, since a cursor would change its meaning.
 A revoked wallet costs its follower one escalated read per page.

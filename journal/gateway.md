@@ -31,3 +31,8 @@ Events of a ledger are sent one at a time, so the cursor is one number. A queue 
 The cursor is written every 200 ms and not per event: delivery is at least once anyway, and a write takes two syncs.
 
 An event's id is its entry's leaf hash. The wallet and sequence would name a different entry after a declared base, and the receiver would drop it as a repeat.
+
+## Checks
+
+A client that OpenAPI Generator 7.25 wrote for TypeScript drove a gateway, and the npm package `standardwebhooks` verified its 12,208 webhooks. With the network, the gateway and that client on three
+busy cores, two runs opened 153 and 236 wallets a second, and made 534 and 888 payments a second with 200 in flight. A backlog of webhooks drained at 2,700 and 3,800 a second. Nothing was tuned.
