@@ -46,3 +46,38 @@ wallet and its leader have committed without a signature is not provably the wal
 | Members' public keys | Unsigned answers. A false key only invalidates tags | A registry field |
 | Verdict | Proposer only, for any request's signature | Convicting voters unless the member has confirmed: members then sign different verdicts, and a leader can arrange that to escape |
 | A session's *signing* key, to which wallets delegate | | It needs no confirmation and would spare the leader's check too, but only by one signature over many wallets' requests. That helps gateways and the load generator, and no independent wallet |
+
+## Measurements
+
+`benchmarks/measure efficiency --cores 16`, on a 32-core EPYC sandbox, 8acc1e43 against its parent, alternately. All runs passed the promise check.
+
+| Run | Transfers/s, before | After | Verifier µs, before | After | Server µs, before | After | Generator µs, before | After |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 55,936 | 30,993 | 103 | 77 | 228 | 315 | 40 | 81 |
+| 2 | 44,736 | 50,932 | 118 | 57 | 269 | 217 | 46 | 54 |
+| 3 | 47,029 | 63,043 | 114 | 49 | 260 | 186 | 45 | 45 |
+
+The host withheld 112 CPU seconds from "after" in run 1, and 63 from "before" in run 2. The verifier's cost halves. The median rate rose by 8%, which is inside the noise.
+
+A profile on 12 cores of a busy Xeon shows what tags cost: 5.7% of the generator, and about 3% of a node. What remains of the verifier is mostly the leader's check.
+A tag takes 0.85 µs there, a key agreement 200 to 235, and a signature check 55 to 65.
+
+## Where tags gain nothing
+
+- **Senders that seldom repeat.** A key's first two tagged requests cost a check at every member. With under 40% repeats the SDK sends no tags.
+  `national.json` has 15 million wallets, so expect little there.
+- **Small updates**, under 13 to 15 signatures: a sync and the confirmations would cost more. That threshold is an estimate.
+- **The locked path.** After a member fails, the others check every signature as before. A network that is sized for tags has less slack then.
+- **Independent wallets gain less than these runs show.** The generator has one session for all of its wallets. A wallet with its own pays a key agreement
+  at each member, about four checks, and the SDK starts only after 33 requests.
+
+## Why a check seemed slower in a node
+
+It took 45 to 60 µs in a node and 31 to 43 alone. The guess was key objects, JNI and wake-ups. A profile of a loaded node's verifier threads refutes that:
+89% is inside the provider's `verify`, and 84 points are its curve arithmetic. Importing and releasing the key is 1.9%, hashing 2.4%, the cache of valid checks 2.4%, and parking 1.9%.
+The same loop alone took 53 to 73 µs while other programs kept the machine busy, so the gap comes with load on the machine, probably from shared physical cores. Nothing was changed.
+
+## Tests
+
+`RequestTagScenariosTest` fails with each of eight planted defects: no binding, any tag, no expiry, no confirmations, a confirmation that is not stored, a restart that checks again,
+a verdict against the voters, and a rejection that forbids the endorsement. Five are in `tools/check_simulator_mutants.py`; whether random seeds alone find them was not run.
