@@ -97,7 +97,7 @@ groups:
         annotations:
           summary: "{{ $value }} members of ledger {{ $labels.ledger }} accuse its operator"
 
-      # A source defers new debits to a destination at 16,384 unacknowledged messages.
+      # A source defers new debits to a destination at 24,576 unacknowledged messages.
       - alert: TarnwellChannelBacklog
         expr: >
           tarnwell_ledger_channel_backlog > 8192

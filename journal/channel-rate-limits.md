@@ -1,6 +1,6 @@
 # Which limit caps one channel
 
-**Status: open.** No limit of the state machine should bind below 100,000 transfers/s on one channel. At a 40 ms round trip, `MAX_CHANNEL_BACKLOG` binds at 80,000/s, and lower on real machines. It is unchanged.
+No limit of the state machine should bind below 100,000 transfers/s on one channel. At a 40 ms round trip, a `MAX_CHANNEL_BACKLOG` of 16,384 bound at 80,000/s. Format 4 has [24,576](#decision).
 
 ## Measurement
 
@@ -50,4 +50,15 @@ This is read from the code. Sizes are `EntryChecks`' estimates: at most 288 byte
 6. **Derived values.** Keep `URGENT_OWED_MESSAGES` at 2,048. `DeliveryChecks.MAX_WAITING_ITEMS` and `Ledger.checkEscalation` follow the constant. Review `MessageFetch.MAX_LOW_DISK_MESSAGES`.
    The simulator's coalition and the scenarios that fill a backlog double their work, and `docs/ledger.md` and `docs/protocol.md` state the limits.
 
-We recommend 32,768 with 17 MiB, and a test that delivers the longest outbox with full memos and terms beside the largest requests.
+## Decision
+
+The same experiment on `LatencyNetwork`, after the direct prevotes:
+
+| Backlog limit | Committed/s of 100,000 | Committed/s of 130,000 |
+| --- | --- | --- |
+| 16,384 | 77,902 | 83,064 |
+| **24,576** | 100,000 | 130,000 |
+
+Format 4 has 24,576 credits, 98,304 messages per update and bodies of 14 MiB. The earlier formats keep all three of their limits.
+32,768 with 17 MiB would leave more room on real machines, where the cycle is longer than 200 ms. But it would double the longest update that a hostile
+source can force on a one-core member, and no workload has a channel above 40,000/s. At a cycle of 330 ms, the new limit binds at 74,000/s.

@@ -2,7 +2,6 @@ package org.tarnwell.ledger;
 
 import java.util.Comparator;
 import java.util.List;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.update.Totals;
 
 /**
@@ -18,7 +17,7 @@ final class AcknowledgementPolicy {
   static final int MAX_OWED_MESSAGES = 512;
 
   /** A source defers its debits at MAX_CHANNEL_BACKLOG, so this many cannot wait for a tick. */
-  static final int URGENT_OWED_MESSAGES = Limits.MAX_CHANNEL_BACKLOG / 8;
+  static final int URGENT_OWED_MESSAGES = 2048;
 
   /** Headroom is short once receivables exceed this fraction (1/n) of the liquidity. */
   private static final int SHORT_HEADROOM_DIVISOR = 4;
@@ -57,13 +56,13 @@ final class AcknowledgementPolicy {
    * A peer with a dishonest majority can send without ever acknowledging. Its channel is then
    * answered no further, so that it cannot exhaust this ledger's memory.
    */
-  static boolean canAnswer(Channel channel) {
-    return channel.getBacklog() < LedgerLimits.MAX_UPDATE_MESSAGES;
+  static boolean canAnswer(LedgerState state, Channel channel) {
+    return channel.getBacklog() < LedgerLimits.getMaxUpdateMessages(state.hasFormatFourRules());
   }
 
   static boolean canAcknowledge(LedgerState state, Channel channel) {
     return channel.getOwedCount() > 0
-        && canAnswer(channel)
+        && canAnswer(state, channel)
         && !state.heldChannels.isHeld(channel.peer);
   }
 

@@ -95,7 +95,7 @@ final class DeliveryExecutor {
         state.accounting.recordRefusedCredit(credit.amount(), state.chainHeight);
       }
       context.log.appendResult(new Result.Refusal(channel.peer, sequence, reason));
-      if (AcknowledgementPolicy.canAnswer(channel)) {
+      if (AcknowledgementPolicy.canAnswer(state, channel)) {
         context.sendMessage(channel.peer, new ChannelMessage.Refund(sequence));
       }
       return;

@@ -146,12 +146,12 @@ public final class EntryChecks {
    * Returns whether delivery fits after any requests, so that none can crowd it out. Format 1 lacks
    * this rule.
    *
-   * @param countsRows whether the requests can have rows, as in format 4
+   * @param countsRows true in format 4, whose requests can have rows and whose updates are larger
    */
   static boolean isBounded(Entry.Delivery delivery, boolean countsRows) {
     return delivery.proof().header().ancestors().size() <= Limits.MAX_PROOF_ANCESTORS
         && estimateBytes(delivery)
-            <= LedgerLimits.MAX_ENTRY_BYTES
+            <= LedgerLimits.getMaxEntryBytes(countsRows)
                 - (long) Limits.MAX_UPDATE_ENTRIES * BATCHED_REQUEST_BYTES
                 - (countsRows ? (long) Limits.MAX_UPDATE_ROWS * ROW_BYTES : 0);
   }

@@ -24,8 +24,8 @@ public final class LedgerLimits {
   /** The most paid payment requests that the state remembers. */
   public static final int MAX_PAID_REQUESTS = 1 << 22;
 
-  /** Bounds a body's entries, and leaves room for the read nonces within 12 MiB. */
-  public static final int MAX_ENTRY_BYTES = 12 * 1024 * 1024 - 128 * 1024;
+  /** Bounds a body's entries, and leaves room for the read nonces within 14 MiB. */
+  public static final int MAX_ENTRY_BYTES = 14 * 1024 * 1024 - 128 * 1024;
 
   /**
    * The most channel messages in one update. An honest ledger's outbox is never longer, so one
@@ -38,4 +38,16 @@ public final class LedgerLimits {
   static final int MAX_UPDATE_WEIGHT = Limits.MAX_UPDATE_ENTRIES + Limits.MAX_UPDATE_ROWS;
 
   private LedgerLimits() {}
+
+  static int getMaxChannelBacklog(boolean isFormatFour) {
+    return isFormatFour ? Limits.MAX_CHANNEL_BACKLOG : 16_384;
+  }
+
+  static int getMaxUpdateMessages(boolean isFormatFour) {
+    return isFormatFour ? MAX_UPDATE_MESSAGES : 65_536;
+  }
+
+  static int getMaxEntryBytes(boolean isFormatFour) {
+    return isFormatFour ? MAX_ENTRY_BYTES : 12 * 1024 * 1024 - 128 * 1024;
+  }
 }

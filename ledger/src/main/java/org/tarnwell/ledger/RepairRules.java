@@ -271,9 +271,9 @@ final class RepairRules {
     }
     return switch (nextSent.payload()) {
       case ChannelMessage.Refund _ -> true;
-      case ChannelMessage.Acknowledgement _ -> AcknowledgementPolicy.canAnswer(channel);
+      case ChannelMessage.Acknowledgement _ -> AcknowledgementPolicy.canAnswer(state, channel);
       case ChannelMessage.Credit credit ->
-          AcknowledgementPolicy.canAnswer(channel)
+          AcknowledgementPolicy.canAnswer(state, channel)
               && credit.chainHeight() <= state.chainHeight
               && canRepeatDebit(state, credit, fees.getFeeAt(credit.chainHeight()));
     };

@@ -95,7 +95,8 @@ final class RequestRules {
 
   /** Returns whether a channel that request pays into, or the replay window, lacks room for it. */
   static boolean isBacklogFull(LedgerState state, Request request) {
-    return countCreditsAfter(state, request) > Limits.MAX_CHANNEL_BACKLOG
+    return countCreditsAfter(state, request)
+            > LedgerLimits.getMaxChannelBacklog(state.hasFormatFourRules())
         || !state.hasRoomForFingerprints(state.countFingerprints(request));
   }
 

@@ -106,8 +106,9 @@ public final class UpdateBuilder {
     int rows = EntryChecks.countRows(entry);
     if (entries.size() == Limits.MAX_UPDATE_ENTRIES
         || rowCount + rows > Limits.MAX_UPDATE_ROWS
-        || entryBytes + bytes > LedgerLimits.MAX_ENTRY_BYTES
-        || messages > LedgerLimits.MAX_UPDATE_MESSAGES - messageCount) {
+        || entryBytes + bytes > LedgerLimits.getMaxEntryBytes(state.hasFormatFourRules())
+        || messages
+            > LedgerLimits.getMaxUpdateMessages(state.hasFormatFourRules()) - messageCount) {
       return EntryChecks.fitsEmptyUpdate(entry) ? Admission.UPDATE_FULL : Admission.INVALID;
     }
     Admission admission = context == null ? applyGenesisEntry(entry) : applyEntry(context, entry);

@@ -103,6 +103,24 @@ final class ChannelTest {
   }
 
   @Test
+  void formatThreeKeepsItsBacklogLimit() {
+    source.format = 3;
+    for (int sent = 0; sent < 16_384; sent += Limits.MAX_UPDATE_ENTRIES) {
+      source.applyEntries(
+          Stream.generate(() -> source.createTransfer(0, recipient, 1))
+              .limit(Limits.MAX_UPDATE_ENTRIES)
+              .toArray(Entry[]::new));
+    }
+    assertThat(source.offerEntry(source.createTransfer(0, recipient, 1)))
+        .isEqualTo(Admission.DESTINATION_UNAVAILABLE);
+
+    source.format = 4;
+
+    assertThat(source.offerEntry(source.createTransfer(0, recipient, 1)))
+        .isEqualTo(Admission.APPLIED);
+  }
+
+  @Test
   void defersDebitsAtTheBacklogLimitAndDrainsItInOneDelivery() {
     Action transfer = new Action.Transfer(recipient, 1, 3, "m".repeat(Limits.MAX_MEMO_BYTES));
     source.applyEntries();

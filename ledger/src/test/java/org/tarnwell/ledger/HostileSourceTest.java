@@ -97,7 +97,7 @@ final class HostileSourceTest {
       long cursor = victim.operator.getInboundSequence(0);
       victim.applyEntries(
           forgeDelivery(
-              IntStream.rangeClosed(1, 40_000)
+              IntStream.rangeClosed(1, 60_000)
                   .mapToObj(offset -> new ChannelMessage(cursor + offset, 0, credit))
                   .toList()));
     }

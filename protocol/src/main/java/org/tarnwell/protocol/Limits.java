@@ -22,8 +22,11 @@ public final class Limits {
   /** The most rows of all MultiTransfer requests in one update. */
   public static final int MAX_UPDATE_ROWS = 4096;
 
-  /** The most unacknowledged credits on a channel before its source defers new debits. */
-  public static final int MAX_CHANNEL_BACKLOG = 16_384;
+  /**
+   * The most unacknowledged credits on a channel before its source defers new debits. It allows
+   * 120,000 a second at a round trip of 40 ms (journal/channel-rate-limits.md).
+   */
+  public static final int MAX_CHANNEL_BACKLOG = 24_576;
 
   /** The most requests under one signature. */
   public static final int MAX_SIGNED_BATCH = 1024;

@@ -36,9 +36,9 @@ class ChannelScenariosTest {
     return leader;
   }
 
-  /** 12,684 headers and a full channel of long memos would leave 256 bytes of an update. */
+  /** 25,791 headers and a full channel of long memos would leave 320 bytes of an update. */
   @ParameterizedTest
-  @ValueSource(ints = {Limits.MAX_PROOF_ANCESTORS, 12_684})
+  @ValueSource(ints = {Limits.MAX_PROOF_ANCESTORS, 25_791})
   void paddedDeliveryNeitherDeposesTheDestinationNorBlocksOthers(int ancestorCount) {
     ScriptedLeader leader = createLeader();
     Scenario scenario = leader.scenario;
@@ -102,7 +102,7 @@ class ChannelScenariosTest {
     ScriptedLeader leader = createLeader();
     Address payee = leader.scenario.wallets.getAddress(HONEST_LEDGER, 2);
     for (int round = 1; round <= 4; round++) {
-      leader.deliverOutbound(leader.commitCredits(payee, Limits.MAX_CHANNEL_BACKLOG / 4, ""));
+      leader.deliverOutbound(leader.commitCredits(payee, Limits.MAX_UPDATE_ENTRIES, ""));
       leader.scenario.simulation.runBlocks(0.02);
       assertThat(leader.simulation.findReplica(HONEST_LEDGER, HONEST_LEDGER).channelBacklog())
           .as("acknowledgements")

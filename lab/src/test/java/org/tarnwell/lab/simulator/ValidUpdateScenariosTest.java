@@ -240,9 +240,7 @@ class ValidUpdateScenariosTest {
     for (int destination = 1; destination <= 7; destination++) {
       leader.deliverOutbound(
           leader.commitRefundableCredits(
-              destination,
-              destination < 7 ? Limits.MAX_CHANNEL_BACKLOG : 8232,
-              ScriptedLeader.LONG_MEMO));
+              destination, destination < 7 ? 16_384 : 8232, ScriptedLeader.LONG_MEMO));
     }
     scenario.simulation.runBlocks(0.1);
     List<Entry> refunds = leader.branch.listDeliveries();
