@@ -44,7 +44,7 @@ public final class HashingStage {
     return !isJoining && host.shouldOffload(itemCount);
   }
 
-  /** Must be the last action of an event, because the replica's state is then unreadable. */
+  /** Must be the last action of an event, because the state is then ahead of the log. */
   public void startHashing(Runnable computeHashes, Runnable onHashed) {
     if (job != null) {
       throw new IllegalStateException("an update is already being hashed");
@@ -54,6 +54,13 @@ public final class HashingStage {
 
   public boolean isHashing() {
     return job != null;
+  }
+
+  /** Blocks until no other thread uses the state. The replica stays suspended. */
+  void awaitHashes() {
+    if (job != null) {
+      job.task().awaitCompletion();
+    }
   }
 
   private void onTaskDone(NodeHost.OffloadedTask task) {

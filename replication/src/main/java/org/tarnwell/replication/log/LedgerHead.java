@@ -246,17 +246,19 @@ public final class LedgerHead implements LogView {
     return snapshots;
   }
 
-  /** Returns the state at the head, or null until a snapshot has been fetched. */
+  /**
+   * Returns the state at the head, or null until a snapshot has been fetched. A query between the
+   * replica's events may meet the hashing of the next update. It then waits for the other thread,
+   * and the state includes that update's entries.
+   */
   public @Nullable Ledger findLedger() {
-    if (hashing.isHashing()) {
-      throw new IllegalStateException("another thread is hashing ledger=" + ledgerId);
-    }
+    hashing.awaitHashes();
     return ledger;
   }
 
   /**
-   * As {@link #findLedger}, but also while another thread hashes the next update, whose entries the
-   * state then includes. {@link org.tarnwell.ledger.PendingExecution} says what may be read.
+   * As {@link #findLedger}, without waiting for the other thread. {@link
+   * org.tarnwell.ledger.PendingExecution} says what may be read.
    */
   public @Nullable Ledger findUnhashedLedger() {
     return ledger;

@@ -86,6 +86,17 @@ final class HashingStageTest {
   }
 
   @Test
+  void queryWaitsForTheHashesAndRunsNoEvent() {
+    startHashing();
+    stage.runEvent(createStep("event"));
+
+    stage.awaitHashes();
+
+    assertThat(trace).containsExactly("hash");
+    assertThat(stage.isSuspended()).isTrue();
+  }
+
+  @Test
   void floodOfEventsBlocksInsteadOfQueueing() {
     startHashing();
     for (int count = 0; count < HashingStage.MAX_DEFERRED_EVENTS; count++) {
