@@ -11,7 +11,11 @@ export type Answer =
   | ({ kind: "grants_page" } & Answer_GrantsPage)
   | ({ kind: "proven_grant" } & Answer_ProvenGrant)
   | ({ kind: "feed_head" } & Answer_FeedHead)
-  | ({ kind: "feed_page" } & Answer_FeedPage);
+  | ({ kind: "feed_page" } & Answer_FeedPage)
+  | ({ kind: "agreement_key" } & Answer_AgreementKey);
+export interface Answer_AgreementKey {
+  key: string;
+}
 export interface Answer_FeedHead {
   state: FeedState;
   statePath: MerklePath;
@@ -92,13 +96,16 @@ export type Call =
   | ({ kind: "get_totals" } & Call_GetTotals)
   | ({ kind: "get_grant" } & Call_GetGrant)
   | ({ kind: "get_feed_head" } & Call_GetFeedHead)
-  | ({ kind: "get_feed_page" } & Call_GetFeedPage);
+  | ({ kind: "get_feed_page" } & Call_GetFeedPage)
+  | ({ kind: "get_agreement_key" } & Call_GetAgreementKey);
 export interface Call_CheckOpen {
   wallet: string;
 }
 export interface Call_GetAbsence {
   wallet: string;
   ids: string[];
+}
+export interface Call_GetAgreementKey {
 }
 export interface Call_GetCommit {
   height: bigint;
@@ -147,6 +154,7 @@ export interface Call_Read {
 }
 export interface Call_Submit {
   request: SignedRequest;
+  tags?: RequestTags;
 }
 export interface Call_Watch {
   wallet: string;
@@ -1349,6 +1357,7 @@ export interface WalletState {
 /** Maps each name in docs/schema.md to its type. */
 export interface Schema {
   "Answer": Answer;
+  "Answer.AgreementKey": Answer_AgreementKey;
   "Answer.FeedHead": Answer_FeedHead;
   "Answer.FeedPage": Answer_FeedPage;
   "Answer.GrantsPage": Answer_GrantsPage;
@@ -1366,6 +1375,7 @@ export interface Schema {
   "Call": Call;
   "Call.CheckOpen": Call_CheckOpen;
   "Call.GetAbsence": Call_GetAbsence;
+  "Call.GetAgreementKey": Call_GetAgreementKey;
   "Call.GetCommit": Call_GetCommit;
   "Call.GetCredit": Call_GetCredit;
   "Call.GetFeedHead": Call_GetFeedHead;
@@ -1623,7 +1633,8 @@ export type Definition =
   | { constants: string[] };
 
 export const DEFINITIONS: Record<keyof Schema, Definition> = {
-  "Answer": {"variants":[[1,"outcome","Answer.Outcome"],[2,"wallet_page","Answer.WalletPage"],[3,"update_page","Answer.UpdatePage"],[4,"head","Answer.Head"],[5,"problem","Answer.Problem"],[6,"signed_statement","Answer.SignedStatement"],[7,"proven_totals","Answer.ProvenTotals"],[20,"grants_page","Answer.GrantsPage"],[21,"proven_grant","Answer.ProvenGrant"],[30,"feed_head","Answer.FeedHead"],[31,"feed_page","Answer.FeedPage"]]},
+  "Answer": {"variants":[[1,"outcome","Answer.Outcome"],[2,"wallet_page","Answer.WalletPage"],[3,"update_page","Answer.UpdatePage"],[4,"head","Answer.Head"],[5,"problem","Answer.Problem"],[6,"signed_statement","Answer.SignedStatement"],[7,"proven_totals","Answer.ProvenTotals"],[20,"grants_page","Answer.GrantsPage"],[21,"proven_grant","Answer.ProvenGrant"],[30,"feed_head","Answer.FeedHead"],[31,"feed_page","Answer.FeedPage"],[60,"agreement_key","Answer.AgreementKey"]]},
+  "Answer.AgreementKey": {"fields":[["key","key","public_key"]]},
   "Answer.FeedHead": {"fields":[["state","state","FeedState"],["statePath","state_path","MerklePath"],["header","header","HeaderProof"],["noncePath","nonce_path","MerklePath"]]},
   "Answer.FeedPage": {"fields":[["previous","previous","hash"],["items","items","FeedItem[]"],["anchor","anchor","ResultProof"]]},
   "Answer.GrantsPage": {"fields":[["page","page","Answer.WalletPage"],["grants","grants","Grant[]"],["grantsPath","grants_path","MerklePath"]]},
@@ -1638,9 +1649,10 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Batch": {"fields":[["calls","calls","LedgerCall[]"]]},
   "Batch.Item": {"fields":[["index","index","int"],["answer","answer","Answer"]]},
   "BlockPage": {"fields":[["tipHeight","tip_height","long"],["blocks","blocks","SignedBlock[]"]]},
-  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"],[12,"get_totals","Call.GetTotals"],[20,"get_grant","Call.GetGrant"],[30,"get_feed_head","Call.GetFeedHead"],[31,"get_feed_page","Call.GetFeedPage"]]},
+  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"],[12,"get_totals","Call.GetTotals"],[20,"get_grant","Call.GetGrant"],[30,"get_feed_head","Call.GetFeedHead"],[31,"get_feed_page","Call.GetFeedPage"],[60,"get_agreement_key","Call.GetAgreementKey"]]},
   "Call.CheckOpen": {"fields":[["wallet","wallet","public_key"]]},
   "Call.GetAbsence": {"fields":[["wallet","wallet","public_key"],["ids","ids","uuid[]"]]},
+  "Call.GetAgreementKey": {"fields":[]},
   "Call.GetCommit": {"fields":[["height","height","long"]]},
   "Call.GetCredit": {"fields":[["source","source","int"],["channelSequence","channel_sequence","long"]]},
   "Call.GetFeedHead": {"fields":[["key","key","public_key"],["nonce","nonce","uuid"]]},
@@ -1652,7 +1664,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Call.GetTotals": {"fields":[]},
   "Call.GetUpdates": {"fields":[["fromHeight","from_height","long"]]},
   "Call.Read": {"fields":[["wallet","wallet","public_key"],["nonce","nonce","uuid?"],["after","after","long"],["limit","limit","int"],["withGrants","with_grants","boolean"]],"plainFieldCount":4,"formats":[1,1,1,1,4]},
-  "Call.Submit": {"fields":[["request","request","SignedRequest"]]},
+  "Call.Submit": {"fields":[["request","request","SignedRequest"],["tags","tags","RequestTags?"]],"plainFieldCount":1,"formats":[1,4]},
   "Call.Watch": {"fields":[["wallet","wallet","public_key"],["after","after","long"]]},
   "CapacityStatus": {"fields":[["chainHeight","chain_height","long"],["policy","policy","CapacityPolicy?"],["operators","operators","CapacityStatus.OperatorUsage[]"],["ledgers","ledgers","CapacityStatus.LedgerDemand[]"]]},
   "CapacityStatus.LedgerDemand": {"fields":[["id","id","int"],["peakLoad","peak_load","Load"],["requiredClass","required_class","int"],["availableClass","available_class","int"],["relocating","relocating","boolean"],["operator","operator","int"],["undersizedParticipants","undersized_participants","int[]"]]},
@@ -1877,7 +1889,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "RequestTerms.IdInput": {"domain":70,"fields":[["recipient","recipient","Address"],["amount","amount","long"],["reference","reference","string"],["terms","terms","RequestTerms"]]},
   "SignedRequest": {"fields":[["request","request","Request"],["signature","signature","signature"],["signer","signer","public_key?"],["batchPath","batch_path","MerklePath?"]],"plainFieldCount":2,"formats":[1,1,2,2]},
   "TagSession": {"fields":[["key","key","public_key"],["expiry","expiry","long"]]},
-  "TagSession.Binding": {"domain":171,"fields":[["signer","signer","public_key"],["session","session","TagSession"]]},
+  "TagSession.Binding": {"domain":211,"fields":[["signer","signer","public_key"],["session","session","TagSession"]]},
   "WalletKeys": {"fields":[["signingKey","signing_key","public_key"],["recoveryKey","recovery_key","public_key?"],["viewKeys","view_keys","public_key[]"]]},
   "WalletState": {"domain":2,"fields":[["key","key","public_key"],["balance","balance","long"],["sequence","sequence","long"],["head","head","hash"],["keys","keys","WalletKeys?"],["awaitsFunds","awaits_funds","boolean"]],"plainFieldCount":4,"formats":[1,1,1,1,2,2]},
 };
