@@ -59,3 +59,14 @@ A repeated debit counts against its grant. A grant without a payee may have lost
 The preimage starts the memo. It needs no field, and the payer learns it from the history, which an atomic swap needs.
 
 A split is a batch with one atomic part, so the same id with and without `--atomic` pays each row once. That part has no claim for clients of 0.3.0, because a claim is a rejected row.
+
+## Results
+
+**Plain transfers** pay one test of the id's version and one of a bit set. `LedgerBenchmark 5000 500 1` on a busy machine, before and after the commit, in µs of the leader's CPU per debit:
+6.06, 6.34, 6.00 and 6.00 against 5.88 and 5.41. Two further runs of the new code were cut off by a timeout, so this shows only that no cost is visible. Payments under a grant were not measured.
+
+**Mutants.** `GrantLimits` follows the committed results with its own arithmetic. `tools/check_simulator_mutants.py --only ^grant --count 150` finds all 11, at seeds 8 to 76.
+The refund that raises the next period first survived: random bursts rarely put a refund between two payments of a new period. The traffic now aims at the first boundary, and seed 57 finds it.
+The simulator's grants meet no lost commit and no change of a fee; `GrantTest` and `FeeChangeTest` cover those on the ledger alone.
+
+**Release `0d0bfe35`,** on a real cluster, read the balance and history of a wallet with a hold and a grant, paid from it, was refused the held money, and verified a capture's receipt.
