@@ -118,7 +118,7 @@ final class LeaderSession implements Role {
     members = rules.getRecord().listMembers();
     epoch = rules.getRecord().epoch();
     view = rules.getView().view();
-    pacer = new Pacer(context);
+    pacer = new Pacer(context, members.size());
     path = new PathPolicy(context, log, rules, peers, witnessWriter, pacer);
     window.setExecutionCost(timers.meter.getMinNanosPerResult());
     queue.setWindowSize(window.getSize());

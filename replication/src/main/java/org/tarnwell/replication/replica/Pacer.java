@@ -28,6 +28,17 @@ final class Pacer {
 
   private static final int BUSY_LOAD_PERCENT = 20;
 
+  /** Between these loads, capacity takes precedence over latency (journal/saturated-pacing.md). */
+  private static final int HIGH_LOAD_PERCENT = 50;
+
+  private static final int SATURATED_LOAD_PERCENT = 70;
+
+  /** An update's fixed cost grows with the square of the quorum's size, and an entry's linearly. */
+  private static final long SATURATED_MICROS_PER_MEMBER = 15_000;
+
+  /** A load that delays no commit, such as a false claim, adds no interval. */
+  private static final int SATURATED_QUEUEING_FACTOR = 4;
+
   private static final int MIN_PERIODS_PER_TICK = 4;
   private static final long MAX_INTERVAL_MICROS = 300_000;
 
@@ -42,6 +53,7 @@ final class Pacer {
   private final NodeContext context;
   private final CommitTuning tuning;
   private final long periodMicros;
+  private final int memberCount;
   private final NavigableMap<Long, Long> proposedAtMicros = new TreeMap<>();
   private long lastProposedAtMicros;
   private long latencyMicros;
@@ -49,10 +61,11 @@ final class Pacer {
   private long deviationMicros;
   private long minLatencyMicros = Long.MAX_VALUE;
   private long previousMinLatencyMicros = Long.MAX_VALUE;
-  private int loadPercent = IDLE_LOAD_PERCENT;
+  private int loadPercent;
   private int tickCount;
 
-  Pacer(NodeContext context) {
+  Pacer(NodeContext context, int memberCount) {
+    this.memberCount = memberCount;
     this.context = context;
     this.tuning = context.settings().tuning();
     periodMicros =
@@ -64,7 +77,7 @@ final class Pacer {
 
   /** Sets the load of the busiest participant, which is only its claim. */
   void setLoadPercent(int percent) {
-    loadPercent = Math.clamp(percent, IDLE_LOAD_PERCENT, BUSY_LOAD_PERCENT);
+    loadPercent = percent;
   }
 
   /**
@@ -88,8 +101,7 @@ final class Pacer {
                 - unloadedMicros
                 - path.getExtraLatencyMicros());
     long idleMicros = unloadedMicros * tuning.roundTripPercent() / 100;
-    long loadMicros =
-        idleMicros * (loadPercent - IDLE_LOAD_PERCENT) / (BUSY_LOAD_PERCENT - IDLE_LOAD_PERCENT);
+    long loadMicros = scaleByLoad(idleMicros, loadPercent, IDLE_LOAD_PERCENT, BUSY_LOAD_PERCENT);
     long intervalMicros =
         Math.max(tuning.minIntervalMicros(), idleMicros + loadMicros)
             + queueingMicros * tuning.queueingPercent() / 100;
@@ -100,11 +112,27 @@ final class Pacer {
         intervalMicros
             * HALVING_QUEUE_LENGTH
             / (HALVING_QUEUE_LENGTH + Math.min(queueLength, MAX_COUNTED_QUEUE_LENGTH));
+    intervalMicros =
+        Math.max(intervalMicros, computeSaturatedMicros(loadPercent, memberCount, queueingMicros));
     long delayMicros = Math.max(0, lastProposedAtMicros + intervalMicros - context.getTimeMicros());
     // An earlier proposal would commit no sooner, and delay the entries that then miss it.
     return queueLength < HALVING_QUEUE_LENGTH
         ? Math.max(delayMicros, path.getWriteDelayMicros())
         : delayMicros;
+  }
+
+  /** Returns the least interval, which no queue below UNPACED_QUEUE_LENGTH shortens. */
+  static long computeSaturatedMicros(int loadPercent, int memberCount, long queueingMicros) {
+    long maxMicros =
+        Math.min(
+            memberCount * SATURATED_MICROS_PER_MEMBER, SATURATED_QUEUEING_FACTOR * queueingMicros);
+    return scaleByLoad(maxMicros, loadPercent, HIGH_LOAD_PERCENT, SATURATED_LOAD_PERCENT);
+  }
+
+  /** Returns 0 up to minPercent, maxMicros from maxPercent, and interpolates between them. */
+  private static long scaleByLoad(long maxMicros, int loadPercent, int minPercent, int maxPercent) {
+    int excessPercent = Math.clamp(loadPercent, minPercent, maxPercent) - minPercent;
+    return maxMicros * excessPercent / (maxPercent - minPercent);
   }
 
   long getUnloadedLatencyMicros() {
