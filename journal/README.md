@@ -50,6 +50,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [efficiency](efficiency.md): Throughput of eight nodes on 16 cores
 - [encoding](encoding.md): Encoding, hashing and the signature rule
 - [endorsed-bases](endorsed-bases.md): The chain's side of a freeze without timeouts
+- [execution-cost](execution-cost.md): Halving the cost of execution and of the SDK
 - [failover-measurements](failover-measurements.md): Measuring failover
 - [failover](failover.md): Leader failover inside an epoch
 - [failure-detector](failure-detector.md): One failure detector and one progress timer
@@ -108,6 +109,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [rollback](rollback.md): Rolling back by reloading a snapshot
 - [roofline](roofline.md): Roofline
 - [rotation-pause](rotation-pause.md): The pause when one conviction rotates 30 quorums
+- [saturated-pacing](saturated-pacing.md): Fewer updates on saturated machines
 - [scale](scale.md): Long and large runs in the simulator
 - [seats](seats.md): The chain draws the seats
 - [second-format](second-format.md): Adding fields without changing stored hashes

@@ -33,8 +33,8 @@ final class Pacer {
 
   private static final int SATURATED_LOAD_PERCENT = 70;
 
-  /** An update's fixed cost grows with the square of the quorum's size, and an entry's linearly. */
-  private static final long SATURATED_MICROS_PER_MEMBER = 15_000;
+  /** Per member after the first. An update's fixed cost grows faster with them than an entry's. */
+  private static final long SATURATED_MICROS_PER_MEMBER = 17_000;
 
   /** A load that delays no commit, such as a false claim, adds no interval. */
   private static final int SATURATED_QUEUEING_FACTOR = 4;
@@ -125,7 +125,8 @@ final class Pacer {
   static long computeSaturatedMicros(int loadPercent, int memberCount, long queueingMicros) {
     long maxMicros =
         Math.min(
-            memberCount * SATURATED_MICROS_PER_MEMBER, SATURATED_QUEUEING_FACTOR * queueingMicros);
+            (memberCount - 1) * SATURATED_MICROS_PER_MEMBER,
+            SATURATED_QUEUEING_FACTOR * queueingMicros);
     return scaleByLoad(maxMicros, loadPercent, HIGH_LOAD_PERCENT, SATURATED_LOAD_PERCENT);
   }
 
