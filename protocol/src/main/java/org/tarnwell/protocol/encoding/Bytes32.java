@@ -50,14 +50,6 @@ public abstract class Bytes32 {
     LONG_VIEW.set(array, offset + 24, word3);
   }
 
-  /** Returns whether array has these 32 bytes at offset. */
-  public final boolean matchesBytes(byte[] array, int offset) {
-    return word0 == (long) LONG_VIEW.get(array, offset)
-        && word1 == (long) LONG_VIEW.get(array, offset + 8)
-        && word2 == (long) LONG_VIEW.get(array, offset + 16)
-        && word3 == (long) LONG_VIEW.get(array, offset + 24);
-  }
-
   /** Returns the big-endian value of the eight bytes at 8 * index, for an index from 0 to 3. */
   public final long getWord(int index) {
     return switch (index) {

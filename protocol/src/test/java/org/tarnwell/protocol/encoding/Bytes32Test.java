@@ -21,7 +21,6 @@ class Bytes32Test {
     assertThat(hash.getArray()).isEqualTo(array);
     assertThat(hash).hasToString(HexFormat.of().formatHex(array));
     assertThat(hash.equals(Hash.wrapArray(changed))).isEqualTo(Arrays.equals(array, changed));
-    assertThat(hash.matchesBytes(changed, 0)).isEqualTo(Arrays.equals(array, changed));
     assertThat(Integer.signum(hash.compareTo(Hash.wrapArray(changed))))
         .isEqualTo(Integer.signum(Arrays.compareUnsigned(array, changed)));
     assertThat((Object) hash).isNotEqualTo(PublicKey.wrapArray(array));
