@@ -44,4 +44,5 @@ The same restart with C1 alone was not run. Under a CPU quota, the compiler's pr
 ## What remains
 
 C2 still takes 5% of the core in seconds 15 to 35 of traffic, and 2 to 3% in the following 20 s. About half of that is trained methods that the warm-up left at tier 2.
-The rest is lambdas, generated codecs and the lab's wrappers, which the cache has no profile for. Compiled code in the cache would remove it; JDK 25 stores none.
+The rest is lambdas, generated codecs and the lab's wrappers, which the cache has no profile for. Four other sets of thresholds and notification intervals left 4.4 to 8.8% in those seconds, against 5.7; `SkipTier2IfPossible` left 4.3, and doubled the core thread's time in the start.
+Compiled code in the cache would remove it; JDK 25 stores none.

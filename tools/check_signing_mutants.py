@@ -71,7 +71,7 @@ MUTANTS = (
     Mutant("report a fork as the proof's extension", "|| (parent != null && !header.parent().equals(parent.hash()))", ""),
     Mutant("report the next epoch's updates", "|| header.epoch() != record.epoch()", ""),
     Mutant("lower a verdict", "compareTo(observed.verdict()) >= 0", "compareTo(observed.verdict()) == 0"),
-    Mutant("prevote without echoes", "Math.min(lastHeight, echoes.computeEchoedHeight())", "lastHeight"),
+    Mutant("prevote without echoes", "Math.min(prevoteHeight, echoes.computeEchoedHeight())", "prevoteHeight"),
     Mutant("prevote without its own echo", "long height = computeCoveredHeight(ownEchoes);", "long height = Long.MAX_VALUE;", "consensus/EchoTracker.java"),
     Mutant("wait for one seat fewer", "members.size() / 2)", "members.size() / 2 - 1)", "consensus/EchoTracker.java"),
     Mutant("count an echo of another fork", "if (echo.equals(log.findId(echo.height()))) {", "if (true) {", "consensus/EchoTracker.java"),

@@ -53,7 +53,7 @@ MUTANTS = {
     "sign again at a dropped height": [
         Edit("SigningRules", "Math.max(state.maxSignedHeight(), explainedHeight))", "0)"),
     ],
-    "prevote without echoes": [Edit("SigningRules", "Math.min(lastHeight, echoes.computeEchoedHeight())", "lastHeight")],
+    "prevote without echoes": [Edit("SigningRules", "Math.min(prevoteHeight, echoes.computeEchoedHeight())", "prevoteHeight")],
     "wait for one echo fewer": [Edit("EchoTracker", "members.size() / 2)", "members.size() / 2 - 1)")],
     "co-sign without the witnesses": [
         Edit("LockAcknowledgements", "values(), thresholds.memberCount()", "values(), thresholds.voteThreshold()"),
