@@ -5,8 +5,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.server.runtime.CoreLoop;
+import org.tarnwell.server.runtime.ThreadPriority;
 import org.tarnwell.server.storage.RocksStore;
-import org.tarnwell.server.storage.ThreadPriority;
 
 /** Runs the tasks of {@code NodeHost.runInBackground}, at a lower priority than the core loop. */
 final class BackgroundExecutor implements AutoCloseable {

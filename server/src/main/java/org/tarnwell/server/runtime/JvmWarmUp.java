@@ -16,7 +16,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.Shape;
-import org.tarnwell.server.storage.ThreadPriority;
 
 /**
  * Generates codecs, and waits until the JVM has compiled the methods of the AOT cache's training

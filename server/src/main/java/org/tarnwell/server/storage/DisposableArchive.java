@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.server.runtime.Log;
+import org.tarnwell.server.runtime.ThreadPriority;
 
 /** The archive files of a damaged store, by ledger. Confined to the core loop. */
 final class DisposableArchive {

@@ -27,6 +27,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.replication.storage.Table;
 import org.tarnwell.server.config.ResourceLimits;
+import org.tarnwell.server.runtime.ThreadPriority;
 
 /**
  * The durable part of a store (journal/storage.md). The writer thread appends each batch to the

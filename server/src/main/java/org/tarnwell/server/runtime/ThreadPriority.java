@@ -1,4 +1,4 @@
-package org.tarnwell.server.storage;
+package org.tarnwell.server.runtime;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
