@@ -59,7 +59,17 @@ wallet and its leader have committed without a signature is not provably the wal
 
 The host withheld 112 CPU seconds from "after" in run 1, and 63 from "before" in run 2. The verifier's cost halves. The median rate rose by 8%, which is inside the noise.
 
-A profile on 12 cores of a busy Xeon shows what tags cost: 5.7% of the generator, and about 3% of a node. What remains of the verifier is mostly the leader's check.
+Single runs on 12 cores of a busy Xeon, of one commit whose SDK does or does not tag:
+
+| Workload | Transfers/s, without | With | Verifier µs, without | With | Server µs, without | With |
+| --- | --- | --- | --- | --- | --- | --- |
+| `one-ledger` | 32,648 | 39,926 | 156 | 64 | 287 | 196 |
+| `efficiency` | 24,905 | 26,933 | 180 | 96 | 400 | 342 |
+| The same with 1.5 million wallets and `sender_zipf` 0.5 | 15,988 | 25,439 | 262 | 184 | 562 | 379 |
+
+The last row shows no gain. Its runs were a quarter of an hour apart, the core threads also fell from 169 to 107 µs, and the verifier's share stayed at 47 to 49%.
+
+A profile on that machine shows what tags cost: 5.7% of the generator, and about 3% of a node. What remains of the verifier is mostly the leader's check.
 A tag takes 0.85 µs there, a key agreement 200 to 235, and a signature check 55 to 65.
 
 ## Where tags gain nothing
