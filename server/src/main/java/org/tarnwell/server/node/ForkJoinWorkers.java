@@ -9,23 +9,26 @@ import org.tarnwell.protocol.Workers;
  * that no other thread has started, so busy cores delay it by one task at most.
  */
 final class ForkJoinWorkers implements Workers {
-  /** A smaller part takes less time than waking a thread. */
-  private static final int MIN_PART_ITEMS = 128;
+  /**
+   * Parts take half as much CPU again. Updates grow to this size only while their ledger's serial
+   * work is the limit (journal/hashing-stage.md).
+   */
+  private static final int MIN_SPLIT_ITEMS = 1536;
 
   private static final int MAX_PART_COUNT = 8;
 
   /** With fewer cores, signature checks occupy the others whenever updates are large. */
-  private static final int MIN_CORE_COUNT = 4;
+  private static final int MIN_CORE_COUNT = 8;
 
-  private final int maxPartCount;
+  private final boolean hasSpareCores;
 
   ForkJoinWorkers(int coreCount) {
-    maxPartCount = coreCount < MIN_CORE_COUNT ? 1 : Math.min(coreCount, MAX_PART_COUNT);
+    hasSpareCores = coreCount >= MIN_CORE_COUNT;
   }
 
   @Override
   public int countParts(int itemCount) {
-    return Math.clamp(itemCount / MIN_PART_ITEMS, 1, maxPartCount);
+    return hasSpareCores && itemCount >= MIN_SPLIT_ITEMS ? MAX_PART_COUNT : 1;
   }
 
   @Override

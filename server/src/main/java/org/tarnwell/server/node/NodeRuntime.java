@@ -60,15 +60,7 @@ import org.tarnwell.server.storage.RocksStore;
 public final class NodeRuntime implements NodeHost, PeerTransport.Listener, AutoCloseable {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
-  /**
-   * The property tarnwell.parallelHashing takes a fifth off the core thread of a saturated ledger.
-   * It is off because it costs 5 to 10% more CPU and raised no rate. Turn it on where the core
-   * thread is the limit and other cores are idle (journal/parallel-hashing.md).
-   */
-  private static final Workers WORKERS =
-      Boolean.getBoolean("tarnwell.parallelHashing")
-          ? new ForkJoinWorkers(CORE_COUNT)
-          : Workers.INLINE;
+  private static final Workers WORKERS = new ForkJoinWorkers(CORE_COUNT);
 
   private static final int MAX_BODY_BYTES = 1 << 20;
   private static final int STOP_TIMEOUT_MS = 2000;

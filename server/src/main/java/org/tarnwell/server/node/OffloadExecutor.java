@@ -9,8 +9,11 @@ import org.tarnwell.server.runtime.CoreLoop;
 
 /** Runs the tasks of {@code NodeHost.offloadTask}. A ledger has one at a time. */
 final class OffloadExecutor implements AutoCloseable {
-  /** Hashing fewer items takes about as long as the two thread wake-ups of a busy machine. */
-  private static final int MIN_ITEM_COUNT = Integer.getInteger("tarnwell.minOffloadedItems", 128);
+  /**
+   * Updates stay smaller while the core thread keeps up, and offloading those costs a saturated
+   * machine 4% of its rate (journal/hashing-stage.md).
+   */
+  private static final int MIN_ITEM_COUNT = 1024;
 
   /** With fewer cores, signature checks occupy the others whenever updates are large. */
   private static final int MIN_CORE_COUNT = 4;
