@@ -38,9 +38,16 @@ A full update, or 1,024 entries, still wait for nothing. With request tags, in t
 | | on | 39,014 | 234 | 103 | 16.6 |
 
 So large quorums gain 17 to 21%, or about 10% if all of the flusher's difference is the machine's. Three members gain about 3%; the last run had a quieter machine.
-The maximum is therefore 17 ms per member after the first, which shortens the interval of three members from 45 to 34 ms. That value was not measured.
+The maximum is therefore 17 ms per member after the first, which shortens the interval of three members from 45 to 34 ms.
+
+Below saturation, with that maximum: `efficiency.json` in steps of 6 s, one run each. The rule did not lengthen the tail.
+
+| offered/s | 21,000 | 24,000 | 27,000 | 30,000 | 33,000 |
+| --- | --- | --- | --- | --- | --- |
+| On: p50; p99, ms | 68; 122 | 74; 174 | 90; 179 | 99; 206 | 130; 267 |
+| Off | 134; 278 | 136; 253 | 171; 385 | 173; 302 | 164; 303 |
 
 ## Cost, and what is not known
 
 A transfer passes two ledgers, so near saturation it can wait up to 68 ms with three members and 204 ms with seven, where it waited about 35 ms. A member that claims a high load
-and delays its prevotes can cause the same. The effect on the highest rate within a p99 of 360 ms, and on separate machines, was not measured, and these are not three alternating pairs.
+and delays its prevotes can cause the same. The effect on separate machines was not measured, and these are not three alternating pairs.
