@@ -177,16 +177,17 @@ public final class RequestQueue {
   /** Adds the oldest requests until their weight reaches limit. Returns that weight. */
   public int addOtherRequests(UpdateBuilder builder, int limit) {
     int addedWeight = 0;
+    long nowMicros = context.getTimeMicros();
     while (!requests.isEmpty() && addedWeight < limit) {
       SignedRequest request = requests.getFirst();
       int entryCount = builder.getEntryCount();
-      if (hasStalledDestination(request)) {
+      if (hasStalledDestination(request, nowMicros)) {
         pendingCalls.refuseRequest(request.request(), Admission.DESTINATION_UNAVAILABLE);
       } else if (!addEntry(builder, request)) {
         break;
       } else {
         for (Address recipient : request.request().action().listRecipients()) {
-          context.leaders().recordDebit(recipient.ledger(), context.getTimeMicros());
+          context.leaders().recordDebit(recipient.ledger(), nowMicros);
         }
       }
       int weight = requests.removeFirst().request().getWeight();
@@ -202,12 +203,15 @@ public final class RequestQueue {
    * the leader obeys a pause, or a false one would make the members refuse every escalation too.
    */
   boolean hasStalledDestination(SignedRequest signed) {
+    return hasStalledDestination(signed, context.getTimeMicros());
+  }
+
+  private boolean hasStalledDestination(SignedRequest signed, long nowMicros) {
     for (Address recipient : signed.request().action().listRecipients()) {
       int destination = recipient.ledger();
       if (destination != log.getLedgerId()
           && (context.leaders().getStallWatcher().isStalled(destination)
-              || (leadership.isLeading()
-                  && context.leaders().isPaused(destination, context.getTimeMicros())))) {
+              || (leadership.isLeading() && context.leaders().isPaused(destination, nowMicros)))) {
         return true;
       }
     }
