@@ -46,3 +46,11 @@ The same restart with C1 alone was not run. Under a CPU quota, the compiler's pr
 C2 still takes 5% of the core in seconds 15 to 35 of traffic, and 2 to 3% in the following 20 s. About half of that is trained methods that the warm-up left at tier 2.
 The rest is lambdas, generated codecs and the lab's wrappers, which the cache has no profile for. Four other sets of thresholds and notification intervals left 4.4 to 8.8% in those seconds, against 5.7; `SkipTier2IfPossible` left 4.3, and doubled the core thread's time in the start.
 Compiled code in the cache would remove it; JDK 25 stores none.
+
+The nodes of a shared host do not initialize the trained classes. One cold run each of `efficiency.json` on 12 noisy cores showed no clear effect of that, or of the training's compiler options:
+
+| Variant | p99 at 15,000/s in seconds 4 to 12, ms | Saturated in the next 8 s, per second |
+| --- | --- | --- |
+| As it ships | 1,014 | 28,465 |
+| With `tarnwell.optimizeEarly` | 2,802 | 34,135 |
+| The training's old compiler options | 4,026 | 31,266 |
