@@ -1,8 +1,5 @@
 package org.tarnwell.replication.storage;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -15,12 +12,6 @@ final class IndexEntries {
   private static final int WORD_COUNT = 4;
 
   private static final int MAX_VARINT_BYTES = 10;
-
-  /** The high bit of each byte of a varint, which is set in all but its last. */
-  private static final long CONTINUATION_BITS = 0x8080808080808080L;
-
-  private static final VarHandle VARINT_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** Receives the entries of one key. */
   interface Visitor {
@@ -153,45 +144,28 @@ final class IndexEntries {
     for (int offset = 0; offset < WORD_COUNT * count; offset++) {
       long delta = words[offset] - (offset < WORD_COUNT ? 0 : words[offset - WORD_COUNT]);
       long bits = (delta << 1) ^ (delta >> 63);
-      length += writeVarint(bytes, length, bits);
+      for (; (bits & ~0x7fL) != 0; bits >>>= 7) {
+        bytes[length++] = (byte) (bits | 0x80);
+      }
+      bytes[length++] = (byte) bits;
     }
     return Arrays.copyOf(bytes, length);
   }
 
-  /** Returns the length. A loop over the bytes would mispredict it. */
-  private static int writeVarint(byte[] bytes, int position, long value) {
-    int length = (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
-    long word = (value & 0xfffffffL) | (value & 0xfffffff0000000L) << 4;
-    word = (word & 0x3fff00003fffL) | (word & 0xfffc0000fffc000L) << 2;
-    word = (word & 0x7f007f007f007fL) | (word & 0x3f803f803f803f80L) << 1;
-    VARINT_VIEW.set(bytes, position, word | CONTINUATION_BITS);
-    bytes[position + 8] = (byte) (value >>> 56 | 0x80);
-    bytes[position + 9] = 1;
-    bytes[position + length - 1] &= 0x7f;
-    return length;
-  }
-
-  static IndexEntries decodeEntries(byte[] encoded) {
-    // The last varint is read as a whole word too.
-    byte[] bytes = Arrays.copyOf(encoded, encoded.length + Long.BYTES);
+  static IndexEntries decodeEntries(byte[] bytes) {
     int count = ByteBuffer.wrap(bytes).getInt();
     IndexEntries entries = new IndexEntries(count);
     entries.count = count;
     long[] words = entries.words;
     int position = Integer.BYTES;
     for (int offset = 0; offset < WORD_COUNT * count; offset++) {
-      long word = (long) VARINT_VIEW.get(bytes, position);
-      long endBits = ~word & CONTINUATION_BITS;
-      word &= (endBits ^ (endBits - 1)) & ~CONTINUATION_BITS;
-      word = (word & 0x7f007f007f007fL) | (word & 0x7f007f007f007f00L) >>> 1;
-      word = (word & 0x3fff00003fffL) | (word & 0x3fff00003fff0000L) >>> 2;
-      long bits = (word & 0xfffffffL) | (word & 0xfffffff00000000L) >>> 4;
-      position += 1 + Long.numberOfTrailingZeros(endBits) / Byte.SIZE;
-      if (endBits == 0) {
-        // The ninth byte's continuation bit equals the only bit of the tenth.
-        byte ninth = bytes[position - 1];
-        bits |= (long) ninth << 56;
-        position += ninth >>> 31;
+      long bits = 0;
+      for (int shift = 0; ; shift += 7) {
+        byte next = bytes[position++];
+        bits |= (next & 0x7fL) << shift;
+        if (next >= 0) {
+          break;
+        }
       }
       words[offset] =
           ((bits >>> 1) ^ -(bits & 1)) + (offset < WORD_COUNT ? 0 : words[offset - WORD_COUNT]);
