@@ -1,6 +1,6 @@
 # Storing results and indexing history
 
-The sections from "Sorted runs" on describe format 3, which replaced the indexes and the blob files of the earlier ones.
+The sections from "Sorted runs" on describe format 3, which replaced the indexes and the blob files of the earlier ones. Format 4 [moved the runs to their own files](store-cpu.md).
 
 ## Problem
 

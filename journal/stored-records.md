@@ -52,7 +52,7 @@ shared cores, from one profile each of `efficiency-mixed.json`.
 | The same with LZ4 flushes: chosen | 3.4% | 0.4% | 414 | 1,043 |
 
 Compactions still write Zstandard. New contexts had taken 0.4%. A quarter of the archive's remaining time indexes each body's dictionary, which is used once;
-`Zstd.compressUsingDict` may do that more cheaply, and was not tried.
+[packing](store-cpu.md) has since replaced it for large updates.
 
 ## Options that were not built
 

@@ -44,7 +44,7 @@ final class BulkFiles implements AutoCloseable {
   }
 
   static boolean isPointer(byte[] key, byte[] stored) {
-    return stored.length > 0 && stored[0] == POINTER_MARK && isBulkKey(key);
+    return stored.length == POINTER_BYTES && stored[0] == POINTER_MARK && isBulkKey(key);
   }
 
   /** Returns what the row of a bulk key holds for value: a pointer, or a small value itself. */

@@ -146,7 +146,8 @@ class BulkFilesTest {
 
   @Test
   void smallValueThatResemblesAPointerReadsBack() throws IOException {
-    byte[] value = {-1, 0, 0, 0, 1};
+    byte[] value = createValue(17);
+    value[0] = -1;
     try (Database database = openDatabase()) {
       commitWrites(database, Map.of(createPageKey(0, 1, 0), value));
       assertThat(database.readValue(createPageKey(0, 1, 0))).isEqualTo(value);
