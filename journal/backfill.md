@@ -20,7 +20,7 @@ After a freeze had seated two newcomers of three, payments once waited 9 s for 5
 The newcomer requests consecutive ranges, whose size follows the last page. The window grows while a page takes at most 10 ms longer than the fastest one, so neither a slow link nor a busy holder gets a queue in front of votes.
 A holder without the rows says so, and the next one is asked at once. No page is stored while the flusher or the merges are behind, because a full log would block the commits.
 
-A node with one core and a load over 10%, or more cores and a load over 70%, handles one page at a time, and pauses 15 times as long as each takes. A newcomer does not pause while requests wait for a majority with the history.
+A node with one core and a load over 10%, or more cores and a load over 70%, handles one page at a time, and [pauses](#one-core) after each. A newcomer does not pause while requests wait for a majority with the history.
 
 The simulator runs a background task at once, on the disk's tolerant view, and delivers its result 2 ms later.
 
@@ -58,10 +58,32 @@ Compression of 160 MB of a dense archive, with a new context per group:
 | 2 | 43.4; 380 | 21.3; 400 |
 | 1 | 43.4; 360 | 27.6; 240 |
 
+## Rows outside the log
+
+The median had risen as much as the tail, which pointed to the syncs: a vote's sync waited for up to a megabyte of copied rows. Those rows need no log, because a restart refetches everything above `backfillHeight`.
+They now wait in buffers of 2 MiB, which the flusher writes to the archive. Three rules keep them in order with logged writes:
+
+- A buffer is flushed only after the earlier records are synced. Otherwise a crash could keep the rows, and lose the truncation that made room for them.
+- A row whose key is in an unflushed segment is logged, or that older write would later replace it.
+- `backfillHeight` follows only once the buffers of its run are flushed.
+
+The simulated disk loses unflushed rows in every crash. These runs had 12 cores of a busy host, and were not alternating:
+
+| Code | Transfers/s | p50 before; during, ms | p99 during the copy, over that before it |
+| --- | --- | --- | --- |
+| With [packed updates](store-cpu.md) | 121,000; 111,000 | 7.7; 9.6 and 7.2; 10.4 | 1.84; 2.29 |
+| And rows outside the log | 144,000; 140,000; 117,000 | 6.0; 7.1 and 6.4; 7.8 and 8.6; 9.4 | 1.52; 1.73; 1.24 |
+
+**Two of three runs still miss 1.5 times**, with a p99 that is 4 to 8 ms higher. The next guess, collections, was wrong here: the newcomer paused for 2 to 3 ms twice a second.
+Syncs are no longer the cause either. In the last run about 1% of the newcomer's took over 5 ms, before and during the copy. What remains was not traced; pages share the votes' connection and socket thread.
+
+## One core
+
+A one-core node paused 15 times as long as it worked once its load passed 10%, which the backfill itself causes. It did not finish 6 million transfers in 5 minutes.
+Below a load of 70% it now works for the square of the idle share, which is half of the time at a load of 30%.
+With every node on one core and 300 payments a second, one run copied 15,500 transfers/s at 1.52 times the p99. Six million would take 6.5 minutes. The earlier rule was not run in that set-up.
+
 ## Next steps
 
-- The median rises as much as the tail, which points to the syncs; that was not traced. The copied rows pass through the write-ahead log, so a vote's sync waits for up to a megabyte of them.
-  They need no log, because a restart refetches everything above `backfillHeight`. Writing them straight to the archive would also halve the disk's traffic.
-- The newcomer collected its young generation seven times a second, for 2 to 15 ms each.
-- A one-core node counts the backfill's own work as load, so it copies slowly even when idle. One with a contended core did not finish 6 million transfers in 5 minutes. Its rate and p99 were not measured.
+- Trace the remaining rise of the p99, and try a limit on the rate, which has 40% to spare.
 - Sparse histories were not timed on real processes.

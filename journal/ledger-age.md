@@ -28,3 +28,23 @@ After a member and then the operator had been killed, a new client verified the 
 
 The three targets are within 1.25 times, so nothing was changed. Other tests shared the cores during the restarts right after the fill. The first vote is one sample of each age, and its cause was not traced.
 The ids were time-ordered: [random ones](history-index.md#an-old-ledger) cost a read per large run. The host may cache the virtual disk, so a slow disk would cost more.
+
+## 25 million entries
+
+After [the store's rework](store-cpu.md), one ledger was filled with 12.5 million transfers, 4.0 GiB on each of four replicas, and another with 500,000. The disk allowed about 15 million, and time ended the fill.
+A first attempt with `benchmarks/aging` was abandoned: builds shared its cores, and with spare cores a node touches its whole heap at its start, so its memory cannot differ.
+The benchmark's own steps then ran on the two kept networks in turn, after their replay windows had emptied. Six one-core JVMs, the chain and the client shared two cores, with the same eviction from the page cache.
+
+| | Young | Aged | Ratio of the medians |
+| --- | --- | --- | --- |
+| p99 at 500 payments/s, ms | 36.3; 123.6; 38.2 | 26.9; 32.0; 22.9 | 0.70 |
+| Restart of all nodes, s | 26.8; 30.9; 32.5 | 26.5; 18.9; 22.1 | 0.71 |
+| Resident memory, MiB | 217 | 226 | 1.04 |
+
+The ratios below 1 are the noise of a busy host, which could hide a rise of that size. After the operator had been killed, a new client verified the 12,693 credits of the offline wallet in 1.8 s.
+A restart right after the fill, with about 7 million unexpired ids, took 2.5 minutes on those two cores, which other networks shared.
+
+## A missing row
+
+A row that is absent without a failed checksum made the start throw for ever, was never repaired, and let a lookup take a used id for unused. It now counts as damage wherever the log's state shows that it must exist.
+`MissingRowTest` and `MissingResultsTest` cover the three cases.

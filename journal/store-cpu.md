@@ -34,9 +34,10 @@ The rows of a saturated node, on one thread, per transfer and replica:
 | `compressUsingDict`, which builds no dictionary object | not measured | 2.29 |
 | LZ4 alone | 211 | 0.69 |
 | References to the results' keys, ids and memos, then LZ4 | 108 | 1.12 |
-| **The same, then Zstandard at level -1** | 89 | 1.24 |
+| The same, then Zstandard at level -1 | 89 | 1.24 |
+| **The same, expecting the entries' order before it builds a hash table of ids** | 89 | 0.78 |
 
-The packed forms together are as small as before, at 1.75 µs in place of 6.3. The compressor threads are gone. A block has its own group, so a read of an old entry takes 6 to 8 µs
+The packed forms together are as small as before, at 1.3 µs in place of 6.3. The compressor threads are gone. A block has its own group, so a read of an old entry takes 6 to 8 µs
 in place of 17 to 21. Small updates still share Zstandard groups, where the repeated headers matter and the volume does not.
 
 Both forms are lossless for any bytes. Only the choice of what to omit assumes a layout, so a new kind of result or request costs space and nothing else.
@@ -64,7 +65,24 @@ Memtables become runs on a background thread. If that falls behind, the updates 
 
 ## Results
 
-RESULTS
+Three alternating pairs of saturated `efficiency.json` runs on 12 cores of a busy host, each with the promise check. The first pair ran with a profiler, and the others with shorter phases.
+The later code also had the feed, and lacked the last row of the table of bodies and the ranges of sequential ids.
+
+| µs per transfer | Before | After |
+| --- | --- | --- |
+| Compressor | 33.5; 25.1; 22.9 | none |
+| Flusher | 13.7; 10.4; 9.7 | 20.0; 15.9; 13.5 |
+| RocksDB | over 7.5; 4.5; 5.9 | 0.4; 0.4; 0.5 |
+| **These three** | **over 54.7; 40.0; 38.5** | **20.4; 16.3; 14.0** |
+| Core threads | 206; 130; 117 | 166; 113; 97 |
+| Background threads, which now sort the memtables | not printed; 4.4; 4.0 | 12.1; 8.8; 7.1 |
+| Servers | 498; 334; 302 | 398; 290; 247 |
+| Transfers a second | 18,642; 29,170; 31,944 | 23,790; 32,565; 37,787 |
+
+The changes were not run one by one. In the first pair's profiles, slices of the index left the core threads (445 samples), and the search of runs fell from 391 samples to 128 at a higher rate.
+
+A transfer takes 380 bytes per replica on a busy ledger and 1,073 on a quiet one, in one run on two cores; they were 414 and 1,043. An idle ledger took 3.98 MB a day: the growth of one node's
+checkpoint over 420 blocks with four ledgers, the chain's blocks included.
 
 ## What failed, and what remains
 

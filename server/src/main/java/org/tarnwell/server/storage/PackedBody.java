@@ -26,13 +26,20 @@ final class PackedBody {
   /** From the end of the id or the recipient: an amount, a fee and a format's prefixes at most. */
   private static final int MAX_MEMO_DISTANCE = 2 * Long.BYTES + 2;
 
+  /** An input's id is at most this far from the previous input's copies, unless one is skipped. */
+  private static final int MAX_ID_DISTANCE = 512;
+
   private final byte[] body;
   private final byte[] results;
 
-  /** A hash table of the offsets of the entries in results, by id; 0 marks a free slot. */
-  private final int[] entryOffsets;
+  private final int[] entries;
 
-  private final int hashShift;
+  /**
+   * A hash table by id of the indexes in entries, plus 1. It is empty until the inputs depart from
+   * the order of the entries.
+   */
+  private int[] slots = {};
+
   private final int[] copies;
   private int copyFieldCount;
   private final byte[] literals;
@@ -46,17 +53,9 @@ final class PackedBody {
   private PackedBody(byte[] body, byte[] results, int[] entries) {
     this.body = body;
     this.results = results;
-    entryOffsets = new int[8 * Integer.highestOneBit(entries.length + 1)];
-    hashShift = Long.SIZE - Integer.numberOfTrailingZeros(entryOffsets.length);
+    this.entries = entries;
     copies = new int[COPY_FIELDS * COPIES_PER_ENTRY * entries.length];
     literals = new byte[body.length];
-    for (int entry : entries) {
-      int slot = findSlot(results, entry + ID);
-      // A transfer within the ledger has two entries with one id, and its request fits the first.
-      if (slot >= 0 && entryOffsets[slot] == 0) {
-        entryOffsets[slot] = entry;
-      }
-    }
   }
 
   /** entries holds the offset in results of each entry with the {@link EntryLayout}. */
@@ -73,6 +72,75 @@ final class PackedBody {
     return packed.put(literalOffset, packer.literals, 0, packer.literalCount).array();
   }
 
+  private void findCopies() {
+    // The bytes between the copies of one input and the id of the next, which mostly stay equal.
+    int distance = 0;
+    int index = 0;
+    while (copyFieldCount + COPY_FIELDS * COPIES_PER_ENTRY <= copies.length) {
+      int idOffset = index < entries.length ? findNearId(entries[index], distance) : -1;
+      if (idOffset < 0) {
+        idOffset = findAnyId();
+        if (idOffset < 0) {
+          return;
+        }
+        index = slots[findSlot(body, idOffset)] - 1;
+      }
+      distance = idOffset - position;
+      addEntry(idOffset, entries[index]);
+      // A transfer within the ledger has two entries with one id, and its request fits the first.
+      do {
+        index++;
+      } while (index < entries.length && hasId(entries[index], body, idOffset));
+    }
+  }
+
+  /** Returns whether entry has the id at offset of bytes. */
+  private boolean hasId(int entry, byte[] bytes, int offset) {
+    return offset <= bytes.length - ID_BYTES
+        && (long) LONG_VIEW.get(bytes, offset + Long.BYTES)
+            == (long) LONG_VIEW.get(results, entry + ID + Long.BYTES)
+        && (long) LONG_VIEW.get(bytes, offset) == (long) LONG_VIEW.get(results, entry + ID);
+  }
+
+  /** Returns the offset in the body of entry's id, or -1, as does the next method for any id. */
+  private int findNearId(int entry, int expectedDistance) {
+    if (hasId(entry, body, position + expectedDistance)) {
+      return position + expectedDistance;
+    }
+    for (int offset = position; offset < position + MAX_ID_DISTANCE; offset++) {
+      if (hasId(entry, body, offset)) {
+        return offset;
+      }
+    }
+    return -1;
+  }
+
+  private int findAnyId() {
+    if (body.length - position < MAX_ID_DISTANCE) {
+      return -1;
+    }
+    if (slots.length == 0) {
+      fillSlots();
+    }
+    for (int offset = position; offset <= body.length - ID_BYTES; offset++) {
+      int slot = findSlot(body, offset);
+      if (slot >= 0 && slots[slot] > 0) {
+        return offset;
+      }
+    }
+    return -1;
+  }
+
+  private void fillSlots() {
+    slots = new int[8 * Integer.highestOneBit(entries.length)];
+    for (int index = 0; index < entries.length; index++) {
+      int slot = findSlot(results, entries[index] + ID);
+      if (slot >= 0 && slots[slot] == 0) {
+        slots[slot] = index + 1;
+      }
+    }
+  }
+
   /**
    * Returns the slot of the id at offset of bytes, or a free one for it, or -1. Clients choose the
    * ids, so the probes are bounded.
@@ -80,40 +148,14 @@ final class PackedBody {
   private int findSlot(byte[] bytes, int offset) {
     long high = (long) LONG_VIEW.get(bytes, offset);
     long low = (long) LONG_VIEW.get(bytes, offset + Long.BYTES);
-    int slot = (int) (((Long.rotateLeft(high, 29) + low) * 0x9e3779b97f4a7c15L) >>> hashShift);
-    for (int probe = 0; probe < 4; probe++, slot = (slot + 1) & (entryOffsets.length - 1)) {
-      int entry = entryOffsets[slot];
-      if (entry == 0
-          || ((long) LONG_VIEW.get(results, entry + ID + Long.BYTES) == low
-              && (long) LONG_VIEW.get(results, entry + ID) == high)) {
+    long hash = (Long.rotateLeft(high, 29) + low) * 0x9e3779b97f4a7c15L;
+    int slot = (int) (hash >>> Long.numberOfLeadingZeros(slots.length - 1L));
+    for (int probe = 0; probe < 4; probe++, slot = (slot + 1) & (slots.length - 1)) {
+      if (slots[slot] == 0 || hasId(entries[slots[slot] - 1], bytes, offset)) {
         return slot;
       }
     }
     return -1;
-  }
-
-  /** Returns the offset of the entry whose id is at offset of the body, or 0. */
-  private int findEntry(int offset) {
-    int slot = offset < position || offset > body.length - ID_BYTES ? -1 : findSlot(body, offset);
-    return slot < 0 ? 0 : entryOffsets[slot];
-  }
-
-  private void findCopies() {
-    // The bytes between the copies of one input and the id of the next, which mostly stay equal.
-    int distance = 0;
-    while (copyFieldCount + COPY_FIELDS * COPIES_PER_ENTRY <= copies.length) {
-      int idOffset = position + distance;
-      int entry = findEntry(idOffset);
-      if (entry == 0) {
-        for (idOffset = position; (entry = findEntry(idOffset)) == 0; idOffset++) {
-          if (idOffset >= body.length) {
-            return;
-          }
-        }
-      }
-      distance = idOffset - position;
-      addEntry(idOffset, entry);
-    }
   }
 
   private void addEntry(int idOffset, int entry) {
