@@ -41,6 +41,7 @@ import org.tarnwell.protocol.verification.GrantChecks;
 import org.tarnwell.protocol.verification.ProofVerifier;
 import org.tarnwell.protocol.verification.VerificationException;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.GrantIds;
 import org.tarnwell.protocol.wallet.Reason;
 
 /**
@@ -182,6 +183,15 @@ class GrantsIT {
     }
     assertThat(unused).doesNotExist();
     assertRejected(cluster.runWallet("grant revoke", payer, holdId), "not_permitted");
+    long scope =
+        GrantIds.computeScope(
+            Address.parseAddress(payerAddress).key(),
+            KeyFiles.readKeyFile(hold).getPublicKey(),
+            holdId);
+    CommandRun scoped =
+        cluster.runWallet(
+            "pay", payer, "--to", shopAddress, "--amount", 1, "--id", new UUID(scope, 1));
+    assertThat(scoped.exitCode()).as("%s", scoped).isEqualTo(EXIT_USAGE);
     cluster.runWallet("balance", hold).requireFailure("is a grant key");
   }
 

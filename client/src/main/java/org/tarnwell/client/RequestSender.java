@@ -19,6 +19,7 @@ import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.GrantIds;
 import org.tarnwell.protocol.wallet.GrantUse;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
@@ -170,7 +171,7 @@ final class RequestSender {
 
   /** Returns the outcome of id, which is that of action if id has none yet. */
   CompletableFuture<RequestResult> sendOnce(UUID id, Action action, long deadlineNs) {
-    if (!isPayment(action) || !mayBeReserved(id)) {
+    if (!mayBeReserved(id) || !(isPayment(action) || mayBeOfGrant(id))) {
       return sendUnreserved(id, action, deadlineNs);
     }
     return client.runRequest(
@@ -225,8 +226,14 @@ final class RequestSender {
     }
   }
 
-  private static boolean mayBeReserved(UUID id) {
-    return RequestIds.getAttemptNumber(id) >= 0 || RequestIds.hasRecoveryPrefix(id);
+  private boolean mayBeReserved(UUID id) {
+    return RequestIds.getAttemptNumber(id) >= 0
+        || RequestIds.hasRecoveryPrefix(id)
+        || mayBeOfGrant(id);
+  }
+
+  private boolean mayBeOfGrant(UUID id) {
+    return grant == null && GrantIds.mayBeInScope(id);
   }
 
   static boolean isPayment(Action action) {
@@ -251,6 +258,14 @@ final class RequestSender {
     }
     if (RequestIds.hasRecoveryPrefix(id) && readKeys(deadlineNs).recoveryKey() != null) {
       throw new ReservedIdException(id, ReservedIdException.OF_RECOVERY_KEY);
+    }
+    if (mayBeOfGrant(id)
+        && Scheduler.awaitResult(
+                Scheduler.mapNotFound(client.getGrantReader().readGrants(wallet, deadlineNs)))
+            .stream()
+            .flatMap(view -> view.grants().stream())
+            .anyMatch(open -> GrantIds.isInScope(open.computeScope(), id))) {
+      throw new ReservedIdException(id, ReservedIdException.OF_GRANT);
     }
   }
 

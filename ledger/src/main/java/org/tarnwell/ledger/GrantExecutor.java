@@ -17,7 +17,9 @@ final class GrantExecutor {
     switch (change) {
       case Action.CreateGrant(GrantTerms terms, _) -> {
         Grant grant = GrantRules.createGrant(request, terms, fee, state.timeMillis);
-        state.grants.putRow(walletIndex, new GrantRow(grant, state.chainHeight, false, List.of()));
+        state.grants.putRow(
+            walletIndex,
+            new GrantRow(grant, state.chainHeight, grant.reservedFees(), false, List.of()));
       }
       case Action.EndGrant(UUID grantId) ->
           state.grants.removeRow(
@@ -57,7 +59,9 @@ final class GrantExecutor {
         state.grants.removeRow(walletIndex, row.grant().computeScope());
       } else if (isRecovery) {
         state.grants.putRow(
-            walletIndex, new GrantRow(row.grant(), row.chainHeight(), true, row.firstDebits()));
+            walletIndex,
+            new GrantRow(
+                row.grant(), row.chainHeight(), row.feeReserve(), true, row.firstDebits()));
       }
     }
   }

@@ -9,12 +9,17 @@ import org.tarnwell.protocol.wallet.Grant;
  * A grant, and what only the ledger needs to know of it.
  *
  * @param chainHeight that of the creation
+ * @param feeReserve what a hold reserved for fees at its creation
  * @param predatesRecovery whether the recovery key has replaced the signing key since the creation
  * @param firstDebits for each other ledger that the grant has paid in its current period
  */
 @Domain(174)
 record GrantRow(
-    Grant grant, long chainHeight, boolean predatesRecovery, List<FirstDebit> firstDebits) {
+    Grant grant,
+    long chainHeight,
+    long feeReserve,
+    boolean predatesRecovery,
+    List<FirstDebit> firstDebits) {
   /** The grant's debits to peer from this channel sequence on belong to its current period. */
   record FirstDebit(int peer, long sequence) {}
 
@@ -30,7 +35,11 @@ record GrantRow(
     long reservedFees =
         amount >= current.getRemainingAmount() ? 0 : Math.max(0, current.reservedFees() - fee);
     return new GrantRow(
-        addSpending(current, amount, fee, reservedFees), chainHeight, predatesRecovery, debits);
+        addSpending(current, amount, fee, reservedFees),
+        chainHeight,
+        feeReserve,
+        predatesRecovery,
+        debits);
   }
 
   /** The refund of an earlier period's debit must not raise what the current period can spend. */
@@ -39,10 +48,13 @@ record GrantRow(
         .noneMatch(first -> first.peer() == peer && first.sequence() <= channelSequence)) {
       return this;
     }
-    long reservedFees = grant.terms().isHold() ? grant.reservedFees() + fee : 0;
+    // A fee that the available balance has paid returns there.
+    long reservedFees =
+        Math.min(grant.reservedFees() + fee, Math.max(0, feeReserve - (grant.spentFees() - fee)));
     return new GrantRow(
         addSpending(grant, -amount, -fee, reservedFees),
         chainHeight,
+        feeReserve,
         predatesRecovery,
         firstDebits);
   }

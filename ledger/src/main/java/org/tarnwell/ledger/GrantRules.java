@@ -97,11 +97,15 @@ final class GrantRules {
         : Reason.LIMIT_EXCEEDED;
   }
 
-  /** Returns the available balance and what grant reserves, as far as the balance covers them. */
-  static long getSpendableAmount(LedgerState state, int walletIndex, Grant grant, long amount) {
-    long reservedAmount = grant.terms().isHold() ? amount + grant.reservedFees() : 0;
+  /**
+   * Returns the available balance and what the request's open grant reserves, as far as the balance
+   * covers them. A hold that predates a recovery may be a thief's, so it has only its reserve.
+   */
+  static long getSpendableAmount(LedgerState state, int walletIndex, Request request, long amount) {
+    GrantRow row = Objects.requireNonNull(state.grants.findRow(walletIndex, request.id()));
+    long reservedAmount = row.grant().terms().isHold() ? amount + row.grant().reservedFees() : 0;
     long availableAmount = state.getAvailableAmount(walletIndex);
-    return availableAmount
+    return (row.predatesRecovery() ? 0 : availableAmount)
         + Math.min(reservedAmount, state.wallets.getBalance(walletIndex) - availableAmount);
   }
 
@@ -122,7 +126,7 @@ final class GrantRules {
     int ledgerCount = state.grants.getRowCount();
     int maxCount = ledgerCount < MAX_LEDGER_ROWS / 2 ? MAX_WALLET_GRANTS : MIN_WALLET_GRANTS;
     return ledgerCount < MAX_LEDGER_ROWS
-            && rows.size() < MAX_WALLET_ROWS
+            && rows.size() < 2 * maxCount
             && rows.stream().filter(row -> !row.predatesRecovery()).count() < maxCount
         ? null
         : Reason.TOO_MANY_GRANTS;

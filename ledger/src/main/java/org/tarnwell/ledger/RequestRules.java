@@ -179,7 +179,8 @@ final class RequestRules {
     return reason != null
         ? reason
         : checkTransfer(
-            GrantRules.getSpendableAmount(state, walletIndex, grant, transfer.amount()), transfer);
+            GrantRules.getSpendableAmount(state, walletIndex, request, transfer.amount()),
+            transfer);
   }
 
   private @Nullable Reason checkGrantCreation(

@@ -12,6 +12,7 @@ import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Grant;
@@ -222,6 +223,79 @@ class GrantTest {
     refundDebits();
     assertThat(getAvailableAmount()).isEqualTo(1000);
     assertThat(listGrants()).isEmpty();
+  }
+
+  @Test
+  void refundsDoNotRaiseWhatAHoldReserves() {
+    UUID id = createHold(absentPayee, 100);
+    for (int count = 0; count < 10; count++) {
+      assertThat(payAsGrantee(id, absentPayee, 1)).isNull();
+    }
+    refundDebits();
+    assertThat(getAvailableAmount()).isEqualTo(900 - HOLD_FEES);
+  }
+
+  @Test
+  void holdThatPredatesARecoverySpendsNoLaterIncomeOnFees() {
+    applyAsOwner(new Action.SetRecoveryKey(RECOVERY_KEY));
+    UUID id = createHold(payee, 1000 - HOLD_FEES);
+    applyEntry(ledger.createRequest(wallet, RECOVERY_KEY, new Action.SetSigningKey(OTHER_KEY)));
+    ledger.applyEntries(ledger.createTransfer(2, wallet, 900));
+    for (int count = 0; count < GrantRules.RESERVED_FEE_COUNT; count++) {
+      assertThat(payAsGrantee(id, payee, 1)).isNull();
+    }
+    assertThat(payAsGrantee(id, payee, 1)).isEqualTo(Reason.INSUFFICIENT_FUNDS);
+    assertThat(getAvailableAmount()).isEqualTo(900);
+  }
+
+  @Test
+  void ledgerSharesItsLastRowsAmongWalletsWhateverTheirRecoveries() {
+    LedgerState state = ledger.operator.getState();
+    int walletIndex = state.wallets.findIndex(wallet.key());
+    GrantTerms terms = GrantTerms.createHold(KEY, payee, 1, DAY);
+    addRows(state, walletIndex + 1, terms, GrantRules.MAX_LEDGER_ROWS / 2);
+    for (int roundCount = 0; roundCount < 2; roundCount++) {
+      addRows(state, walletIndex, terms, GrantRules.MIN_WALLET_GRANTS - 1);
+      assertThat(checkCreation(state, walletIndex, terms)).isNull();
+      addRows(state, walletIndex, terms, 1);
+      assertThat(checkCreation(state, walletIndex, terms)).isEqualTo(Reason.TOO_MANY_GRANTS);
+      GrantExecutor.onSigningKeySet(state, walletIndex, true);
+    }
+    assertThat(checkCreation(state, walletIndex, terms)).isEqualTo(Reason.TOO_MANY_GRANTS);
+
+    int freeCount = GrantRules.MAX_LEDGER_ROWS - state.grants.getRowCount();
+    addRows(state, walletIndex + 1, terms, freeCount - 1);
+    assertThat(checkCreation(state, walletIndex + 2, terms)).isNull();
+    addRows(state, walletIndex + 1, terms, 1);
+    assertThat(checkCreation(state, walletIndex + 2, terms)).isEqualTo(Reason.TOO_MANY_GRANTS);
+  }
+
+  private Request createCreation(GrantTerms terms) {
+    return new Request(wallet, new UUID(0, ++idCount), 0, createAction(terms));
+  }
+
+  private Reason checkCreation(LedgerState state, int walletIndex, GrantTerms terms) {
+    return GrantRules.checkCreation(state, walletIndex, createCreation(terms), terms, FEE);
+  }
+
+  /** Bypasses the rules and the hashing of updates. */
+  private void addRows(LedgerState state, int walletIndex, GrantTerms terms, int rowCount) {
+    for (int count = 0; count < rowCount; count++) {
+      Request creation = createCreation(terms);
+      GrantExecutor.applyChange(
+          state, walletIndex, creation, (Action.GrantChange) creation.action(), FEE);
+    }
+  }
+
+  @Test
+  void rejectionThatThePayerSavedBeforeAHoldIsNotThatOfACapture() {
+    UUID holdId = new UUID(5, 5);
+    UUID id = createId(KEY, holdId);
+    Action payment = createTransfer(payee, 5000);
+    Entry.Submission capture = signRequest(KEY, id, payment, new GrantUse(holdId, false));
+    Result planted = ledger.applyEntries(signRequest(wallet.key(), id, payment, null)).getFirst();
+    assertThat(planted).isInstanceOf(Result.Rejection.class);
+    assertThat(OutcomeChecks.hasSameContent(capture.request().request(), planted)).isFalse();
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.tarnwell.protocol.chain.CapacityChange;
 import org.tarnwell.protocol.chain.CapacitySettings;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.FeeChange;
 import org.tarnwell.protocol.chain.LossDeclaration;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -82,6 +83,7 @@ public final class Chain {
         new Chain(
             GenesisLoader.createState(genesis, chainSigner, emptyArchive), chainSigner, verifier);
     chain.configureParameters(genesis.getEffectiveParameters());
+    chain.setFeeNoticeBlocks(FeeChange.computeNoticeBlocks(genesis.blockIntervalMs()));
     return chain;
   }
 
@@ -101,6 +103,14 @@ public final class Chain {
             verifier);
     chain.isMempoolLost = true;
     return chain;
+  }
+
+  /**
+   * Sets the delay of a fee's increase. It follows from the genesis and released snapshots lack it,
+   * so a restored chain needs this call before its next block.
+   */
+  public void setFeeNoticeBlocks(long blockCount) {
+    state.feeNoticeBlocks = blockCount;
   }
 
   /** Makes the next block publish parameters, if they differ from the published ones. */

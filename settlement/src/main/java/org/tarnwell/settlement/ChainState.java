@@ -102,6 +102,9 @@ final class ChainState implements ChainRecords {
   long poolBalance;
   long burned;
 
+  /** See {@link Chain#setFeeNoticeBlocks}. */
+  long feeNoticeBlocks;
+
   /** Null until the first block of format 2. */
   @Nullable NetworkParameters publishedParameters;
 

@@ -14,6 +14,9 @@ final class FeeChanges {
   private FeeChanges() {}
 
   static Runnable prepareChange(ChainState state, PublicKey account, AccountOrder.SetFee order) {
+    if (state.feeNoticeBlocks == 0) {
+      throw new IllegalStateException("a restored chain needs setFeeNoticeBlocks");
+    }
     LedgerState ledger = state.requireLedger(order.ledger());
     if (ledger.vacancy != null
         || !state.getAccountKey(ledger.getCurrentEpoch().operator()).equals(account)) {
@@ -34,16 +37,16 @@ final class FeeChanges {
     }
     long recentCount =
         fees.changes().stream()
-            .filter(change -> change.announcedAt() > height - FeeChange.NOTICE_BLOCKS)
+            .filter(change -> change.announcedAt() > height - state.feeNoticeBlocks)
             .count();
     // A successor can always cancel the increase that its predecessor has announced.
     if (recentCount >= MAX_RECENT_CHANGES && !hasPendingIncrease) {
       throw new RefusedException(
           "ledger=%d has changed its fee %d times in %d blocks, which is the limit"
-              .formatted(ledger.id, recentCount, FeeChange.NOTICE_BLOCKS));
+              .formatted(ledger.id, recentCount, state.feeNoticeBlocks));
     }
     FeeChange change =
-        new FeeChange(height, height + (isIncrease ? FeeChange.NOTICE_BLOCKS : 1), order.fee());
+        new FeeChange(height, height + (isIncrease ? state.feeNoticeBlocks : 1), order.fee());
     return () ->
         ledger.feeChanges = Stream.concat(ledger.feeChanges.stream(), Stream.of(change)).toList();
   }

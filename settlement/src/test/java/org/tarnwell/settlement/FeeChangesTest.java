@@ -2,13 +2,13 @@ package org.tarnwell.settlement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Block;
-import org.tarnwell.protocol.chain.FeeChange;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.Transaction;
 
@@ -27,7 +27,8 @@ class FeeChangesTest {
     network.chain = network.restoreChain();
 
     LedgerRecord record = network.getLedger(0);
-    long effectiveAt = block.height() + FeeChange.NOTICE_BLOCKS;
+    // The network has blocks of 1 s.
+    long effectiveAt = block.height() + Duration.ofDays(31).toSeconds();
     assertThat(block.ledgers()).contains(record);
     assertThat(record.getFees().getFeeAt(effectiveAt - 1)).isEqualTo(openingFee);
     assertThat(record.getFees().getFeeAt(effectiveAt)).isEqualTo(openingFee + 9);

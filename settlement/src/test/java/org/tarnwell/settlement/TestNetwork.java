@@ -19,6 +19,7 @@ import org.tarnwell.protocol.chain.EndorsedBase;
 import org.tarnwell.protocol.chain.Endorsement;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.FeeChange;
 import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.MemberPresence;
@@ -127,8 +128,13 @@ final class TestNetwork {
   }
 
   Chain restoreChain() {
-    return Chain.restoreChain(
-        chain.createSnapshot(), chainSigner, new Verifier(new HashSignatureScheme(), networkId));
+    Chain restored =
+        Chain.restoreChain(
+            chain.createSnapshot(),
+            chainSigner,
+            new Verifier(new HashSignatureScheme(), networkId));
+    restored.setFeeNoticeBlocks(FeeChange.computeNoticeBlocks(genesis.blockIntervalMs()));
+    return restored;
   }
 
   Block createBlock() {

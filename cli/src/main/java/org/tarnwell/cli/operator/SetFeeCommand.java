@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "set-fee",
     description =
-        "Change the ledger's fee: a decrease with the next block, and an increase after 267,840 blocks (31 days).")
+        "Change the ledger's fee: a decrease with the next block, and an increase after 31 days.")
 final class SetFeeCommand extends NetworkSubcommand {
   @Option(
       names = "--fee",

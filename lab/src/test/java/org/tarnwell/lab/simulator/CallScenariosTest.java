@@ -2,6 +2,7 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -27,6 +28,9 @@ import org.tarnwell.protocol.verification.StatementTally;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.GrantIds;
+import org.tarnwell.protocol.wallet.GrantTerms;
+import org.tarnwell.protocol.wallet.GrantUse;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletKeys;
@@ -307,6 +311,32 @@ class CallScenariosTest {
 
     for (int index = 0; index < 10; index++) {
       submitRequest(owner, new UUID(13, index), new Action.SetSigningKey(wallet.key()));
+      scenario.simulation.runBlocks(0.1);
+    }
+
+    assertThat(events).contains("escalation_overdue");
+  }
+
+  @Test
+  void payersRotationsDoNotExcuseCensorshipOfACapture() {
+    UUID holdId = new UUID(17, 0);
+    Address payee = scenario.wallets.getAddress(0, 1);
+    GrantTerms terms =
+        GrantTerms.createHold(stranger.getPublicKey(), payee, 100, Duration.ofDays(1));
+    submitRequest(owner, holdId, new Action.CreateGrant(terms, 10));
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Forward);
+    Request capture =
+        new Request(
+            wallet,
+            new UUID(GrantIds.computeScope(wallet.key(), terms.key(), holdId), 1),
+            scenario.world.getChain().getHeight() + 30,
+            new Action.Transfer(payee, 100, 10, ""),
+            new GrantUse(holdId, true));
+    escalateCall(1, new Call.Submit(SignedRequest.signRequest(stranger, capture)));
+
+    for (int index = 0; index < 10; index++) {
+      submitRequest(owner, new UUID(18, index), new Action.SetSigningKey(wallet.key()));
       scenario.simulation.runBlocks(0.1);
     }
 

@@ -58,14 +58,16 @@ public final class OutcomeChecks {
 
   /**
    * Returns whether the saved outcome of a request's id has the request's content; false is a
-   * conflict. The expiry and maxFee are not content, and a cancellation conflicts with nothing.
+   * conflict. The expiry and maxFee are not content, and a cancellation conflicts with no action.
    */
   public static boolean hasSameContent(Request request, Result outcome) {
     Request saved = outcome.findRequest();
     if (saved != null) {
-      return request.action() instanceof Action.Cancel
-          || saved.action() instanceof Action.Cancel
-          || removeMaxFee(saved.action()).equals(removeMaxFee(request.action()));
+      // Before a grant exists, its payer can save a rejection under an id of its scope.
+      return (saved.grant() == null) == (request.grant() == null)
+          && (request.action() instanceof Action.Cancel
+              || saved.action() instanceof Action.Cancel
+              || removeMaxFee(saved.action()).equals(removeMaxFee(request.action())));
     }
     if (!(outcome instanceof Result.Posting entry)) {
       return false;

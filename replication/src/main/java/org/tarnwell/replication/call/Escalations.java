@@ -152,7 +152,7 @@ public final class Escalations {
   /**
    * Restarts the timers of the requests whose signer keyChange may have replaced. The leader
    * rightly dropped them, even if the wallet restores that key before the next tick. A thief's
-   * rotation does not restart the timer of a recovery.
+   * rotation does not restart the timer of a recovery, nor a payer's that of a capture.
    */
   private void restartTimers(Result.WalletEntry keyChange) {
     WalletState wallet = Objects.requireNonNull(log.findLedger()).findWallet(keyChange.wallet());
@@ -163,6 +163,7 @@ public final class Escalations {
     requests.replaceAll(
         (signed, micros) ->
             signed.request().wallet().key().equals(keyChange.wallet())
+                    && signed.request().grant() == null
                     && !signed.getSigner().equals(unaffectedKey)
                 ? 0L
                 : micros);
@@ -182,7 +183,9 @@ public final class Escalations {
               request.grant() != null
                   && request.grant().grantId().equals(creation.id())
                   && signed.getSigner().equals(key);
-          return !isOwn && request.listIds().stream().anyMatch(id -> GrantIds.isInScope(scope, id))
+          return !isOwn
+                  && request.wallet().equals(creation.wallet())
+                  && request.listIds().stream().anyMatch(id -> GrantIds.isInScope(scope, id))
               ? 0L
               : micros;
         });

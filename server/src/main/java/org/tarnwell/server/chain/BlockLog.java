@@ -15,6 +15,7 @@ import org.tarnwell.protocol.api.NodeHealth;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.ChainRecords;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.FeeChange;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -102,6 +103,7 @@ public final class BlockLog {
               + signer.getPublicKey());
     }
     chain = Chain.restoreChain(snapshot, new StoredArchive(store), signer, verifier);
+    chain.setFeeNoticeBlocks(FeeChange.computeNoticeBlocks(genesis.blockIntervalMs()));
     overviewIndex.restoreSnapshot(store.getValue(OVERVIEW_KEY));
     byte[] block;
     while ((block = store.getValue(createBlockKey(getHeight() + 1))) != null) {

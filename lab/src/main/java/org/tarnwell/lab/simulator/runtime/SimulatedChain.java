@@ -26,6 +26,9 @@ import org.tarnwell.settlement.VoidPayouts;
 
 /** The chain process. Its blocks and snapshots are durable; its mempool is not. */
 public final class SimulatedChain implements ChainReader {
+  /** Short enough for an increase to apply within a run. It outlasts the simulated holds. */
+  private static final int FEE_NOTICE_BLOCKS = 4;
+
   private static final int SNAPSHOT_INTERVAL_BLOCKS = 5;
   private static final int MAX_BLOCKS_PER_PAGE = 64;
 
@@ -45,6 +48,7 @@ public final class SimulatedChain implements ChainReader {
     this.world = world;
     signer = world.getGenesis().keys().createChainSigner(FakeSignatureScheme.SCHEME);
     chain = Chain.createChain(world.getGenesis().genesis(), signer, world.getVerifier());
+    chain.setFeeNoticeBlocks(FEE_NOTICE_BLOCKS);
     checkpoints = new CheckpointIndex(checkpointDisk, signer, schedule);
   }
 
@@ -157,6 +161,7 @@ public final class SimulatedChain implements ChainReader {
       createBlock();
     } else {
       chain = Chain.restoreChain(snapshot, signer, world.getVerifier());
+      chain.setFeeNoticeBlocks(FEE_NOTICE_BLOCKS);
       blocks.subList(snapshotHeight, blocks.size()).forEach(chain::replayBlock);
       reopenCheckpoints();
       world.getNodes().forEach(SimulatedNode::fetchBlocks);
