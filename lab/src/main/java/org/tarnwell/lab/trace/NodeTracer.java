@@ -1,6 +1,7 @@
 package org.tarnwell.lab.trace;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -16,6 +17,7 @@ import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Traces a node's inputs and outputs. Confined to the node's thread. */
@@ -94,6 +96,7 @@ public final class NodeTracer {
           file.writeEvent("got_echo " + echo.ledger() + "." + height);
         }
       }
+      case PeerMessage.DirectPrevote prevote -> traceDirectPrevote(peer, prevote);
       case PeerMessage.Attest attest -> traceAttestation("got_attestation", peer, attest, peer);
       case PeerMessage.Deliver deliver -> traceDelivery("got_delivery", deliver.delivery());
       default -> {}
@@ -118,18 +121,35 @@ public final class NodeTracer {
       if (entry instanceof Entry.Submission submission) {
         appendIfSampled(debits, submission.request().request().id());
       } else if (entry instanceof Entry.Delivery delivery) {
-        appendCredits(credits, delivery);
+        appendCredits(credits, delivery.messages());
       }
     }
     if (debits.isEmpty() && credits.isEmpty()) {
       return "";
     }
-    NavigableSet<Long> heights = getSampledHeights(update.header().ledger());
-    heights.add(update.header().height());
+    addSampledHeight(update.header().ledger(), update.header().height());
+    return debits + " /" + credits;
+  }
+
+  private void addSampledHeight(int ledger, long height) {
+    NavigableSet<Long> heights = getSampledHeights(ledger);
+    heights.add(height);
     if (heights.size() > MAX_OPEN_UPDATES) {
       heights.removeFirst();
     }
-    return debits + " /" + credits;
+  }
+
+  /** Omits the prevotes that precede the messages, because none of them completes a delivery. */
+  private void traceDirectPrevote(int peer, PeerMessage.DirectPrevote prevote) {
+    UpdateId update = prevote.update();
+    StringBuilder credits = new StringBuilder();
+    appendCredits(credits, prevote.run() == null ? List.of() : prevote.run().messages());
+    if (!credits.isEmpty()) {
+      addSampledHeight(update.ledger(), update.height());
+    }
+    if (getSampledHeights(update.ledger()).contains(update.height())) {
+      file.writeEvent("got_direct " + update.ledger() + "." + update.height() + " " + peer);
+    }
   }
 
   private void traceAttestation(String name, int peer, PeerMessage.Attest attest, long field) {
@@ -155,7 +175,7 @@ public final class NodeTracer {
 
   private void traceDelivery(String name, Entry.Delivery delivery) {
     StringBuilder credits = new StringBuilder();
-    appendCredits(credits, delivery);
+    appendCredits(credits, delivery.messages());
     if (!credits.isEmpty()) {
       file.writeEvent(name + credits);
     }
@@ -165,8 +185,8 @@ public final class NodeTracer {
     return syncRequestedAtUs == 0 ? 0 : TraceFile.getTimeUs() - syncRequestedAtUs;
   }
 
-  private static void appendCredits(StringBuilder ids, Entry.Delivery delivery) {
-    for (ChannelMessage message : delivery.messages()) {
+  private static void appendCredits(StringBuilder ids, List<ChannelMessage> messages) {
+    for (ChannelMessage message : messages) {
       if (message.payload() instanceof ChannelMessage.Credit credit) {
         appendIfSampled(ids, credit.id());
       }
