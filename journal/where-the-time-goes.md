@@ -6,6 +6,7 @@ The main job at full size is `workloads/national.json`. [docs/lab.md](../docs/la
 
 1. On 40 machines: at which rate do the leaders of ledgers 0 and 5 saturate on 8 cores, and in which thread? Does an overload end before the faults begin?
 2. On 700: what are the latency and the waits, and what do the machines do meanwhile? One machine cannot show the fan-in of 700 channels, the full mesh, or the slowest of many machines. Not run yet.
+3. On 10, just before that: do its build and the floor run on one-core machines?
 
 ## The two busy ledgers on 40 machines
 
