@@ -120,6 +120,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [slow-members](slow-members.md): One slow, cold or dead member
 - [snapshots](snapshots.md): Snapshots and index growth without pauses
 - [storage](storage.md): Storage
+- [store-cpu](store-cpu.md): The store's processor time
 - [stored-records](stored-records.md): The stored records of format 4
 - [successor-quorum](successor-quorum.md): Who chooses the new operator's quorum
 - [symmetric-quorum-draw](symmetric-quorum-draw.md): Every member draws the next quorum
