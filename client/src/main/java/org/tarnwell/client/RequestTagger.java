@@ -19,6 +19,7 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MacKey;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTags;
 import org.tarnwell.protocol.wallet.SignedRequest;
@@ -75,6 +76,10 @@ final class RequestTagger {
     LedgerState state = ledgers.computeIfAbsent(ledger, _ -> new LedgerState());
     AtomicBoolean hasSigned = new AtomicBoolean();
     return requests -> {
+      // A recovery key signs only these, and the session must not outlive it in memory.
+      if (requests.stream().anyMatch(request -> request.action() instanceof Action.KeyChange)) {
+        return SignedRequest.signRequests(signer, requests);
+      }
       double share = state.repeatShare;
       state.repeatShare =
           share + ((hasSigned.getAndSet(true) ? 1 : 0) - share) / REPEAT_SHARE_SIGNATURES;

@@ -83,6 +83,17 @@ class RequestTaggerTest extends NetworkFixture {
         .isNull();
   }
 
+  /** Otherwise the session's key could act as a recovery key that the process no longer holds. */
+  @Test
+  void keyChangeBindsNoKey() {
+    signWithBinding();
+    Wallet recovering = client.getWallet(0, FakeLedger.createSigner(77));
+    Action change = new Action.SetSigningKey(FakeLedger.createSigner(78).getPublicKey());
+
+    assertThat(recovering.prepareNewRequest(RequestIds.createId(), change).join().batchPath())
+        .isNull();
+  }
+
   @Test
   void keysThatSignOnceGetNoBindingAndCauseNoCall() {
     for (int index = 0; index < 100; index++) {

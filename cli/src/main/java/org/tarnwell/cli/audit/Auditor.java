@@ -328,22 +328,24 @@ public final class Auditor {
     }
     long targetHeight = Math.max(headHeight, minimumHeight);
     List<FindingException> failures = new ArrayList<>();
+    Set<AuditReport.Finding> earlierFindings = new HashSet<>();
     Comparator<Map.Entry<OperatorRecord, UpdateId>> highestFirst =
         Comparator.comparingLong(head -> -head.getValue().height());
     for (Map.Entry<OperatorRecord, UpdateId> head :
         headIds.entrySet().stream().sorted(highestFirst).toList()) {
+      LedgerReplay replay = new LedgerReplay(ledger, cutMillis, chain, verifier);
       try {
         HeaderChain headers = new HeaderChain(source, ledger, head.getKey());
-        LedgerReplay.Outcome outcome =
-            new LedgerReplay(ledger, cutMillis, chain, verifier)
-                .replayHistory(headers, targetHeight, checkpoints, this::reportProgress);
-        outcomes.put(ledger, outcome);
-        findings.addAll(outcome.findings());
+        outcomes.put(
+            ledger, replay.replayHistory(headers, targetHeight, checkpoints, this::reportProgress));
+        findings.addAll(replay.listFindings());
         return;
       } catch (FindingException exception) {
         failures.add(exception);
+        earlierFindings.addAll(replay.listFindings());
       }
     }
+    findings.addAll(earlierFindings);
     throw failures.stream()
         .filter(failure -> failure.getFinding().check() != Check.UNAVAILABLE)
         .findFirst()

@@ -40,7 +40,6 @@ final class LedgerReplay {
    * @param timeMillis that of the audited head
    * @param cutChannels the channels after the last update before the audit's cut. No update
    *     precedes a message that it delivers, so those of all ledgers are consistent.
-   * @param findings those that did not stop the replay
    */
   record Outcome(
       AuditReport.LedgerSummary summary,
@@ -48,8 +47,7 @@ final class LedgerReplay {
       HeaderChain headers,
       Map<Integer, ChannelTally> channels,
       long timeMillis,
-      Map<Integer, ChannelTally> cutChannels,
-      List<AuditReport.Finding> findings) {}
+      Map<Integer, ChannelTally> cutChannels) {}
 
   private final int ledgerId;
   private final ChainHistory chain;
@@ -104,8 +102,12 @@ final class LedgerReplay {
         headers,
         channels,
         head == null ? 0 : head.timeMillis(),
-        cutChannels,
-        List.copyOf(findings));
+        cutChannels);
+  }
+
+  /** Returns the findings that did not stop the replay, also after another one has. */
+  List<AuditReport.Finding> listFindings() {
+    return List.copyOf(findings);
   }
 
   private void readChannelEnds() {
@@ -181,7 +183,8 @@ final class LedgerReplay {
       if (entryChecks == null) {
         return -1;
       }
-      if (entry instanceof Entry.Submission(SignedRequest signed) && signed.batchPath() != null) {
+      if (entry instanceof Entry.Submission(SignedRequest signed)
+          && signed.findLastSibling() != null) {
         taggable.putIfAbsent(entryChecks.getFirst(), signed.request());
       } else if (!(entry instanceof Entry.Delivery delivery)) {
         checks.addAll(entryChecks);
@@ -202,11 +205,12 @@ final class LedgerReplay {
   }
 
   /**
-   * Honest members accept a request by its wallet's tags, so this shows only the proposer's fraud.
+   * Honest members accept a request by its wallet's tags, which are not stored. A dishonest
+   * majority can make a theft look the same.
    */
   private void reportUnsignedRequest(long height, Request request, int proposer) {
     String detail =
-        "request id=%s of wallet=%s has an invalid signature; %s is at fault, while the members may have accepted the wallet's tags"
+        "request id=%s of wallet=%s has an invalid signature; %s is at fault. Either a majority of the quorum has forged it, or the wallet has tagged it without signing"
             .formatted(
                 request.id(),
                 request.wallet(),

@@ -301,20 +301,45 @@ final class AuditorTest {
         .contains("ledger 1 height 3", "signature");
   }
 
-  @Test
-  void blamesTheProposerOfARequestThatMayHaveHadTagsAndContinues() throws IOException {
+  private Entry createUnsignedRequest(List<Hash> siblings) {
     Request request = network.createRequest(1, new Action.Open()).request().request();
-    MerklePath path = new MerklePath(0, List.of(Hash.ZERO));
-    network.saveUpdate(
-        1,
-        new Entry.Submission(
-            new SignedRequest(request, network.getSigner(1).signRecord(request), null, path)));
+    return new Entry.Submission(
+        new SignedRequest(
+            request, network.getSigner(1).signRecord(request), null, new MerklePath(0, siblings)));
+  }
+
+  @Test
+  void stopsAtAnInvalidSignatureWhosePathHoldsNoBinding() throws IOException {
+    network.saveUpdate(1, createUnsignedRequest(List.of()));
     network.saveUpdate(1);
 
     AuditReport report = runAudit();
 
     assertOnlyFinding(report, Check.HISTORY, 1, 3);
-    assertThat(report.findings().getFirst().detail()).contains("proposer, operator=1,");
+    assertThat(report.findings().getFirst().detail()).doesNotContain("tag");
+  }
+
+  @Test
+  void keepsAnInvalidSignatureAmongTheFindingsIfTheReplayFailsLater() throws IOException {
+    network.saveUpdate(1, createUnsignedRequest(List.of(Hash.ZERO)));
+    network.saveUpdate(1, createUnsignedRequest(List.of()));
+    network.saveUpdate(1);
+
+    assertThat(runAudit().findings())
+        .map(finding -> finding.height())
+        .containsExactlyInAnyOrder(3L, 4L);
+  }
+
+  @Test
+  void namesTheProposerAndTheQuorumForARequestThatMayHaveHadTags() throws IOException {
+    network.saveUpdate(1, createUnsignedRequest(List.of(Hash.ZERO)));
+    network.saveUpdate(1);
+
+    AuditReport report = runAudit();
+
+    assertOnlyFinding(report, Check.HISTORY, 1, 3);
+    assertThat(report.findings().getFirst().detail())
+        .contains("proposer, operator=1,", "a majority of the quorum has forged");
     assertThat(report.ledgers()).hasSize(MemoryNetwork.LEDGER_COUNT);
   }
 

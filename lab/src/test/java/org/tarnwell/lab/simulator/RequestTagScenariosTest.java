@@ -153,6 +153,44 @@ final class RequestTagScenariosTest {
     scenario.finishScenario();
   }
 
+  /** No honest member can confirm a theft, so no honest member votes for it by its tags. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void convictsAMemberThatVotesForATheft(boolean hasTags) {
+    scenario.corruptNodes(List.of(3), Behavior.DOUBLE_VOTE);
+    if (hasTags) {
+      proposeForgery(() -> forger.stealWithOtherTags(wallet));
+    } else {
+      scenario.corruptNodes(List.of(0), Behavior.FORGE_TRANSFER);
+      scenario.payLocally();
+    }
+
+    assertThat(scenario.awaitOutcome().verdict()).isEqualTo(Verdict.FRAUD);
+    scenario.simulation.runBlocks(3);
+
+    assertThat(List.of(0, 1, 2, 3)).filteredOn(scenario::isConvicted).containsExactly(0, 3);
+    scenario.finishScenario();
+  }
+
+  /** One honest verdict and a dishonest one would convict member 1, which has voted by its tags. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberThatHasConfirmedSignsNoVerdictAgainstTheVoters(boolean isDiskLost) {
+    List<PeerMessage.Invalid> verdicts = scenario.recordMessages(PeerMessage.Invalid.class);
+    scenario.dropMessages(
+        (_, recipient, message) -> recipient == 2 && message instanceof PeerMessage.Confirm);
+    scenario.faults.crashChain(3);
+    proposeForgery(() -> forger.sendOwnPayment(wallet, _ -> true));
+    if (isDiskLost) {
+      scenario.simulation.runBlocks(0.3);
+      scenario.faults.wipeDisks(List.of(2), 0.01);
+    }
+
+    assertOnlyOperatorIsConvicted(scenario.awaitOutcome());
+    assertThat(verdicts).isNotEmpty().allMatch(PeerMessage.Invalid::isProposerOnly);
+    scenario.finishScenario();
+  }
+
   /** Random seeds draw this attack too rarely to cover its variants. */
   @Test
   void randomForgeriesKeepEveryPromise() {

@@ -33,6 +33,15 @@ public final class ConfirmedUpdates {
     return update.equals(bySlot.get(getSlot(update)));
   }
 
+  /** Returns true also if a later update has replaced the record that would tell. */
+  public boolean mayHaveConfirmed(UpdateId update) {
+    UpdateId held = bySlot.get(getSlot(update));
+    return held != null
+        && (held.equals(update)
+            || held.epoch() > update.epoch()
+            || (held.epoch() == update.epoch() && held.height() > update.height()));
+  }
+
   /** Returns false if update's slot holds one of its epoch that is at least as high. */
   public boolean hasRoomFor(UpdateId update) {
     UpdateId held = bySlot.get(getSlot(update));

@@ -409,6 +409,8 @@ public final class UpdateIngest {
   private void confirmCandidate(Candidate candidate) {
     // Another candidate of the same update may have entered the log with deferred checks.
     if (byParent.get(candidate.update.header().parent()) != candidate
+        // A frozen member may have signed a verdict that says that it never confirms the update.
+        || !validator.mayAwaitConfirmations(candidate.proposal)
         || !taggedUpdates.mayConfirm(candidate.getId())) {
       candidate.stage = Stage.UNCHECKED;
       return;

@@ -44,12 +44,18 @@ public final class FraudReporter {
   /** The peers whose claim of an invalid signature was checked since the last heartbeat. */
   private final Set<Integer> inspectedPeers = new HashSet<>();
 
-  /** Each member's unverified signature on the verdict that it last sent. */
-  private final Map<Integer, PeerMessage.Invalid> verdicts = new TreeMap<>();
+  /** Each member's last verdict against a proposer alone, with an unverified signature. */
+  private final Map<Integer, PeerMessage.Invalid> proposerVerdicts = new TreeMap<>();
+
+  /** The same for the verdicts that also convict the voters. */
+  private final Map<Integer, PeerMessage.Invalid> voterVerdicts = new TreeMap<>();
 
   private final Map<Integer, PeerMessage.Conflict> conflictsByCheater = new TreeMap<>();
   private @Nullable SignedAttestation invalidProposal;
   private @Nullable SignedAttestation abandonedProposal;
+
+  /** Whether this process has signed a report, and synced it. */
+  private boolean hasReported;
 
   public FraudReporter(
       NodeContext context,
@@ -190,8 +196,8 @@ public final class FraudReporter {
 
   /**
    * Handles a proposal that this node found invalid. If only the signature of a request or a
-   * delivery is, honest members may have accepted that by its tag and voted, so the verdict
-   * convicts only the proposer.
+   * delivery is, honest members may have accepted that by its tag and voted, so this verdict
+   * convicts only the proposer. {@link #inspectUnconfirmedUpdate} may add one against the voters.
    */
   public void onInvalidUpdate(Update update, SignedAttestation proposal, boolean isProposerOnly) {
     if (record.findSeat(context.self()) == null) {
@@ -200,23 +206,73 @@ public final class FraudReporter {
     UpdateId id = proposal.attestation().update();
     if (invalidProposal == null) {
       invalidProposal = proposal;
-      PeerMessage.Invalid verdict =
-          new PeerMessage.Invalid(
-              record.ledger(),
-              update,
-              isProposerOnly,
-              context.signRecord(new FraudVerdict(id, isProposerOnly)));
-      verdicts.put(context.self(), verdict);
-      context.broadcastMessage(record.listMembers(), verdict);
-      submitInvalidUpdate();
+      publishVerdict(update, isProposerOnly);
+      inspectUnconfirmedUpdate();
     }
     inspectProposal(proposal);
     freezeForFraud(proposal.signer(), id);
   }
 
+  private Map<Integer, PeerMessage.Invalid> getVerdicts(boolean isProposerOnly) {
+    return isProposerOnly ? proposerVerdicts : voterVerdicts;
+  }
+
+  private void publishVerdict(Update update, boolean isProposerOnly) {
+    PeerMessage.Invalid verdict =
+        new PeerMessage.Invalid(
+            record.ledger(),
+            update,
+            isProposerOnly,
+            context.signRecord(new FraudVerdict(update.header().computeId(), isProposerOnly)));
+    getVerdicts(isProposerOnly).put(context.self(), verdict);
+    context.broadcastMessage(record.listMembers(), verdict);
+    submitInvalidUpdate();
+  }
+
+  /** Call it once the report that this process has signed is durable. */
+  public void onOwnReport() {
+    hasReported = true;
+    inspectUnconfirmedUpdate();
+  }
+
+  /**
+   * Signs a verdict against the voters too, if a request's signature is invalid and this member
+   * never confirms the update. No honest member then relies on its tags, so none votes for it. The
+   * report shows that the freeze is durable, and that the peers have found no rollback of the disk.
+   */
+  private void inspectUnconfirmedUpdate() {
+    PeerMessage.Invalid own = proposerVerdicts.get(context.self());
+    if (own == null
+        || !hasReported
+        || log.getConfirmedUpdates().mayHaveConfirmed(own.update().header().computeId())) {
+      return;
+    }
+    runIfAnyInvalid(
+        UncheckedSignatures.listRequests(own.update()),
+        () -> {
+          if (!rules.getState().hasLostState()) {
+            publishVerdict(own.update(), false);
+          }
+        });
+  }
+
+  private void runIfAnyInvalid(List<? extends Signed> checks, Runnable task) {
+    if (!checks.isEmpty()) {
+      context
+          .host()
+          .verifySignatures(
+              checks,
+              passed -> {
+                if (passed.cardinality() < checks.size() && !log.isClosed()) {
+                  task.run();
+                }
+              });
+    }
+  }
+
   /** Records a member's verdict, which proves nothing until this node finds the same. */
   public void onVerdict(int member, PeerMessage.Invalid verdict) {
-    verdicts.put(member, verdict);
+    getVerdicts(verdict.isProposerOnly()).put(member, verdict);
     if (verdict.isProposerOnly() && invalidProposal == null && inspectedPeers.add(member)) {
       inspectTaggedEntries(verdict.update());
     }
@@ -242,21 +298,19 @@ public final class FraudReporter {
     if (log.getConfirmedUpdates().containsUpdate(proposal.attestation().update())) {
       checks.addAll(UncheckedSignatures.listRequests(update));
     }
-    if (!checks.isEmpty()) {
-      context
-          .host()
-          .verifySignatures(
-              checks,
-              passed -> {
-                if (passed.cardinality() < checks.size() && !log.isClosed()) {
-                  onInvalidUpdate(
-                      new Update(header, proposal.signature(), update.body()), proposal, true);
-                }
-              });
-    }
+    runIfAnyInvalid(
+        checks,
+        () ->
+            onInvalidUpdate(
+                new Update(header, proposal.signature(), update.body()), proposal, true));
   }
 
   private void submitInvalidUpdate() {
+    submitVerdicts(voterVerdicts);
+    submitVerdicts(proposerVerdicts);
+  }
+
+  private void submitVerdicts(Map<Integer, PeerMessage.Invalid> verdicts) {
     PeerMessage.Invalid own = verdicts.get(context.self());
     int majority = record.getThresholds().majority();
     if (invalidProposal == null || own == null || verdicts.size() < majority) {
@@ -302,11 +356,13 @@ public final class FraudReporter {
             context.broadcastMessage(record.listMembers(), conflict);
           }
         });
-    PeerMessage.Invalid own = verdicts.get(context.self());
-    if (own != null
-        && invalidProposal != null
-        && !context.submitter().isConvicted(invalidProposal.signer())) {
-      context.broadcastMessage(record.listMembers(), own);
+    if (invalidProposal != null && !context.submitter().isConvicted(invalidProposal.signer())) {
+      for (Map<Integer, PeerMessage.Invalid> verdicts : List.of(proposerVerdicts, voterVerdicts)) {
+        PeerMessage.Invalid own = verdicts.get(context.self());
+        if (own != null) {
+          context.broadcastMessage(record.listMembers(), own);
+        }
+      }
     }
   }
 }

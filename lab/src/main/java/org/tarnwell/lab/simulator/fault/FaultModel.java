@@ -3,11 +3,9 @@ package org.tarnwell.lab.simulator.fault;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
@@ -50,7 +48,7 @@ public final class FaultModel implements SimulationObserver {
   private final World world;
   private final Map<EpochKey, EpochFaults> faultsByEpoch = new HashMap<>();
   private final BitSet byzantineNodes = new BitSet();
-  private final Set<SignedRequest> taggedRequests = new HashSet<>();
+  private final Map<SignedRequest, Long> tagExpiries = new HashMap<>();
   private final Map<Integer, IntPredicate> targetsByNode = new HashMap<>();
   private final Map<Integer, Integer> blockedRedrawCounts = new HashMap<>();
   private final BitSet stalledLedgers = new BitSet();
@@ -70,12 +68,12 @@ public final class FaultModel implements SimulationObserver {
   }
 
   /** Records that a dishonest wallet has tagged request, and not signed it. */
-  public void recordTaggedRequest(SignedRequest request) {
-    taggedRequests.add(request);
+  public void recordTaggedRequest(SignedRequest request, long sessionExpiry) {
+    tagExpiries.put(request, sessionExpiry);
   }
 
-  public boolean isTaggedByWallet(SignedRequest request) {
-    return taggedRequests.contains(request);
+  public boolean isTaggedByWallet(SignedRequest request, long chainHeight) {
+    return chainHeight <= tagExpiries.getOrDefault(request, -1L);
   }
 
   public boolean isByzantine(int node) {

@@ -394,9 +394,9 @@ public final class Durability implements SimulationObserver {
   }
 
   /** Only a signer can tag its invalid signature: a wallet, or a Byzantine member of a source. */
-  private boolean isAuthentic(Entry entry, List<SignatureCheck> checks) {
+  private boolean isAuthentic(Entry entry, List<SignatureCheck> checks, long chainHeight) {
     if (entry instanceof Entry.Submission submission
-        && model.isTaggedByWallet(submission.request())) {
+        && model.isTaggedByWallet(submission.request(), chainHeight)) {
       world.logEvent("invalid_signature_committed", "id=" + submission.request().request().id());
       return true;
     }
@@ -417,7 +417,7 @@ public final class Durability implements SimulationObserver {
     int ledger = update.header().ledger();
     for (Entry entry : update.body().entries()) {
       List<SignatureCheck> checks = EntryChecks.listChecks(entry, world.getChain().getReader());
-      if (checks == null || !isAuthentic(entry, checks)) {
+      if (checks == null || !isAuthentic(entry, checks, update.header().chainHeight())) {
         throw new InvariantViolation(
             "CommittedUpdatesAreValid",
             "update=%s has an invalid signature in entry=%s",

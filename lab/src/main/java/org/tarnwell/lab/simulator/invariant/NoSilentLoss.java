@@ -47,7 +47,7 @@ public final class NoSilentLoss implements CommittedUpdateListener {
         Request request = submission.request().request();
         RequestKey key = new RequestKey(request.wallet(), request.id());
         if (!verifier.verifySignature(submission.request().createCheck())
-            && !model.isTaggedByWallet(submission.request())) {
+            && !model.isTaggedByWallet(submission.request(), update.header().chainHeight())) {
           throw new InvariantViolation(
               NAME, "request=%s was committed without its wallet's signature", request);
         }

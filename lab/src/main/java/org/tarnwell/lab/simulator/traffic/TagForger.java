@@ -34,7 +34,7 @@ public final class TagForger {
   /** The wallet itself tags a payment, validly for the members that isTagged accepts. */
   public SignedRequest sendOwnPayment(Address wallet, IntPredicate isTagged) {
     SignedRequest request = createUnsignedPayment(wallet);
-    model.recordTaggedRequest(request);
+    model.recordTaggedRequest(request, wallets.getSession().getId().expiry());
     return sendToOperator(request, wallets.getSession().createTags(request, isTagged));
   }
 
