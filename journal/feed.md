@@ -63,7 +63,14 @@ Bounding the concurrency was the wrong guess: a closed loop of reads, each with 
 
 ## What remains
 
-A wallet with 16 view keys that no other wallet shares makes each of its entries cost 16 segments, ten times the usual execution. No limit of an update counts them.
+A wallet with 16 view keys that no other wallet shares makes each of its entries cost 16 segments, [ten times the usual execution](bugs/view-keys-multiply-update-cost.md). No limit of an update counts them.
 A feed only for keys that ask for one, at most one per wallet, would bound that, but a view key would then silently miss the wallets that added it the ordinary way.
-Feeds are never removed, since a cursor would change its meaning.
+Feeds are [never removed](bugs/feed-flood-refuses-view-keys.md), since a cursor would change its meaning.
 A revoked wallet costs its follower one escalated read per page.
+
+## Independent review
+
+After a takeover, an operator's feed narrowed to its own wallet without a sign. The ledger now revokes the key with an entry in that wallet, which the feed gets. A flag in the feed's state that fails the follower
+was rejected: an operator can name anybody's public key as its ledger's view key, and could then stop that party's follower.
+
+`DeclareBaseIT` confirms that a cursor of a voided event is refused, and that an earlier one gets the repaired entries. The changes to `TamperingTest` and `OpenApiTest` are as strict as before.

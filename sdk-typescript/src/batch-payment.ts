@@ -94,6 +94,8 @@ function parseRow(payment: BatchPayment, rowIndex: number, fee: bigint): RowFiel
 export class BatchPayer {
   readonly #plan: BatchPlan;
   readonly #history: BatchHistory;
+  /** Refuses a run that has a row to pay. */
+  readonly #feeError: InvalidRowError | undefined;
   readonly #results = new Map<number, RequestResult>();
   #isApproved = false;
   #hasCallbackFailed = false;
@@ -104,7 +106,13 @@ export class BatchPayer {
     private readonly options: BatchOptions,
   ) {
     const batchUuid = computeBatchUuid(batch.id);
-    const rows = batch.rows.map((payment, rowIndex) => parseRow(payment, rowIndex, context.fee));
+    const rows = batch.rows.map((payment, rowIndex) => parseRow(payment, rowIndex, 0n));
+    try {
+      for (const [rowIndex, payment] of batch.rows.entries())
+        parseRow(payment, rowIndex, context.fee);
+    } catch (error) {
+      this.#feeError = error as InvalidRowError;
+    }
     this.#plan = new BatchPlan(batchUuid, rows);
     this.#history = new BatchHistory(batchUuid, rows, batch.reviewedSequence);
   }
@@ -188,6 +196,7 @@ export class BatchPayer {
     await reader.resolveUnknownDebits();
     history.excludeOwnDebits((id) => plan.isUsed(id));
     if (!plan.hasOpenRows) return reader;
+    if (this.#feeError) throw this.#feeError;
     this.#refuseReplacedRows();
     refuseRecoveryId(plan.batchUuid, page.keys);
     reader.claims.requireNoConflict();

@@ -2,7 +2,7 @@
 import { NIL } from "uuid";
 import { ConflictError, ExcessiveRefundError, FormatError, ProblemError } from "./errors.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
-import { createTransfer } from "./payment-fields.js";
+import { createRepeatableTransfer } from "./payment-fields.js";
 import {
   getAttemptId,
   getRequestTerms,
@@ -36,8 +36,8 @@ export async function sendRequestPayment(
   request: PaymentRequest,
 ): Promise<RequestResult> {
   const { to, amount, reference: memo } = request;
-  const transfer = createTransfer({ to, amount, memo, maxFee }, fee);
-  const action = { ...transfer, terms: getRequestTerms(request) };
+  const transfer = createRepeatableTransfer({ to, amount, memo, maxFee }, fee);
+  const action = { ...transfer.action, terms: getRequestTerms(request) };
   for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
     const id = getAttemptId(request.id, attempt);
     try {
@@ -46,7 +46,10 @@ export async function sendRequestPayment(
         checkContent({ wallet: reader.address, id, action }, saved.outcome);
       const result =
         saved?.result ??
-        (await sender.submitOnce({ id, action, isNewId: false, onSigned }, signal));
+        (await sender.submitOnce(
+          { id, action, isNewId: false, onSigned, onUnused: transfer.checkFee },
+          signal,
+        ));
       if (!result.isRepeat || isLastAttempt(result))
         return await outcomes.confirmAttempt(request.id, result, signal);
     } catch (cause) {
@@ -89,7 +92,10 @@ export async function sendRefund(
   const slots = new RefundSlots(outcomes, reader.address, credit);
   const name = formatRefundName(credit.id, refundId);
   const memo = createRefundMemo(name);
-  const action = createTransfer({ to: slots.payer, amount, memo, maxFee }, fee);
+  const { action, checkFee } = createRepeatableTransfer(
+    { to: slots.payer, amount, memo, maxFee },
+    fee,
+  );
   if (refundId === undefined && amount < credit.amount)
     throw new FormatError(`amount=${amount} is a partial refund, which needs a refundId`);
   for (;;) {
@@ -111,7 +117,7 @@ export async function sendRefund(
     slots.requireFreeSlot();
     if (mayBeAmbiguous) return undefined;
     try {
-      const submission = { id: slots.nextId, action, isNewId: false, onSigned };
+      const submission = { id: slots.nextId, action, isNewId: false, onSigned, onUnused: checkFee };
       const result = await sender.submitOnce(submission, signal);
       if (result.status === "unknown") return { ...result, id: NIL };
       if (!result.isRepeat) return result;

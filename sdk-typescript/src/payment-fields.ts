@@ -51,6 +51,16 @@ function selectMaxFee(amount: bigint, fee: bigint, maxFee: bigint | undefined): 
   return maxFee ?? fee;
 }
 
+/** Returns the action, and a check of its fee that only an id without an outcome must pass. */
+export function createRepeatableTransfer(payment: Payment, fee: bigint) {
+  const action = createTransfer(
+    { ...payment, maxFee: payment.maxFee === undefined ? fee : payment.maxFee },
+    fee,
+  );
+  const checkFee = async () => void selectMaxFee(payment.amount, fee, payment.maxFee);
+  return { action, checkFee };
+}
+
 export function createTransfer(payment: Payment, fee: bigint): Action & { kind: "transfer" } {
   const { id: _, to, amount, memo = "", maxFee, ...remainder } = payment;
   refuseUnknownProperties(remainder);

@@ -34,6 +34,7 @@ import type { NetworkClient } from "./network-client.js";
 import type { RequestResult } from "./outcome-reader.js";
 import {
   checkAmount,
+  createRepeatableTransfer,
   createTransfer,
   type Payment,
   refuseUnknownProperties,
@@ -160,7 +161,14 @@ export class Wallet extends WalletReader {
   /** Signs and sends a payment. An error means that this call sent nothing. */
   sendPayment(payment: Payment, options: SendOptions = {}): Promise<RequestResult> {
     payment = copyPayment(payment);
-    return this.#submitAction(payment.id, (fee) => createTransfer(payment, fee), options);
+    if (payment.id === undefined)
+      return this.#submitAction(undefined, (fee) => createTransfer(payment, fee), options);
+    let transfer: ReturnType<typeof createRepeatableTransfer>;
+    const createAction = (fee: bigint) => {
+      transfer = createRepeatableTransfer(payment, fee);
+      return transfer.action;
+    };
+    return this.#submitAction(payment.id, createAction, options, () => transfer.checkFee());
   }
 
   /** Like sendPayment, to a chain account. The status completed means that the chain has paid it. */

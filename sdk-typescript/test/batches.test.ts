@@ -370,6 +370,15 @@ test("a row with a maxFee below the fee is refused", async () => {
   });
 });
 
+test("a paid batch is repeated after a fee increase, and a new row is refused", async () => {
+  const ledger = new MemoryLedger();
+  await sendRows(ledger, [SALARY]);
+  const context = ledger.createContext();
+  ledger.createContext = () => ({ ...context, fee: 900n });
+  assert.deepEqual(await sendRows(ledger, [SALARY]), ["completed"]);
+  await assert.rejects(sendRows(ledger, [SALARY, BONUS]), /fee/);
+});
+
 test("concurrent, interrupted runs of edited files pay only rows of one of them, and each once", async () => {
   const row = fc.record({
     to: fc.constantFrom(recipient, otherRecipient),

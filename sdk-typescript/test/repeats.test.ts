@@ -14,6 +14,7 @@ import {
   type NetworkClient,
   type RequestResult,
   type SignedRequest,
+  UnusualFeeError,
   Wallet,
   type WalletKey,
   WalletReader,
@@ -72,6 +73,43 @@ async function delaySubmission(
       if (!(error instanceof ConflictError)) throw error;
     });
 }
+
+test("a repeat has its first outcome after a fee increase, and a new payment is refused", async (context) => {
+  const [{ wallet: customer }, { wallet: shop }] = await Promise.all([
+    createFundedWallet(0),
+    createFundedWallet(1),
+  ]);
+  const createCalls = () => {
+    const payment = { id: createRequestId(), to: shop.address, amount: 100n };
+    const request = createPaymentRequest({ to: shop.address, amount: 100n, reference: "order" });
+    const refund = {
+      payment: paymentId,
+      payer: customer.address,
+      amount: 1n,
+      refundId: payment.id,
+    };
+    return [
+      () => customer.sendPayment(payment),
+      () => customer.payRequest(request),
+      () => shop.refundPayment(refund),
+    ];
+  };
+  const { id: paymentId } = await customer.sendPayment({ to: shop.address, amount: 100n });
+  const calls = createCalls();
+  for (const call of calls) assert.equal(formatResult(await call()), "completed");
+
+  const waitForRoute = client.dispatcher.waitForRoute.bind(client.dispatcher);
+  context.mock.method(
+    client.dispatcher,
+    "waitForRoute",
+    async (ledger: number, signal: AbortSignal) => {
+      const route = await waitForRoute(ledger, signal);
+      return { ...route, ledger: { ...route.ledger, fee: 900n } };
+    },
+  );
+  for (const call of calls) assert.equal(formatResult(await call()), "completed repeat");
+  for (const call of createCalls()) await assert.rejects(call(), UnusualFeeError);
+});
 
 test("the id of a paid request pays nothing through another method, and names its credit", async () => {
   const [{ wallet: customer }, { wallet: shop }] = await Promise.all([

@@ -71,6 +71,8 @@ class DeclareBaseIT {
       String aliceAddress = cluster.createFundedWallet(alice, 0, 10_000);
       String bobAddress = cluster.createFundedWallet(bob, 0, 10_000);
       String carolAddress = cluster.createFundedWallet(carol, 4, 10_000);
+      Path feedKey = directory.resolve("feed.key");
+      cluster.runWallet("view-key add", alice, "--output", feedKey).requireSuccess();
       long fee = client.getChain().getRoute(0).join().ledger().fee();
       cluster.runChain("declare-base", 0, "--force").requireFailure("lacks the base");
       cluster.runChain("declare-base", 8).requireFailure("ledger=8 does not exist");
@@ -89,6 +91,7 @@ class DeclareBaseIT {
       payAmount(cluster, carol, bobAddress, 200);
       Object[] withdrawal = {"--amount", 3000, "--id", UUID.randomUUID(), "--timeout", "60s"};
       cluster.runWallet("withdraw", bob, withdrawal).requireSuccess();
+      String voidCursor = cluster.runWallet("feed", feedKey, "--cursor", "0:2").getString("cursor");
       ManagedProcess operator = cluster.processes.getNode(0);
       operator.killProcess();
       for (ManagedProcess member : members) {
@@ -121,6 +124,10 @@ class DeclareBaseIT {
       operator.startProcess();
       payAmount(cluster, alice, carolAddress, 50);
       payAmount(cluster, carol, aliceAddress, 20);
+      cluster.runWallet("feed", feedKey, "--cursor", voidCursor).requireFailure("declared base");
+      assertThat(cluster.runWallet("feed", feedKey, "--cursor", "0:1").output())
+          .containsSubsequence("\"1000\"", "\"50\"", "\"20\"")
+          .hasLineCount(3);
 
       Map<Path, Long> expectedBalances =
           Map.of(alice, 8970 - 2 * fee, bob, 7200L, carol, 10_830 - 2 * fee);

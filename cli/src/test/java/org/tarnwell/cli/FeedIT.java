@@ -256,7 +256,11 @@ class FeedIT {
   void followsThroughAFailoverAndATakeover() throws Exception {
     BlockingQueue<FeedEvent> queue = new LinkedBlockingQueue<>();
     CompletableFuture<?> following = client.followFeed(viewKey, START, queue::add);
+    Signer ledgerKey = createKey();
+    Wallet operator = client.loadWallet(cluster.processes.getNode(0).getFiles().getKeyFile());
+    requireCompleted(operator.addLedgerViewKey(ledgerKey.getPublicKey()));
     payWallets(30);
+    FeedCursor ledgerCursor = client.readFeed(ledgerKey, FeedCursor.createStart(0), _ -> {}).join();
     cluster.processes.getNode(0).killProcess();
     payWallets(30);
     ChainQueries.waitForEpoch(
@@ -273,5 +277,14 @@ class FeedIT {
     assertThat(events.getFirst().entry().type()).isEqualTo(EntryType.VIEW_KEY_ADDED);
     requireHistories(events);
     requireHistories(readEvents(client, START));
+
+    // The former operator's feed ends with the revocation of its key.
+    List<FeedEvent> lastEvents = new ArrayList<>();
+    client.readFeed(ledgerKey, ledgerCursor, lastEvents::add).join();
+    FeedEvent last = lastEvents.getLast();
+    assertThat(last.wallet()).isEqualTo(operator.getAddress());
+    assertThat(last.entry()).isNull();
+    assertThat(operator.getHistory(last.sequence() - 1, 1).join().entries().getFirst().type())
+        .isEqualTo(EntryType.VIEW_KEY_REMOVED);
   }
 }

@@ -1,9 +1,13 @@
 package org.tarnwell.cli;
 
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -13,7 +17,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -27,17 +34,18 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.cli.cluster.ClusterSpec;
+import org.tarnwell.cli.cluster.PortReservations;
 import org.tarnwell.client.KeyFile;
+import org.tarnwell.client.KeyFiles;
+import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.wallet.Address;
 
 /** The gateway as a process, and the Python examples. The last test kills a leader. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class GatewayIT {
-  /** Below the ephemeral range, so that no connection takes them between two starts. */
-  private static final int PORT = 8720;
-
-  private static final int WEBHOOK_PORT = 8721;
-
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   static Path clusterDirectory;
 
@@ -48,6 +56,9 @@ class GatewayIT {
 
   private final HttpClient http = HttpClient.newHttpClient();
   private final List<Process> processes = new ArrayList<>();
+  private int port;
+  private int webhookPort;
+  private int copyPort;
   private Path gatewayDirectory;
   private Process gateway;
   private String token;
@@ -83,6 +94,10 @@ class GatewayIT {
 
   @BeforeEach
   void createGateway() throws Exception {
+    List<Integer> ports = PortReservations.reservePorts(directory, 3);
+    port = ports.get(0);
+    webhookPort = ports.get(1);
+    copyPort = ports.get(2);
     gatewayDirectory = directory.resolve("gateway");
     initGateway().requireSuccess();
     token = Files.readString(gatewayDirectory.resolve("token")).strip();
@@ -104,14 +119,34 @@ class GatewayIT {
         "--dir=" + gatewayDirectory,
         "--network=" + cluster.processes.getNetworkFile(),
         "--ledgers=0,1,2",
-        "--port=" + PORT,
-        "--webhook-url=http://127.0.0.1:" + WEBHOOK_PORT);
+        "--port=" + port,
+        "--webhook-url=http://127.0.0.1:" + webhookPort);
   }
 
   private void startGateway() throws IOException {
-    gateway =
-        startProcess(CommandRun.createBuilder(Map.of(), "gateway", "--dir", gatewayDirectory));
-    assertThat(gateway.inputReader().readLine()).isEqualTo("Listening on http://127.0.0.1:" + PORT);
+    gateway = startGateway(gatewayDirectory, port, Map.of());
+  }
+
+  private Process startGateway(Path path, int expectedPort, Map<String, String> environment)
+      throws IOException {
+    Process process = startProcess(CommandRun.createBuilder(environment, "gateway", "--dir", path));
+    assertThat(process.inputReader().readLine())
+        .isEqualTo("Listening on http://127.0.0.1:" + expectedPort);
+    return process;
+  }
+
+  /** Starts a copy of the gateway on copyPort, with maxFee and without webhooks. */
+  private void startCopy(long maxFee) throws IOException {
+    Path copy = Files.createDirectory(directory.resolve("copy"));
+    for (String name : List.of("master.key", "token", "network.json")) {
+      Files.copy(gatewayDirectory.resolve(name), copy.resolve(name), COPY_ATTRIBUTES);
+    }
+    Files.writeString(
+        copy.resolve("gateway.json"),
+        Files.readString(gatewayDirectory.resolve("gateway.json"))
+            .replaceFirst("\"port\" ?: \\d+", "\"port\": " + copyPort)
+            .replaceFirst("\"webhook_url\" ?: \"[^\"]+\"", "\"max_fee\": " + maxFee));
+    startGateway(copy, copyPort, Map.of());
   }
 
   private Process startProcess(ProcessBuilder builder) throws IOException {
@@ -138,10 +173,15 @@ class GatewayIT {
     cluster.runCluster("fund", "--to", address, "--amount", amount).requireSuccess();
   }
 
-  /** body has ' for each quotation mark, and null means a GET. */
   private CompletableFuture<Reply> sendRequest(String path, String key, String body) {
+    return sendRequest(port, path, key, body);
+  }
+
+  /** body has ' for each quotation mark, and null means a GET. */
+  private CompletableFuture<Reply> sendRequest(
+      int targetPort, String path, String key, String body) {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + PORT + "/v1/" + path))
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + targetPort + "/v1/" + path))
             .header("Authorization", "Bearer " + token);
     if (key != null) {
       request.header("Idempotency-Key", key);
@@ -221,14 +261,215 @@ class GatewayIT {
         .containsSubsequence("completed", "refunded", "unknown_recipient");
   }
 
+  private static String createTerms(Reply payee, long amount) {
+    return "{'key': '%s', 'to': '%s', 'amount': %d, 'expires_in_seconds': 3600}"
+        .formatted(payee.getField("key"), payee.getField("address"), amount);
+  }
+
+  /** Sends a request to both gateways at once, three times each, and returns their one reply. */
+  private Reply sendToBoth(String path, String key, String body) {
+    List<CompletableFuture<Reply>> races =
+        IntStream.range(0, 6)
+            .mapToObj(index -> sendRequest(index % 2 == 0 ? port : copyPort, path, key, body))
+            .toList();
+    Reply first = races.getFirst().join();
+    assertThat(races).extracting(CompletableFuture::join).containsOnly(first);
+    return first;
+  }
+
+  /** Sends eight requests with different keys to both gateways, and returns the statuses. */
+  private List<Integer> sendRivals(String path, String body) {
+    List<CompletableFuture<Reply>> races =
+        IntStream.range(0, 8)
+            .mapToObj(
+                index -> sendRequest(index % 2 == 0 ? port : copyPort, path, "r" + index, body))
+            .toList();
+    return races.stream().map(race -> race.join().status()).sorted().toList();
+  }
+
+  @Test
+  void twoCopiesApplyEachKeyOnceAndExceedNoLimit() throws Exception {
+    startCopy(100);
+    String payer =
+        sendToBoth("wallets", null, "{'ledger': 0, 'name': 'payer'}")
+            .requireStatus(200)
+            .getField("address");
+    Reply payee = openWallet(1, "payee");
+    String received = "wallets/1.payee/payers/" + payer;
+    fundWallet(payer, 10_000);
+    String holdId =
+        sendToBoth("wallets/0.payer/holds", "a", createTerms(payee, 1000)).getField("id");
+    String captures = received + "/holds/" + holdId + "/captures";
+    String paymentId = sendToBoth(captures, "b", "{'amount': 400}").getField("id");
+    assertThat(sendRivals(captures, "{'amount': 250}"))
+        .containsExactly(200, 200, 402, 402, 402, 402, 402, 402);
+    sendToBoth(captures, "c", "{'amount': 50, 'is_final': true}").requireStatus(200);
+    sendToBoth(captures, "b", "{'amount': 400}").requireStatus(200);
+
+    String refunds = received + "/payments/" + paymentId + "/refunds";
+    sendToBoth(refunds, "d", "{'amount': 100}").requireStatus(200);
+    assertThat(sendRivals(refunds, "{'amount': 100}"))
+        .containsExactly(200, 200, 200, 409, 409, 409, 409, 409);
+    String split = createSplit(createPayment(payer, 10), createPayment(payer, 20));
+    sendToBoth("wallets/1.payee/splits", "e", split).requireStatus(200);
+    assertThat(sendGet("wallets/1.payee").getField("balance")).isEqualTo("514");
+    assertThat(sendGet("wallets/0.payer").getField("available")).isEqualTo("9476");
+  }
+
+  @Test
+  void repeatHasItsFirstOutcomeAlthoughTheFeeExceedsTheLimit() throws Exception {
+    startCopy(0);
+    String payer = openWallet(0, "payer").getField("address");
+    Reply payee = openWallet(1, "payee");
+    fundWallet(payer, 1000);
+    String payment = createPayment(payee.getField("address"), 100);
+    String received = "wallets/1.payee/payers/" + payer;
+    String paymentId = requireRepeatAtCopy("wallets/0.payer/payments", "a", payment);
+    requireRepeatAtCopy("wallets/0.payer/splits", "b", createSplit(payment, payment));
+    String holdId = requireRepeatAtCopy("wallets/0.payer/holds", "c", createTerms(payee, 50));
+    requireRepeatAtCopy(received + "/holds/" + holdId + "/captures", "d", "{'amount': 20}");
+    requireRepeatAtCopy(received + "/payments/" + paymentId + "/refunds", "e", "{'amount': 30}");
+    sendRequest(copyPort, "wallets/0.payer/payments", "b", payment).join().requireStatus(409);
+  }
+
+  /** Requires that the copy refuses a new request and repeats its outcome. Returns its id. */
+  private String requireRepeatAtCopy(String path, String key, String body) {
+    sendRequest(copyPort, path, key, body).join().requireProblem(422, "max_fee");
+    Reply first = sendPost(path, key, body).requireStatus(200);
+    assertThat(sendRequest(copyPort, path, key, body).join()).isEqualTo(first);
+    return first.getField("id");
+  }
+
+  @Test
+  void failedRefundIsFinal() throws Exception {
+    String payer = openWallet(0, "payer").getField("address");
+    String payee = openWallet(1, "payee").getField("address");
+    fundWallet(payer, 1000);
+    String id = sendPost("wallets/0.payer/payments", "a", createPayment(payee, 100)).getField("id");
+    sendPost("wallets/1.payee/payments", "b", createPayment(payer, 90)).requireStatus(200);
+    String refunds = "wallets/1.payee/payers/%s/payments/%s/refunds".formatted(payer, id);
+    Reply rejected = sendPost(refunds, "c", "{'amount': 40}").requireStatus(402);
+
+    fundWallet(payee, 100);
+    sendPost(refunds, "d", "{'amount': 40}").requireStatus(200);
+    assertThat(sendPost(refunds, "c", "{'amount': 40}")).isEqualTo(rejected);
+    sendPost(refunds, "c", "{'amount': 41}").requireStatus(409);
+    assertThat(sendGet("wallets/1.payee").getField("balance")).isEqualTo("68");
+  }
+
+  @Test
+  void repeatAfterAKeyChangeIsNotReportedAsUnpaid() throws Exception {
+    String payer = openWallet(0, "payer").getField("address");
+    fundWallet(payer, 1000);
+    String payment = createPayment(openWallet(1, "payee").getField("address"), 100);
+    String id = sendPost("wallets/0.payer/payments", "a", payment).getField("id");
+    Path recoveryFile = directory.resolve("payer.recovery");
+    Path keyFile = directory.resolve("payer.key");
+    CommandRun.runMain(
+            "gateway",
+            "export-key",
+            "--dir=" + gatewayDirectory,
+            "--wallet=0.payer",
+            "--recovery-key=" + gatewayDirectory + ".recovery",
+            "--output=" + recoveryFile)
+        .requireSuccess();
+    cluster.runWallet("recover", recoveryFile, "--output", keyFile).requireSuccess();
+
+    sendPost("wallets/0.payer/payments", "a", payment).requireProblem(409, id);
+    assertThat(cluster.runWallet("status", keyFile, "--id", id).getString("status"))
+        .isEqualTo("completed");
+    assertThat(listEvents("type").stream().filter("wallet.withheld"::equals)).hasSize(4);
+  }
+
+  /** Returns one field of every event. */
+  private List<Object> listEvents(String field) {
+    List<Object> values = new ArrayList<>();
+    for (Reply page = sendGet("events?limit=2"); ; ) {
+      ((List<?>) page.requireStatus(200).body().get("events"))
+          .forEach(event -> values.add(((Map<?, ?>) event).get(field)));
+      if (page.getField("has_more").equals("false")) {
+        return values;
+      }
+      page = sendGet("events?limit=2&cursor=" + page.getField("cursor"));
+    }
+  }
+
+  @Test
+  void webhooksSurviveFailuresAndOmitAStrangersWallet() throws Exception {
+    String payer = openWallet(0, "payer").getField("address");
+    try (NetworkClient client = cluster.openClient()) {
+      Address address = Address.parseAddress(payer);
+      Map<?, ?> addition =
+          (Map<?, ?>)
+              ((List<?>) sendGet("wallets/0.payer/history").body().get("entries")).getLast();
+      Wallet stranger = cluster.openWallet(client, 0, 100);
+      stranger.addViewKey(PublicKey.parseHex("" + addition.get("counterparty"))).join();
+      stranger.sendPayment(stranger.getAddress(), 5, "").join();
+      stranger.sendPayment(address, 7, "").join();
+      stranger.sendPayment(address, 8, "").join();
+    }
+    assertThat(listEvents("type"))
+        .containsExactly("wallet.view_key_added", "wallet.credit", "wallet.credit");
+    List<Object> ids = listEvents("id");
+
+    BlockingQueue<HttpExchange> deliveries = new LinkedBlockingQueue<>();
+    HttpServer receiver = HttpServer.create(new InetSocketAddress("127.0.0.1", webhookPort), 0);
+    receiver.createContext("/", deliveries::add);
+    gateway.destroyForcibly().waitFor();
+    receiver.start();
+    try {
+      startGateway();
+      for (int status : List.of(500, 307, 204)) {
+        answerDelivery(takeDelivery(deliveries, ids.get(0)), status);
+      }
+      takeDelivery(deliveries, ids.get(1)).close();
+      HttpExchange unanswered = takeDelivery(deliveries, ids.get(1));
+      sendPost("wallets/0.payer/payments", "a", createPayment(payer, 1000)).requireStatus(402);
+      gateway.destroy();
+      gateway.waitFor();
+      unanswered.close();
+      startGateway();
+      answerDelivery(takeDelivery(deliveries, ids.get(1)), 200);
+      answerDelivery(takeDelivery(deliveries, ids.get(2)), 200);
+    } finally {
+      receiver.stop(0);
+    }
+  }
+
+  private static HttpExchange takeDelivery(BlockingQueue<HttpExchange> deliveries, Object eventId)
+      throws InterruptedException {
+    HttpExchange delivery = deliveries.poll(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    assertThat(delivery.getRequestURI()).hasPath("/");
+    assertThat(delivery.getRequestHeaders().getFirst("webhook-id")).isEqualTo(eventId);
+    return delivery;
+  }
+
+  private static void answerDelivery(HttpExchange delivery, int status) throws IOException {
+    try (delivery) {
+      delivery.getResponseHeaders().add("location", "/moved");
+      delivery.sendResponseHeaders(status, -1);
+    }
+  }
+
+  @Test
+  void encryptedMasterKeyNeedsItsPassphrase() throws Exception {
+    String address = openWallet(0, "payer").getField("address");
+    gateway.destroyForcibly().waitFor();
+    Path keyFile = gatewayDirectory.resolve("master.key");
+    KeyFile master = KeyFiles.readKeyFile(keyFile);
+    Files.delete(keyFile);
+    KeyFiles.writeKeyFile(keyFile, master, "secret".toCharArray());
+    CommandRun.runTarnwell("gateway", "--dir", gatewayDirectory).requireFailure("is encrypted");
+    startGateway(gatewayDirectory, port, Map.of("TARNWELL_PASSPHRASE", "secret"));
+    assertThat(sendGet("wallets/0.payer").getField("address")).isEqualTo(address);
+  }
+
   @Test
   void holdReservesUntilItsRelease() throws Exception {
     String payer = openWallet(0, "payer").getField("address");
     Reply payee = openWallet(1, "payee");
     fundWallet(payer, 1000);
-    String terms =
-        "{'key': '%s', 'to': '%s', 'amount': 600, 'expires_in_seconds': 3600}"
-            .formatted(payee.getField("key"), payee.getField("address"));
+    String terms = createTerms(payee, 600);
     String id = sendPost("wallets/0.payer/holds", "a", terms).requireStatus(200).getField("id");
     String hold = "wallets/1.payee/payers/" + payer + "/holds/" + id;
     sendPost("wallets/0.payer/holds", "a", terms.replace("600,", "601,")).requireStatus(409);
@@ -243,16 +484,7 @@ class GatewayIT {
     sendGet(hold).requireStatus(404);
     assertThat(sendGet("wallets/0.payer").getField("available")).isEqualTo("799");
 
-    List<Object> types = new ArrayList<>();
-    for (Reply page = sendGet("events?limit=2"); ; ) {
-      ((List<?>) page.body().get("events"))
-          .forEach(event -> types.add(((Map<?, ?>) event).get("type")));
-      if (page.getField("has_more").equals("false")) {
-        break;
-      }
-      page = sendGet("events?limit=2&cursor=" + page.getField("cursor"));
-    }
-    assertThat(types)
+    assertThat(listEvents("type"))
         .containsExactlyInAnyOrder(
             "wallet.view_key_added",
             "wallet.view_key_added",

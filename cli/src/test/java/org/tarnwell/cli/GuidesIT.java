@@ -4,16 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.tarnwell.cli.cluster.PortReservations;
 
-/** Runs the guides word for word. */
+/** Runs the guides word for word, but on reserved ports. */
 class GuidesIT {
   private static final Pattern SCRIPT_BLOCK = Pattern.compile("(?s)```sh\n(.*?)```");
+
+  /** The guides use the ports 8700 to 8710. */
+  private static final Pattern PORT = Pattern.compile("\\b87(0\\d|10)\\b");
 
   /** Ends the processes of a guide that fails before its last block. */
   private static final String CLEAN_UP =
@@ -29,6 +34,9 @@ class GuidesIT {
             .results()
             .map(block -> block.group(1))
             .collect(Collectors.joining());
+    List<Integer> ports = PortReservations.reservePorts(directory, 11);
+    script =
+        PORT.matcher(script).replaceAll(port -> "" + ports.get(Integer.parseInt(port.group(1))));
     ProcessBuilder builder =
         new ProcessBuilder("bash", "-euo", "pipefail", "-c", CLEAN_UP + script)
             .directory(CommandRun.ROOT.toFile());

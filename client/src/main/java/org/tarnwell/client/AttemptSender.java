@@ -3,6 +3,7 @@ package org.tarnwell.client;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Answer;
@@ -38,13 +39,19 @@ final class AttemptSender {
     this.wallet = wallet;
   }
 
-  /** Returns the result under requestId, and not under the id of its attempt. */
-  RequestResult payRequest(UUID requestId, Action.Transfer transfer, long deadlineNs)
+  /**
+   * Returns the result under requestId, and not under the id of its attempt.
+   *
+   * @param checkFee throws to refuse transfer, before it is signed
+   */
+  RequestResult payRequest(
+      UUID requestId, Action.Transfer transfer, Consumer<Action.Transfer> checkFee, long deadlineNs)
       throws InterruptedException {
     for (int attempt = 0; attempt < RequestIds.MAX_ATTEMPTS; attempt++) {
       UUID id = RequestIds.deriveAttemptId(requestId, attempt);
       RequestResult earlier = findResult(id, deadlineNs);
       if (earlier == null) {
+        checkFee.accept(transfer);
         RequestResult result = Scheduler.awaitResult(sender.sendIfAbsent(id, transfer, deadlineNs));
         return confirmAttempt(requestId, result, deadlineNs);
       }
@@ -127,9 +134,14 @@ final class AttemptSender {
    * Sends transfer, the payment of refund, unless a slot holds that refund already.
    *
    * @param requiresUniqueAmount whether the caller has named only the credit's payer and id
+   * @param checkFee as in {@link #payRequest}
    */
   RequestResult refundCredit(
-      Refund refund, boolean requiresUniqueAmount, Action.Transfer transfer, long deadlineNs)
+      Refund refund,
+      boolean requiresUniqueAmount,
+      Action.Transfer transfer,
+      Consumer<Action.Transfer> checkFee,
+      long deadlineNs)
       throws InterruptedException {
     Result.Posting credit = refund.credit();
     Address payer = transfer.recipient();
@@ -162,27 +174,30 @@ final class AttemptSender {
               "amount=%d exceeds the remaining %d of a payment of %d; nothing was sent"
                   .formatted(refund.amount(), remainingAmount, credit.amount()));
         }
+        checkFee.accept(transfer);
         try {
           RequestResult result =
               Scheduler.awaitResult(sender.sendIfAbsent(id, transfer, deadlineNs));
+          if (refund.isFailureFinal() && result.status() == Status.EXPIRED) {
+            continue; // A cancellation has no memo, so no repeat could return it.
+          }
           return result.outcome() == null ? result.withId(NO_ID) : result;
         } catch (ConflictException _) {
           continue; // A concurrent refund has taken the slot.
         }
       }
-      Result.Posting debit = earlier.getEntry();
-      if (debit != null
-          && debit.type() == EntryType.DEBIT
-          && payer.equals(debit.counterparty())
-          && !earlier.hasFailed()) {
-        if (refund.matchesMemo(debit.memo())) {
-          return describeRepeat(earlier, debit, refund);
-        }
+      Payment payment = findPayment(earlier, payer);
+      if (payment != null
+          && refund.matchesMemo(payment.memo())
+          && (refund.isFailureFinal() || !earlier.hasFailed())) {
+        return describeRepeat(earlier, payment, refund);
+      }
+      if (payment != null && !earlier.hasFailed()) {
         if (earlier.status() == Status.UNKNOWN) {
           return RequestResult.createUnknown(
               NO_ID, "an earlier refund of the payment has no final status: " + earlier.detail());
         }
-        remainingAmount -= debit.amount();
+        remainingAmount -= payment.amount();
       }
       slot++;
     }
@@ -212,12 +227,26 @@ final class AttemptSender {
         });
   }
 
+  /** Returns the debited or rejected payment of result, or null if it has none to recipient. */
+  private static @Nullable Payment findPayment(RequestResult result, Address recipient) {
+    return switch (Objects.requireNonNull(result.outcome()).result()) {
+      case Result.Posting debit
+          when debit.type() == EntryType.DEBIT && recipient.equals(debit.counterparty()) ->
+          new Payment(recipient, debit.amount(), debit.memo());
+      case Result.Rejection rejection
+          when rejection.request().action() instanceof Action.Transfer transfer
+              && recipient.equals(transfer.recipient()) ->
+          new Payment(recipient, transfer.amount(), transfer.memo());
+      default -> null;
+    };
+  }
+
   private static RequestResult describeRepeat(
-      RequestResult earlier, Result.Posting debit, Refund refund) {
-    if (debit.amount() != refund.amount()) {
+      RequestResult earlier, Payment payment, Refund refund) {
+    if (payment.amount() != refund.amount()) {
       throw new ConflictException(
           "\"%s\" was already sent with amount=%d, not %d; another refund needs another refund id"
-              .formatted(refund.getName(), debit.amount(), refund.amount()),
+              .formatted(refund.getName(), payment.amount(), refund.amount()),
           Objects.requireNonNull(earlier.outcome()));
     }
     return earlier.markAsRepeat();

@@ -113,11 +113,23 @@ final class BatchSender implements BatchReader.Listener {
 
   /** Reads no history and leaves the balance to the ledger, so its cost is that of its rows. */
   List<RequestResult> sendUnreviewedRows() throws InterruptedException {
-    reader.readPayments();
+    readPayments();
     if (plan.hasOpenRows()) {
       refuseReplacedRows();
     }
     return sendOpenRows();
+  }
+
+  /** A batch without an open row pays no fee, so its repeat succeeds after a fee increase. */
+  private void readPayments() throws InterruptedException {
+    reader.readPayments();
+    if (plan.hasOpenRows()) {
+      for (Payment row : rows) {
+        payer
+            .checkFee()
+            .accept(new Action.Transfer(row.recipient(), row.amount(), payer.fee(), row.memo()));
+      }
+    }
   }
 
   private List<RequestResult> sendOpenRows() throws InterruptedException {
@@ -133,7 +145,7 @@ final class BatchSender implements BatchReader.Listener {
   }
 
   BatchReview readBatch(boolean checksRecipients) throws InterruptedException {
-    reader.readPayments();
+    readPayments();
     BatchHistory history =
         new BatchHistory(batchUuid, plan.listOpenRowIndexes().mapToObj(rows::get));
     if (plan.hasOpenRows()) {

@@ -24,7 +24,7 @@ public final class Grantee {
   private final RequestSender sender;
   private final RequestSender finalSender;
 
-  /** Only creates transfers, with its limit on their fee. */
+  /** Only supplies the fee and its limit. */
   private final Wallet payer;
 
   Grantee(NetworkClient client, WalletReader reader, UUID grantId, Wallet payer) {
@@ -69,13 +69,12 @@ public final class Grantee {
    */
   public CompletableFuture<RequestResult> captureHold(
       UUID id, Address payee, long amount, String memo, boolean isFinal) {
-    UUID scopedId = deriveId(id);
-    long deadlineNs = client.computeDeadlineNs();
-    return payer
-        .createTransfer(new Payment(payee, amount, memo))
-        .thenCompose(
-            transfer -> (isFinal ? finalSender : sender).sendOnce(scopedId, transfer, deadlineNs))
-        .exceptionally(failure -> RequestTracker.createUnknown(scopedId, null, failure));
+    return payer.submitWithFee(
+        isFinal ? finalSender : sender,
+        reader,
+        deriveId(id),
+        amount,
+        fee -> new Action.Transfer(payee, amount, fee, memo));
   }
 
   /** Ends the grant or hold. The result is REJECTED with NO_GRANT if it is not open. */

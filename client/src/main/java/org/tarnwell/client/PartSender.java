@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.Limits;
@@ -29,10 +30,16 @@ final class PartSender {
   /**
    * What one run needs to sign.
    *
+   * @param checkFee throws if a transfer's fee exceeds the wallet's limit
    * @param isAtomic whether all open rows go into one atomic part
    */
   record Payer(
-      WalletReader wallet, Signer signer, RequestSender sender, long fee, boolean isAtomic) {}
+      WalletReader wallet,
+      Signer signer,
+      RequestSender sender,
+      long fee,
+      Consumer<Action.Transfer> checkFee,
+      boolean isAtomic) {}
 
   /** Bounds the memory of their proofs. */
   private static final int MAX_PENDING_FAILURES = 8192;

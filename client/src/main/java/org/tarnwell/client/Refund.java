@@ -13,8 +13,14 @@ import org.tarnwell.protocol.wallet.EntryType;
  * A valid refund of a credit of wallet, for {@link AttemptSender#refundCredit}.
  *
  * @param refundId may be null if amount is the credit's
+ * @param isFailureFinal whether a repeat returns a failed attempt, in place of trying again
  */
-record Refund(Address wallet, Result.Posting credit, long amount, @Nullable String refundId) {
+record Refund(
+    Address wallet,
+    Result.Posting credit,
+    long amount,
+    @Nullable String refundId,
+    boolean isFailureFinal) {
   private static final Pattern REFUND_ID = Pattern.compile("[A-Za-z0-9._:-]{1,64}");
   private static final String NONCE_SEPARATOR = " #";
   private static final int NONCE_DIGITS = 12;

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
@@ -168,6 +169,46 @@ public final class Wallet {
   }
 
   /**
+   * As {@link #submitOnce}, for an action that pays fees. The limit on the fee of amount applies
+   * only if id has no outcome, so a repeat after a fee increase still returns the first one.
+   *
+   * @param createAction gets the ledger's fee
+   */
+  public CompletableFuture<RequestResult> submitWithFee(
+      UUID id, long amount, LongFunction<Action> createAction) {
+    return submitWithFee(sender, reader, id, amount, createAction);
+  }
+
+  CompletableFuture<RequestResult> submitWithFee(
+      RequestSender requests,
+      WalletReader outcomes,
+      UUID id,
+      long amount,
+      LongFunction<Action> createAction) {
+    long deadlineNs = client.computeDeadlineNs();
+    return getFee()
+        .thenCompose(
+            fee -> {
+              Action action = createAction.apply(fee);
+              long limit = getFeeLimit(amount);
+              if (fee <= limit) {
+                return requests.sendOnce(id, action, deadlineNs);
+              }
+              RequestTracker tracker = client.getRequestTracker();
+              Request request = new Request(getAddress(), id, 0, action);
+              return client
+                  .runBlocking(
+                      () ->
+                          tracker
+                              .findConfirmedOutcome(outcomes, id, deadlineNs)
+                              .orElseThrow(() -> new UnusualFeeException(fee, limit, amount)))
+                  .thenCompose(
+                      outcome -> tracker.finishRequest(outcomes, request, outcome, deadlineNs));
+            })
+        .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
+  }
+
+  /**
    * Opens the wallet and names its recovery key. Store that key first, and repeat the call until
    * COMPLETED. REJECTED with NOT_PERMITTED means that the wallet has another recovery key.
    */
@@ -202,17 +243,16 @@ public final class Wallet {
     return sendTransfer(
         id,
         new Payment(recipient, amount, memo),
-        transfer -> sender.sendNew(id, transfer, false, deadlineNs));
+        transfer -> {
+          checkFee(transfer);
+          return sender.sendNew(id, transfer, false, deadlineNs);
+        });
   }
 
   /** Pays once per id, as {@link #submitOnce}. */
   public CompletableFuture<RequestResult> sendPayment(
       UUID id, Address recipient, long amount, String memo) {
-    long deadlineNs = client.computeDeadlineNs();
-    return sendTransfer(
-        id,
-        new Payment(recipient, amount, memo),
-        transfer -> sender.sendOnce(id, transfer, deadlineNs));
+    return submitWithFee(id, amount, fee -> new Action.Transfer(recipient, amount, fee, memo));
   }
 
   /**
@@ -301,7 +341,7 @@ public final class Wallet {
           long fee = Scheduler.awaitResult(getFee());
           requireValidRows(rows, fee);
           PartSender.Payer payer =
-              new PartSender.Payer(reader, signer, sender, fee, hasAtomicBatches);
+              new PartSender.Payer(reader, signer, sender, fee, this::checkFee, hasAtomicBatches);
           return operation.runOperation(
               new BatchSender(client, payer, uuid, rows, keepsProofs, onResult));
         });
@@ -317,7 +357,7 @@ public final class Wallet {
     for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
       Payment row = rows.get(rowIndex);
       try {
-        createTransfer(row.recipient(), row.amount(), fee, row.memo());
+        var _ = new Action.Transfer(row.recipient(), row.amount(), fee, row.memo());
       } catch (IllegalArgumentException exception) {
         throw new InvalidRowException(rowIndex, ProblemCode.MALFORMED, "" + exception.getMessage());
       }
@@ -342,7 +382,8 @@ public final class Wallet {
                   plain.maxFee(),
                   plain.memo(),
                   request.getTerms());
-          return client.runBlocking(() -> attempts.payRequest(request.id(), transfer, deadlineNs));
+          return client.runBlocking(
+              () -> attempts.payRequest(request.id(), transfer, this::checkFee, deadlineNs));
         });
   }
 
@@ -405,13 +446,13 @@ public final class Wallet {
         .thenCompose(
             credit ->
                 sendRefund(
-                    new Refund(getAddress(), credit, credit.amount(), refundId),
+                    new Refund(getAddress(), credit, credit.amount(), refundId, false),
                     payer != null && credit.id().equals(id)));
   }
 
   /** As {@link #refundPayment(Result.Posting, long, String)}, for the credit's whole amount. */
   public CompletableFuture<RequestResult> refundPayment(Result.Posting credit, long amount) {
-    return sendRefund(new Refund(getAddress(), credit, amount, null), false);
+    return sendRefund(new Refund(getAddress(), credit, amount, null, false), false);
   }
 
   /**
@@ -424,7 +465,17 @@ public final class Wallet {
   public CompletableFuture<RequestResult> refundPayment(
       Result.Posting credit, long amount, String refundId) {
     return sendRefund(
-        new Refund(getAddress(), credit, amount, Objects.requireNonNull(refundId)), false);
+        new Refund(getAddress(), credit, amount, Objects.requireNonNull(refundId), false), false);
+  }
+
+  /**
+   * As {@link #refundPayment(Result.Posting, long, String)}, but a failure is final too: a repeat
+   * returns it, and another attempt needs another refundId. The status is never EXPIRED.
+   */
+  public CompletableFuture<RequestResult> refundOnce(
+      Result.Posting credit, long amount, String refundId) {
+    return sendRefund(
+        new Refund(getAddress(), credit, amount, Objects.requireNonNull(refundId), true), false);
   }
 
   private CompletableFuture<RequestResult> sendRefund(Refund refund, boolean requiresUniqueAmount) {
@@ -434,7 +485,9 @@ public final class Wallet {
         refund.createPayment(),
         transfer ->
             client.runBlocking(
-                () -> attempts.refundCredit(refund, requiresUniqueAmount, transfer, deadlineNs)));
+                () ->
+                    attempts.refundCredit(
+                        refund, requiresUniqueAmount, transfer, this::checkFee, deadlineNs)));
   }
 
   /** Lets key read this wallet, until it is revoked or the signing key changes. */
@@ -730,13 +783,15 @@ public final class Wallet {
     return sender.sendKeyChange(change, client.computeDeadlineNs());
   }
 
+  /** send must call {@link #checkFee} before it signs. */
   private CompletableFuture<RequestResult> sendTransfer(
       UUID id, Payment payment, Function<Action.Transfer, CompletableFuture<RequestResult>> send) {
     return getFee()
         .thenCompose(
             fee ->
                 send.apply(
-                    createTransfer(payment.recipient(), payment.amount(), fee, payment.memo())))
+                    new Action.Transfer(
+                        payment.recipient(), payment.amount(), fee, payment.memo())))
         .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 
@@ -746,10 +801,14 @@ public final class Wallet {
 
   private Action.Transfer createTransfer(Address recipient, long amount, long fee, String memo) {
     Action.Transfer transfer = new Action.Transfer(recipient, amount, fee, memo);
-    long limit = getFeeLimit(amount);
-    if (fee > limit) {
-      throw new UnusualFeeException(fee, limit, amount);
-    }
+    checkFee(transfer);
     return transfer;
+  }
+
+  private void checkFee(Action.Transfer transfer) {
+    long limit = getFeeLimit(transfer.amount());
+    if (transfer.maxFee() > limit) {
+      throw new UnusualFeeException(transfer.maxFee(), limit, transfer.amount());
+    }
   }
 }

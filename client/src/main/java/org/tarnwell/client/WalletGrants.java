@@ -1,11 +1,9 @@
 package org.tarnwell.client;
 
-import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.wallet.Action;
-import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.GrantTerms;
 
 /** The grants and holds of a wallet, for its owner (docs/grants.md). Thread-safe. */
@@ -26,15 +24,9 @@ public final class WalletGrants {
    */
   public CompletableFuture<RequestResult> createGrant(UUID id, GrantTerms terms) {
     Ed25519.requireValidKey(terms.key());
-    Address payee = Objects.requireNonNullElse(terms.payee(), wallet.getAddress());
     // The wallet pays the fees of the grant's payments, so its limit on a fee applies.
-    return wallet
-        .createTransfer(new Payment(payee, terms.limit(), ""))
-        .thenCompose(
-            _ ->
-                wallet.submitOnce(
-                    id, new Action.CreateGrant(terms, wallet.getFeeLimit(terms.limit()))))
-        .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
+    return wallet.submitWithFee(
+        id, terms.limit(), _ -> new Action.CreateGrant(terms, wallet.getFeeLimit(terms.limit())));
   }
 
   /**

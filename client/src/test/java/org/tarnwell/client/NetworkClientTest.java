@@ -276,6 +276,24 @@ class NetworkClientTest extends NetworkFixture {
   }
 
   @Test
+  void repeatIgnoresTheFeeLimit() {
+    List<Payment> rows = List.of(new Payment(RECIPIENT, 2, ""));
+    RequestResult first = wallet.sendPayment(ID, RECIPIENT, 1, "").join();
+    wallet.sendBatch("batch", rows, (_, _) -> {}).join();
+    int submissionCount = listSubmissions().toList().size();
+
+    Wallet limited = wallet.withMaxFee(0);
+    assertThat(limited.sendPayment(ID, RECIPIENT, 1, "").join().getEntry())
+        .isEqualTo(first.getEntry());
+    assertThat(limited.sendBatch("batch", rows, (_, _) -> {}).join())
+        .extracting(RequestResult::status)
+        .containsExactly(Status.COMPLETED);
+    assertThatThrownBy(limited.sendPayment(ID, RECIPIENT, 2, "")::join)
+        .hasCauseInstanceOf(ConflictException.class);
+    assertThat(listSubmissions()).hasSize(submissionCount);
+  }
+
+  @Test
   void addsWorkToARationedOpening() {
     network.behaviors.put(
         0,

@@ -31,6 +31,9 @@ final class Feeds {
       new IncrementalTree(index -> Hashing.hashRecord(states.get(index)));
   private @Nullable LedgerViewKeys ledgerKeys;
 
+  /** Tests lower it. */
+  int maxFeedCount = LedgerLimits.MAX_FEEDS;
+
   /** Per key, the result indexes of its entries in the update in progress. */
   private final Map<PublicKey, List<Integer>> unlinkedIndexes = new LinkedHashMap<>();
 
@@ -104,7 +107,7 @@ final class Feeds {
   }
 
   boolean hasRoomFor(PublicKey key) {
-    return states.size() < LedgerLimits.MAX_FEEDS || indexesByKey.containsKey(key);
+    return states.size() < maxFeedCount || indexesByKey.containsKey(key);
   }
 
   boolean isLedgerViewKey(PublicKey key) {
@@ -134,13 +137,6 @@ final class Feeds {
       setLedgerViewKeys(
           new LedgerViewKeys(
               wallet, ledgerKeys.keys().stream().filter(viewKeys::contains).toList()));
-    }
-  }
-
-  /** Revokes the ledger's view keys of any other operator. */
-  void setOperator(PublicKey operator) {
-    if (ledgerKeys != null && !ledgerKeys.operator().equals(operator)) {
-      ledgerKeys = null;
     }
   }
 

@@ -220,7 +220,7 @@ final class RequestExecutor {
     state.feeds.retainLedgerViewKeys(request.wallet().key(), newKeys.viewKeys());
   }
 
-  private static WalletKeys setViewKey(WalletKeys keys, PublicKey key, boolean isPresent) {
+  static WalletKeys setViewKey(WalletKeys keys, PublicKey key, boolean isPresent) {
     List<PublicKey> viewKeys = new ArrayList<>(keys.viewKeys());
     viewKeys.remove(key);
     if (isPresent) {

@@ -11,6 +11,7 @@ import org.tarnwell.protocol.chain.FeeSchedule;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.chain.VoidHead;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Result;
@@ -18,6 +19,7 @@ import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.RequestTerms;
+import org.tarnwell.protocol.wallet.WalletKeys;
 
 /**
  * What the executors of one update outside epoch 0 share, and its implicit first and last steps.
@@ -44,11 +46,31 @@ final class UpdateContext {
     LedgerRecord ledger = Objects.requireNonNull(chain.findLedger(state.ledgerId), "ledger record");
     fees = ledger.getFees();
     operatorIndex = state.wallets.openIfAbsent(epoch.getAccountKey());
-    state.feeds.setOperator(epoch.getAccountKey());
+    revokeFormerLedgerViewKeys(epoch.getAccountKey());
     rules = new RequestRules(state, chain, ledger, epoch);
     advances = new AdvanceExecutor(state, log);
     openingBalances = state.accounting.getTotals().balances();
     state.accounting.beginUpdate();
+  }
+
+  /**
+   * Each key gets an entry, so that its follower learns that the feed no longer has every wallet.
+   */
+  private void revokeFormerLedgerViewKeys(PublicKey operator) {
+    Feeds.LedgerViewKeys former = state.feeds.findLedgerViewKeys();
+    if (former == null || former.operator().equals(operator)) {
+      return;
+    }
+    int walletIndex = state.wallets.findIndex(former.operator());
+    for (PublicKey key : former.keys()) {
+      UUID id = Hashing.computeFingerprint(Objects.requireNonNull(state.feeds.findState(key)));
+      Address keyAddress = new Address(state.ledgerId, key);
+      log.postEntry(walletIndex, EntryType.VIEW_KEY_REMOVED, 0, 0, id, keyAddress, 0, "");
+      WalletKeys keys =
+          RequestExecutor.setViewKey(state.wallets.getKeys(former.operator()), key, false);
+      state.wallets.setKeys(walletIndex, keys);
+      state.feeds.retainLedgerViewKeys(former.operator(), keys.viewKeys());
+    }
   }
 
   void advanceChainHeight(long chainHeight, UpdateId parent) {

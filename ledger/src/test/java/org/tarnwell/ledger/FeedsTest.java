@@ -1,6 +1,7 @@
 package org.tarnwell.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -150,11 +151,16 @@ final class FeedsTest {
 
   @Test
   void anotherOperatorEndsTheLedgerViewKeys() {
-    applyEntries(
-        ledger.createRequest(ledger.getOperatorAddress(), new Action.AddLedgerViewKey(VIEW_KEY)));
+    Address former = ledger.getOperatorAddress();
+    applyEntries(ledger.createRequest(former, new Action.AddLedgerViewKey(VIEW_KEY)));
     chain.startEpoch(0);
     applyEntries(ledger.createTransfer(0, ledger.getAddress(1), 5));
-    assertThat(getFeed(VIEW_KEY)).hasSize(1);
+    applyEntries(ledger.createTransfer(0, former, 5));
+    assertThat(getFeed(VIEW_KEY))
+        .allMatch(entry -> entry.wallet().equals(former.key()))
+        .extracting(Result.WalletEntry::type)
+        .containsExactly(EntryType.VIEW_KEY_ADDED, EntryType.VIEW_KEY_REMOVED);
+    assertThat(ledger.member.canRead(former.key(), VIEW_KEY)).isFalse();
     assertThat(ledger.member.canRead(ledger.getAddress(0).key(), VIEW_KEY)).isFalse();
   }
 
@@ -169,6 +175,57 @@ final class FeedsTest {
     ledger.format = 4;
     applyEntries(ledger.createTransfer(0, ledger.getAddress(1), 5));
     assertThat(getFeed(VIEW_KEY)).extracting(Result.WalletEntry::sequence).containsExactly(2L);
+  }
+
+  /** Returns the number of feed links that one update of payments to wallet 1 computes. */
+  private int countLinksOfAFullUpdate() {
+    UpdateBuilder builder = ledger.beginUpdate();
+    Admission admission;
+    do {
+      admission = builder.addEntry(ledger.createTransfer(0, ledger.getAddress(1), 1));
+    } while (admission == Admission.APPLIED);
+    assertThat(admission).isEqualTo(Admission.UPDATE_FULL);
+    return builder.finishUpdate(List.of(), 0).results().stream()
+        .mapToInt(
+            result ->
+                result instanceof Result.FeedSegment segment ? segment.resultIndexes().size() : 0)
+        .sum();
+  }
+
+  /** With one view key on every wallet, a transfer has two links. */
+  @Test
+  void viewKeysDoNotMultiplyTheWorkOfAFullUpdate() {
+    for (int index = 0; index < Limits.MAX_VIEW_KEYS; index++) {
+      Action addition = new Action.AddViewKey(TestChain.createKey("view " + index));
+      applyEntries(ledger.createRequest(ledger.getAddress(1), addition));
+    }
+    int linkCount = countLinksOfAFullUpdate();
+    expectFailure(
+        "view-keys-multiply-update-cost",
+        () -> assertThat(linkCount).isLessThanOrEqualTo(4 * Limits.MAX_UPDATE_ENTRIES));
+  }
+
+  @Test
+  void floodOfFeedsRefusesNoOtherWalletsViewKey() {
+    ledger.operator.getState().feeds.maxFeedCount = 4;
+    ledger.member.getState().feeds.maxFeedCount = 4;
+    Address flooder = ledger.getAddress(0);
+    for (int index = 0; index < 4; index++) {
+      PublicKey key = TestChain.createKey("view " + index);
+      applyEntries(
+          ledger.createRequest(flooder, new Action.AddViewKey(key)),
+          ledger.createRequest(flooder, new Action.RemoveViewKey(key)),
+          ledger.createTransfer(0, ledger.getAddress(1), 1));
+    }
+    Action addition = new Action.AddViewKey(VIEW_KEY);
+    assertThat(applyEntries(ledger.createRequest(flooder, addition)).getFirst())
+        .isInstanceOfSatisfying(
+            Result.Rejection.class,
+            rejection -> assertThat(rejection.reason()).isEqualTo(Reason.LEDGER_FULL));
+    List<Result> results = applyEntries(ledger.createRequest(ledger.getAddress(1), addition));
+    expectFailure(
+        "feed-flood-refuses-view-keys",
+        () -> assertThat(results.getFirst()).isInstanceOf(Result.WalletEntry.class));
   }
 
   @Test

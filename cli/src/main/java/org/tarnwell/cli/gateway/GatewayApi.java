@@ -63,7 +63,7 @@ final class GatewayApi {
             loop.postEvent(
                 () -> exchange.respondJson(hasFailed ? NOT_COMPLETED_STATUS : 200, response));
           } catch (RuntimeException failure) {
-            ApiException problem = describeFailure(Errors.unwrapCause(failure));
+            ApiException problem = describeFailure(Errors.unwrapCause(failure), operation, input);
             loop.postEvent(() -> exchange.respondProblem(problem));
           }
         });
@@ -92,13 +92,21 @@ final class GatewayApi {
   }
 
   /** A failure that does not prove that nothing was sent must be retryable. */
-  private static ApiException describeFailure(Throwable failure) {
+  private static ApiException describeFailure(Throwable failure, Operation operation, Input input) {
     return switch (failure) {
       case ApiException problem -> problem;
       case UnusualFeeException unusual ->
           new ApiException(
               ProblemCode.INVALID_TRANSACTION,
-              unusual.getMessage() + ". To accept that fee, set max_fee in gateway.json");
+              unusual.getMessage()
+                  + ". To accept that fee, set max_fee in gateway.json, and repeat the request with the same Idempotency-Key");
+      // A replaced key cannot read the outcome, and status 422 would suggest that there is none.
+      case ClientException denial
+          when denial.getCode() == ProblemCode.UNAUTHORIZED && operation.needsIdempotencyKey() ->
+          new ApiException(
+              ProblemCode.CONFLICT,
+              "the ledger no longer accepts the gateway's key for this wallet, so this request may have applied. Look for id=%s, which a refund has in its memo, with the wallet's new key"
+                  .formatted(input.getRequestId()));
       // Status 401 would blame the caller's token.
       case ClientException denial when denial.getCode() == ProblemCode.UNAUTHORIZED ->
           new ApiException(

@@ -2,6 +2,7 @@ package org.tarnwell.cli.gateway;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.tarnwell.cli.gateway.Messages.Event;
 import org.tarnwell.cli.gateway.Messages.EventPage;
@@ -14,7 +15,11 @@ import org.tarnwell.protocol.crypto.Signer;
 
 /** The gateway's feed for a backend that polls, and the status of its webhooks. */
 record GatewayEvents(
-    NetworkClient client, GatewayConfig config, Signer viewKey, List<WebhookSender> senders) {
+    NetworkClient client,
+    GatewayConfig config,
+    Signer viewKey,
+    EventFilter filter,
+    List<WebhookSender> senders) {
   /** Ends the read of a feed that has more events than the page's limit. */
   private static final class PageFullException extends RuntimeException {
     PageFullException() {
@@ -56,7 +61,9 @@ record GatewayEvents(
       hasMore = true;
     }
     FeedCursor end = events.isEmpty() ? start : events.getLast().cursor();
-    return new EventPage(events.stream().map(Event::createEvent).toList(), end.toString(), hasMore);
+    List<Event> ownEvents =
+        events.stream().map(filter::filterEvent).filter(Objects::nonNull).toList();
+    return new EventPage(ownEvents, end.toString(), hasMore);
   }
 
   GatewayStatus getStatus() {

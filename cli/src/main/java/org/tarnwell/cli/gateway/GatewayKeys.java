@@ -2,11 +2,14 @@ package org.tarnwell.cli.gateway;
 
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.util.HexFormat;
+import java.util.UUID;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.wallet.Address;
 
 /** Derives every key from the master key, so that one backup covers all later wallets. */
 record GatewayKeys(KeyFile master) {
@@ -19,6 +22,12 @@ record GatewayKeys(KeyFile master) {
   /** Every wallet names this key, so its feed holds all of their entries. */
   KeyFile deriveViewKey() {
     return deriveKey("view", null);
+  }
+
+  /** Returns a request id for wallet that nobody can compute without the master key. */
+  UUID deriveMarkerId(Address wallet) {
+    byte[] tag = computeHmac(master.seed().getArray(), "marker:" + wallet);
+    return IdempotencyKeys.deriveId("marker:" + HexFormat.of().formatHex(tag));
   }
 
   private KeyFile deriveKey(String label, @Nullable Integer ledger) {

@@ -22,7 +22,6 @@ import org.tarnwell.cli.gateway.Messages.PaymentOutcome;
 import org.tarnwell.cli.gateway.Operation.Input;
 import org.tarnwell.client.Grantee;
 import org.tarnwell.client.NetworkClient;
-import org.tarnwell.client.Payment;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -50,15 +49,15 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
     Wallet wallet = wallets.getWallet(input);
     UUID id = input.getRequestId();
     List<Action.Row> rows = new ArrayList<>();
-    long fee = 0;
     for (NewPayment row : input.getBody(NewSplit.class).payments()) {
-      Payment payment = new Payment(row.to(), row.amount(), getMemo(row.memo()));
-      fee = ((Action.Transfer) wallet.createTransfer(payment).join()).maxFee();
       UUID rowId = IdempotencyKeys.deriveRowId(id, rows.size());
-      rows.add(new Action.Row(rowId, payment.recipient(), payment.amount(), payment.memo()));
+      rows.add(new Action.Row(rowId, row.to(), row.amount(), getMemo(row.memo())));
     }
+    long minAmount = rows.stream().mapToLong(Action.Row::amount).min().orElse(0);
     Outcome debit =
-        awaitOutcome(wallet.submitOnce(id, new Action.MultiTransfer(rows, fee, id, true)));
+        awaitOutcome(
+            wallet.submitWithFee(
+                id, minAmount, fee -> new Action.MultiTransfer(rows, fee, id, true)));
     if (debit.status() != FinalStatus.COMPLETED) {
       return debit;
     }
@@ -91,7 +90,7 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
     String refundId = input.getRequestId().toString();
     Result.Posting credit = wallet.findCredit(parseId(input), parsePayer(input)).join();
     return awaitOutcome(
-        wallet.refundPayment(credit, input.getBody(NewRefund.class).amount(), refundId));
+        wallet.refundOnce(credit, input.getBody(NewRefund.class).amount(), refundId));
   }
 
   Outcome createGrant(Input input) {

@@ -46,13 +46,15 @@ final class GatewayServer {
               NetworkClient client = new NetworkClient(directory.readNetwork(), options);
               CoreLoop loop = new CoreLoop()) {
             Signer viewKey = keys.deriveViewKey().createSigner(client.getNetwork().networkId());
-            List<WebhookSender> senders = createSenders(directory, config);
+            client.setDefaultViewKey(viewKey);
+            EventFilter filter = new EventFilter(client, keys);
+            List<WebhookSender> senders = createSenders(directory, config, filter);
             GatewayWallets wallets = new GatewayWallets(client, config, keys);
             List<Operation> operations =
                 Operations.listOperations(
                     wallets,
                     new GatewayPayments(client, config, wallets),
-                    new GatewayEvents(client, config, viewKey, senders));
+                    new GatewayEvents(client, config, viewKey, filter, senders));
             GatewayApi api = new GatewayApi(loop, directory.readToken(), config.port(), operations);
             String address = "127.0.0.1:" + config.port();
             new HttpListener(loop, createSettings(address), api::handleExchange);
@@ -85,13 +87,14 @@ final class GatewayServer {
         false);
   }
 
-  private static List<WebhookSender> createSenders(GatewayDirectory directory, GatewayConfig config)
-      throws IOException {
+  private static List<WebhookSender> createSenders(
+      GatewayDirectory directory, GatewayConfig config, EventFilter filter) throws IOException {
     List<WebhookSender> senders = new ArrayList<>();
     if (config.webhookUrl() != null) {
       HttpClient http = JdkTransport.createClient(null);
       for (int ledger : config.ledgers()) {
-        senders.add(new WebhookSender(http, URI.create(config.webhookUrl()), directory, ledger));
+        senders.add(
+            new WebhookSender(http, URI.create(config.webhookUrl()), directory, filter, ledger));
       }
     }
     return senders;

@@ -3,6 +3,7 @@ package org.tarnwell.cli.gateway;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.UUID;
 import org.tarnwell.cli.gateway.Messages.GrantInfo;
 import org.tarnwell.cli.gateway.Messages.History;
 import org.tarnwell.cli.gateway.Messages.NewWallet;
@@ -17,6 +18,7 @@ import org.tarnwell.client.WalletView;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.WalletKeys;
 import org.tarnwell.server.http.ApiException;
 
@@ -79,9 +81,21 @@ final class GatewayWallets {
       requireCompleted(wallet.setRecoveryKey(config.recoveryKey()).join());
     }
     if (current == null || !current.viewKeys().contains(viewKey)) {
-      requireCompleted(wallet.addViewKey(viewKey).join());
+      addViewKey(wallet, current != null);
     }
     return readWallet(id);
+  }
+
+  /** The first addition has the id by which {@link EventFilter} recognizes the wallet. */
+  private void addViewKey(Wallet wallet, boolean wasOpen) {
+    UUID markerId = keys.deriveMarkerId(wallet.getAddress());
+    RequestResult first = wallet.submitOnce(markerId, new Action.AddViewKey(viewKey)).join();
+    // An earlier call's addition may have failed, or been revoked since.
+    boolean needsAddition =
+        wasOpen
+            && first.outcome() != null
+            && !wallet.getBalance().join().state().getKeys().viewKeys().contains(viewKey);
+    requireCompleted(needsAddition ? wallet.addViewKey(viewKey).join() : first);
   }
 
   private static void requireCompleted(RequestResult result) {

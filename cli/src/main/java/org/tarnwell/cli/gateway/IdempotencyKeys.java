@@ -29,7 +29,7 @@ final class IdempotencyKeys {
   }
 
   /** Returns a version 8 UUID that has neither a recovery key's form nor a payment request's. */
-  private static UUID deriveId(String label) {
+  static UUID deriveId(String label) {
     ByteBuffer words =
         ByteBuffer.wrap(Hashing.hashBytes(label.getBytes(StandardCharsets.UTF_8)).getArray());
     return new UUID(

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -36,16 +37,19 @@ final class WebhookSender {
   private final URI url;
   private final byte[] secret;
   private final GatewayDirectory directory;
+  private final EventFilter filter;
   private final int ledger;
   private FeedCursor storedCursor;
   private volatile FeedCursor acknowledgedCursor;
   private volatile @Nullable String failure;
 
-  WebhookSender(HttpClient http, URI url, GatewayDirectory directory, int ledger)
+  WebhookSender(
+      HttpClient http, URI url, GatewayDirectory directory, EventFilter filter, int ledger)
       throws IOException {
     this.http = http;
     this.url = url;
     this.directory = directory;
+    this.filter = filter;
     this.ledger = ledger;
     secret = directory.readWebhookSecret();
     storedCursor = directory.readCursor(ledger);
@@ -70,18 +74,18 @@ final class WebhookSender {
   }
 
   private void deliverEvent(FeedEvent feedEvent) {
-    Event event = Event.createEvent(feedEvent);
     try {
       for (long delayMs = MIN_RETRY_DELAY_MS;
           ;
           delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
-        failure = postEvent(event);
+        failure = attemptDelivery(feedEvent);
         if (failure == null) {
           acknowledgedCursor = feedEvent.cursor();
           return;
         }
         Log.logWarning(
-            "webhook_failed", "id=%s retry_ms=%d %s".formatted(event.id(), delayMs, failure));
+            "webhook_failed",
+            "cursor=%s retry_ms=%d %s".formatted(feedEvent.cursor(), delayMs, failure));
         Thread.sleep(delayMs);
       }
     } catch (InterruptedException _) {
@@ -89,7 +93,18 @@ final class WebhookSender {
     }
   }
 
-  /** Returns why the attempt failed, or null if the receiver has acknowledged the event. */
+  /** Returns why the attempt failed, or null if the event needs no further one. */
+  private @Nullable String attemptDelivery(FeedEvent feedEvent) throws InterruptedException {
+    Event event;
+    try {
+      event = filter.filterEvent(feedEvent);
+    } catch (CompletionException exception) {
+      return "the lookup of the event's wallet failed: " + exception.getCause();
+    }
+    return event == null ? null : postEvent(event);
+  }
+
+  /** Returns why the request failed, or null if the receiver has acknowledged the event. */
   private @Nullable String postEvent(Event event) throws InterruptedException {
     String body = Json.writeString(event);
     long timestamp = Instant.now().getEpochSecond();

@@ -205,7 +205,9 @@ final class PaymentCommands {
             new Preview(payment.recipient(), payment.amount(), fee, payment.memo(), null),
             "Would pay " + terms);
       }
-      Action transfer = wallet.createTransfer(payment).join();
+      // An id that may have an outcome gets that outcome, whatever the fee.
+      Action transfer =
+          request == null && !id.isChosen() ? wallet.createTransfer(payment).join() : null;
       // A user who interrupts the command needs the id.
       printDiagnostic(
           "Paying " + terms + (request == null ? " Its id is " + id.getId() + "." : ""));
@@ -214,8 +216,9 @@ final class PaymentCommands {
               ? wallet.payRequest(request).join()
               : waitForRequest(
                   id.getId(),
-                  id.isChosen()
-                      ? wallet.submitOnce(id.getId(), transfer)
+                  transfer == null
+                      ? wallet.sendPayment(
+                          id.getId(), payment.recipient(), payment.amount(), payment.memo())
                       : wallet.submitAction(id.getId(), transfer));
       receipt.saveReceiptOrWarn(result, this::printDiagnostic);
       return request != null ? printRepeatableResult(result) : printRequestResult(result);

@@ -67,7 +67,7 @@ class GatewayTest {
             Operations.listOperations(
                 wallets,
                 new GatewayPayments(null, null, wallets),
-                new GatewayEvents(null, null, null, List.of())),
+                new GatewayEvents(null, null, null, null, List.of())),
             8700);
     Path file = Path.of(System.getProperty("tarnwell.root"), "docs", "gateway-openapi.json");
     if (System.getProperty("updateSchema") != null) {

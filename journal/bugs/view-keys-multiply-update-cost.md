@@ -1,0 +1,18 @@
+# View keys multiply the cost of a full update
+
+**Status:** open
+
+## How it shows
+
+Each entry extends the [feed](../feed.md#cost) of each of its wallet's view keys: 54 µs per debit with 16 unshared keys, against 5. No limit of an update counts those links.
+By that figure an update with 4,096 requests and 4,096 rows takes 0.4 s, and a delivery of 24,576 credits over 1 s, while the failover timeout is 0.8 s. No money is lost.
+
+## Why it is not fixed
+
+A limit on links would be a validity rule that depends on the state. The rules that keep requests from crowding out a delivery, and the members' check that an update was full, read only the entries.
+Both would have to change, and a delivery would have to be split by its recipients' keys. Fewer than 16 view keys per wallet would break programs of release 0.3.
+A separate action for at most two keys with a feed would bound the cost, but changes the actions, both SDKs and the command line, and was not built.
+
+## Test
+
+`FeedsTest.viewKeysDoNotMultiplyTheWorkOfAFullUpdate` of the `ledger` module is marked as expected to fail.
