@@ -145,6 +145,7 @@ One file per design decision: the problem, the options with their numbers, the f
 ## Open bugs
 
 - [depositions-leave-no-candidate](bugs/depositions-leave-no-candidate.md): After many depositions, one dead node stalls every ledger
+- [feed-flood-refuses-view-keys](bugs/feed-flood-refuses-view-keys.md): A flood of feeds refuses other wallets' new view keys
 - [gap-blocks-rotation-to-existing-key](bugs/gap-blocks-rotation-to-existing-key.md): After a permanent gap, a rotation to an existing key times out
 - [gap-blocks-statement](bugs/gap-blocks-statement.md): After a permanent gap, a statement of a later period can time out
 - [half-converted-store-stalls-recovery](bugs/half-converted-store-stalls-recovery.md): A recovery cannot read a store whose conversion did not finish
@@ -185,6 +186,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [undetected-member-rollback](bugs/undetected-member-rollback.md): An honest member on an old disk signs twice if no answering peer shows it what it signed
 - [upgrade-forgets-resignation](bugs/upgrade-forgets-resignation.md): An operator that resigned under 0.3.0 wins a lottery after the upgrade
 - [vacancy-without-candidate](bugs/vacancy-without-candidate.md): A deposed operator gets no successor while every member operates 8 ledgers
+- [view-keys-multiply-update-cost](bugs/view-keys-multiply-update-cost.md): View keys multiply the cost of a full update
 
 ## Fixed bugs, and reports that became limits
 

@@ -71,7 +71,6 @@ public final class Grantee {
       UUID id, Address payee, long amount, String memo, boolean isFinal) {
     return payer.submitWithFee(
         isFinal ? finalSender : sender,
-        reader,
         deriveId(id),
         amount,
         fee -> new Action.Transfer(payee, amount, fee, memo));

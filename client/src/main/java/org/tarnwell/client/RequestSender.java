@@ -182,10 +182,10 @@ final class RequestSender {
         });
   }
 
-  /** Returns or throws what {@link #sendOnce} would, or nothing if that would send payment. */
-  Optional<RequestResult> findRepeat(UUID id, Action.Transfer payment, long deadlineNs)
+  /** Returns or throws what {@link #sendOnce} would, or nothing if that would send action. */
+  Optional<RequestResult> findRepeat(UUID id, Action action, long deadlineNs)
       throws InterruptedException {
-    Request request = createRequest(id, 0, payment);
+    Request request = createRequest(id, 0, action);
     Optional<Answer.Outcome> outcome = tracker.findConfirmedOutcome(wallet, id, deadlineNs);
     if (outcome.isPresent()) {
       return Optional.of(

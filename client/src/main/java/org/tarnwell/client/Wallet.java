@@ -176,34 +176,24 @@ public final class Wallet {
    */
   public CompletableFuture<RequestResult> submitWithFee(
       UUID id, long amount, LongFunction<Action> createAction) {
-    return submitWithFee(sender, reader, id, amount, createAction);
+    return submitWithFee(sender, id, amount, createAction);
   }
 
   CompletableFuture<RequestResult> submitWithFee(
-      RequestSender requests,
-      WalletReader outcomes,
-      UUID id,
-      long amount,
-      LongFunction<Action> createAction) {
+      RequestSender requests, UUID id, long amount, LongFunction<Action> createAction) {
     long deadlineNs = client.computeDeadlineNs();
     return getFee()
         .thenCompose(
             fee -> {
               Action action = createAction.apply(fee);
               long limit = getFeeLimit(amount);
-              if (fee <= limit) {
-                return requests.sendOnce(id, action, deadlineNs);
-              }
-              RequestTracker tracker = client.getRequestTracker();
-              Request request = new Request(getAddress(), id, 0, action);
-              return client
-                  .runBlocking(
+              return fee <= limit
+                  ? requests.sendOnce(id, action, deadlineNs)
+                  : client.runBlocking(
                       () ->
-                          tracker
-                              .findConfirmedOutcome(outcomes, id, deadlineNs)
-                              .orElseThrow(() -> new UnusualFeeException(fee, limit, amount)))
-                  .thenCompose(
-                      outcome -> tracker.finishRequest(outcomes, request, outcome, deadlineNs));
+                          requests
+                              .findRepeat(id, action, deadlineNs)
+                              .orElseThrow(() -> new UnusualFeeException(fee, limit, amount)));
             })
         .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }

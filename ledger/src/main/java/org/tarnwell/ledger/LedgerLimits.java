@@ -7,7 +7,7 @@ public final class LedgerLimits {
   /** Requests cannot open wallets past this count; deposits and a new operator still can. */
   public static final int MAX_WALLETS = 1 << 22;
 
-  /** No view key without a feed can be added past this count of feeds. */
+  /** Past this count of feeds, only one of a wallet's first entries can start another. */
   public static final int MAX_FEEDS = MAX_WALLETS;
 
   /** Wallets that never held money stop here, which keeps the rest for deposits and enrollments. */

@@ -150,7 +150,8 @@ final class RequestRules {
           Reason.NOT_PERMITTED;
       case Action.KeyChange change
           when change.getEntryType() == EntryType.VIEW_KEY_ADDED
-              && !state.feeds.hasRoomFor(change.key()) ->
+              && !state.feeds.hasRoomFor(change.key())
+              && wallets.getSequence(index) >= Quotas.SETUP_ENTRIES ->
           Reason.LEDGER_FULL;
       case Action.KeyChange change ->
           isPermitted(wallets.getKeys(wallet), signed.getSigner(), change)

@@ -226,6 +226,13 @@ final class FeedsTest {
     expectFailure(
         "feed-flood-refuses-view-keys",
         () -> assertThat(results.getFirst()).isInstanceOf(Result.WalletEntry.class));
+
+    Address newcomer = ledger.getAddress(100);
+    applyEntries(
+        ledger.createRequest(newcomer, new Action.Open()),
+        ledger.createRequest(newcomer, addition));
+    applyEntries(ledger.createRequest(ledger.getAddress(1), addition));
+    assertThat(getFeed(VIEW_KEY)).hasSize(2);
   }
 
   @Test
