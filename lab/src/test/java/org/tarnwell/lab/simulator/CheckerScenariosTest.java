@@ -97,7 +97,7 @@ class CheckerScenariosTest {
     scenario.faults.pauseNode(0, 0.3);
     scenario.awaitOutcome(scenario.payLocally(), 1);
     scenario.simulation.runUntil(
-        "the operator's return", 1, () -> scenario.getReplica(0).leader() > 0);
+        "the operator's return", 0.4, () -> scenario.getReplica(0).leader() > 0);
     scenario.corruptNodes(List.of(0), behavior);
     scenario.awaitOutcome(scenario.payLocally(), 1);
 

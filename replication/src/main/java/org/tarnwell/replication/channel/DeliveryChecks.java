@@ -34,7 +34,7 @@ public final class DeliveryChecks {
    */
   private static final int SHARED_QUOTA = -1;
 
-  private record Origin(int peer, int source, int quota) {}
+  private record Origin(int peer, int source, int quota, boolean isAssembled) {}
 
   private record Checked(int peer, Entry.Delivery delivery, int firstCheck, int endCheck) {}
 
@@ -53,10 +53,23 @@ public final class DeliveryChecks {
 
   public void addDelivery(int peer, Entry.Delivery delivery) {
     int quota = log.getEpochs().listParticipants().contains(peer) ? peer : SHARED_QUOTA;
+    enqueueDelivery(new Origin(peer, delivery.getSource(), quota, false), delivery);
+  }
+
+  /**
+   * Adds a delivery of direct prevotes, whose messages came from carrier. Any signer can make it
+   * invalid, so it is never joined with what carrier itself delivers, and uses no participant's
+   * quota.
+   */
+  void addAssembledDelivery(int carrier, Entry.Delivery delivery) {
+    enqueueDelivery(new Origin(carrier, delivery.getSource(), SHARED_QUOTA, true), delivery);
+  }
+
+  private void enqueueDelivery(Origin origin, Entry.Delivery delivery) {
+    int quota = origin.quota();
     if (itemCountsByQuota.getOrDefault(quota, 0) > MAX_WAITING_ITEMS || !inbound.isNew(delivery)) {
       return;
     }
-    Origin origin = new Origin(peer, delivery.getSource(), quota);
     Entry.Delivery earlier = waiting.get(origin);
     Entry.Delivery joined = earlier == null ? delivery : joinDeliveries(earlier, delivery);
     waiting.put(origin, joined);

@@ -82,7 +82,7 @@ public final class InboundPrevotes {
         || epoch.state() == EpochRecord.State.ENDED
         || !leadership.isLeading()
         || prevote.tags().getLength() > InboundTags.MAX_QUORUM_SIZE * MacKey.TAG_BYTES
-        || (run != null && run.messages().size() > ChannelRun.MAX_MESSAGES)) {
+        || (run != null && !run.isBounded())) {
       return;
     }
     if (isBusy) {
@@ -118,7 +118,7 @@ public final class InboundPrevotes {
         new Entry.Delivery(run.messages(), new ResultProof(run.head(), run.path(), header));
     if (run.header().ledger() == update.ledger() && inbound.isNew(delivery)) {
       tags.holdRows(update.ledger(), rows);
-      checks.addDelivery(pending.carrier, delivery);
+      checks.addAssembledDelivery(pending.carrier, delivery);
     }
   }
 
