@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Removes each signing rule in a copy of the checkout. Exits 0 only if a test fails every time."""
 
+import argparse
 import re
 import shutil
 import subprocess
@@ -96,7 +97,7 @@ MUTANTS = (
     Mutant("witness an invalid lock", "if (!lock.isValid(epoch, context.settings().verifier())) {", "if (false) {", "witness/Witness.java", "lab", "WitnessTest"),
     Mutant("replace a witnessed lock with a lower one", "|| lock.update().height() > highest.update().height()", "|| true", "witness/Witness.java", "lab", "WitnessTest"),
     Mutant("acknowledge a write before its sync", ".syncStore(", ".scheduleTask(0, ", "witness/Witness.java", "lab", "WitnessTest"),
-    Mutant("acknowledge a write after a fence", "|| state.isFenced()", "", "witness/Witness.java", "lab", "WitnessTest"),
+    Mutant("acknowledge a write after a fence", "if (state.isFenced()) { sendHighestLock(peer, state); return; }", "", "witness/Witness.java", "lab", "WitnessTest"),
     Mutant("answer a read before the fence's sync", "context.sendAfterSync(", "context.sendMessage(", "witness/Witness.java", "lab", "WitnessTest"),
     Mutant("fence for a minority", "&& !hasMajority(epoch, read.reports())", "&& false", "witness/Witness.java", "lab", "WitnessTest"),
     Mutant("witness after a lost disk", "Math.max(context.lostStateHeight(), getRollbackHeight())", "getRollbackHeight()", "witness/Witness.java", "lab", "WitnessTest"),
@@ -120,9 +121,9 @@ MUTANTS = (
     Mutant("name members beside fenced witnesses", "reader.listAwaitedWitnesses()", "set.witnesses()", "witness/WitnessWriter.java", "lab", "UnwitnessedEpochTest"),
     Mutant("prevote an id that a member cannot check", "member.lockUncheckableUpdates();", "", "replica/EpochSession.java", "lab", "BackfillingMembersTest"),
     Mutant("endorse only once", "if (base.equals(ownBase) ||", "if (ownBase != null ||", "takeover/BaseEndorser.java", "lab", "SelectionFetchTest"),
-    Mutant("keep no dropped update", "droppedUpdates.addUpdate(getStoredUpdate(dropped));", "", "log/LedgerHead.java", "lab", "SelectionFetchTest"),
+    Mutant("keep no dropped update", "droppedUpdates.addUpdate(log.getUpdate(dropped));", "", "log/LedgerHead.java", "lab", "SelectionFetchTest"),
     Mutant("ban a selected update's proposer", "validator.isSelected(candidate.getId()) ?", "false ?", "sync/UpdateIngest.java", "lab", "SelectionFetchTest"),
-    Mutant("execute an invalid selection again", "return rejection != null && !rejection.isProposerOnly();", "return false;", "sync/UpdateIngest.java", "lab", "SelectionFetchTest"),
+    Mutant("execute an invalid selection again", "return rejection != null && !rejection.isExcusable();", "return false;", "sync/UpdateIngest.java", "lab", "SelectionFetchTest"),
     Mutant("accept a delivery without its source's proof", "return unprovenHeaders.isEmpty();", "return true;", "sync/DeliveryProofs.java", "lab", "DeliveryTagScenariosTest"),
     Mutant("await a majority after a declaration", "? record.members().size()", "? peers.countAnswers()", "replica/Heartbeats.java", "lab", "SilentMinorityTest"),
     Mutant("sign a debit on a diverged channel", "&& !divergedChannels.isRefused(update)", "", "replica/AppendPolicy.java", "lab", "DivergedChannelTest"),
@@ -141,20 +142,33 @@ def run_test(checkout: Path, mutant: Mutant) -> bool:
     return result.returncode == 0
 
 
-def is_caught(checkout: Path, mutant: Mutant) -> bool:
-    source_file = checkout / PACKAGE / mutant.source_file
-    source = source_file.read_text()
+def mutate_source(mutant: Mutant) -> str:
+    """Returns the mutated text of the mutant's file. Exits unless its pattern matches once."""
+    source = (ROOT / PACKAGE / mutant.source_file).read_text()
     pattern = r"\s+".join(map(re.escape, mutant.original.split()))
     mutated, match_count = re.subn(pattern, mutant.replacement, source)
     if match_count != 1:
         sys.exit(f"{mutant.source_file} has {match_count} matches of {mutant.original!r}; expected 1")
-    source_file.write_text(mutated)
+    return mutated
+
+
+def is_caught(checkout: Path, mutant: Mutant) -> bool:
+    source_file = checkout / PACKAGE / mutant.source_file
+    source = source_file.read_text()
+    source_file.write_text(mutate_source(mutant))
     has_passed = run_test(checkout, mutant)
     source_file.write_text(source)
     return not has_passed
 
 
 def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--patterns-only", action="store_true", help="only check that each pattern matches once")
+    arguments = parser.parse_args()
+    for mutant in MUTANTS:
+        mutate_source(mutant)
+    if arguments.patterns_only:
+        return 0
     missed_count = 0
     with tempfile.TemporaryDirectory() as directory:
         checkout = Path(directory) / "checkout"

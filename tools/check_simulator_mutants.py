@@ -153,7 +153,8 @@ MUTANTS = {
         Edit("ReplicaTimers", "isConnected && live.hasBegun()", "isConnected && live.peers.findRecentStatus(operator) != null && live.hasBegun()"),
     ],
     "a history page does not count results": [
-        Edit("Archive", "byteCount += Encoding.encodeValue(ExecutedUpdate.class, executed).length;", ""),
+        Edit("HistoryPages", "byteCount += block.length;", ""),
+        Edit("HistoryPages", "update.countBytes()", "update.header().getLength() + update.body().getLength()"),
     ],
     "an update of a later epoch blocks a conflicting one": [
         Edit("UpdateIngest", "&& !log.getEpochs().isVoid(held.getId())", ""),
@@ -170,7 +171,8 @@ MUTANTS = {
     ],
     "a syncing member denies a wallet": [Edit("QueryHandler", "!leadership.isReady() ? CallGate", "false ? CallGate")],
     "refunds count towards a channel's backlog": [
-        Edit("RequestRules", ".getCreditCount()", ".getBacklog()"),
+        Edit("RequestRules", ".getCreditCount() + 1", ".getBacklog() + 1"),
+        Edit("RequestRules", ".getCreditCount() + addedCount", ".getBacklog() + addedCount"),
     ],
     "draws ignore the capacity classes": [Edit("SeatPools", "if (requiredClass == 0) {", "if (true) {")],
     "an outgrown quorum keeps its members": [Edit("Relocations", "if (undersized.isEmpty()) {", "if (true) {")],
@@ -187,18 +189,27 @@ def find_jdk() -> Path:
     return Path(subprocess.check_output(["bash", "-c", script, ROOT], text=True).strip())
 
 
-def compile_mutant(jdk: Path, edits: list[Edit], output_directory: Path) -> None:
+def mutate_sources(edits: list[Edit]) -> dict[str, str]:
+    """Returns the mutated texts by file name. Exits unless each pattern matches once."""
+    sources = {}
     for edit in edits:
-        source_file = output_directory / f"{edit.class_name}.java"
-        if not source_file.exists():
+        file_name = f"{edit.class_name}.java"
+        if file_name not in sources:
             modules = ("protocol", "ledger", "settlement", "replication")
-            (original_file,) = (path for module in modules for path in (ROOT / module / "src/main").rglob(source_file.name))
-            source_file.write_text(original_file.read_text())
+            paths = [path for module in modules for path in (ROOT / module / "src/main").rglob(file_name)]
+            if len(paths) != 1:
+                sys.exit(f"{len(paths)} files are named {file_name}; expected 1")
+            sources[file_name] = paths[0].read_text()
         pattern = r"\s+".join(map(re.escape, edit.original.split()))
-        source, match_count = re.subn(pattern, edit.replacement, source_file.read_text())
+        sources[file_name], match_count = re.subn(pattern, edit.replacement, sources[file_name])
         if match_count != 1:
-            sys.exit(f"{source_file.name} has {match_count} matches of {edit.original!r}; expected 1")
-        source_file.write_text(source)
+            sys.exit(f"{file_name} has {match_count} matches of {edit.original!r}; expected 1")
+    return sources
+
+
+def compile_mutant(jdk: Path, edits: list[Edit], output_directory: Path) -> None:
+    for file_name, source in mutate_sources(edits).items():
+        (output_directory / file_name).write_text(source)
     command = [jdk / "bin/javac", "-parameters", "-cp", CLASS_PATH, "-d", output_directory]
     subprocess.run([*command, *output_directory.glob("*.java")], check=True)
 
@@ -230,7 +241,12 @@ def main() -> int:
     parser.add_argument("--count", type=int, default=10_000, help="the most seeds per mutant; 0 only compiles them")
     parser.add_argument("--threads", help="default: one per core")
     parser.add_argument("--only", default="", help="a regular expression that selects mutants by name")
+    parser.add_argument("--patterns-only", action="store_true", help="only check that each pattern matches once")
     arguments = parser.parse_args()
+    for edits in MUTANTS.values():
+        mutate_sources(edits)
+    if arguments.patterns_only:
+        return 0
     thread_options = ["--threads", arguments.threads] if arguments.threads else []
     subprocess.run([ROOT / "bin/build"], check=True, stdout=subprocess.DEVNULL)
     jdk = find_jdk()
