@@ -11,7 +11,6 @@ import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.server.runtime.CoreLoop;
-import org.tarnwell.server.runtime.ThreadPriority;
 
 /**
  * Hashes and verifies signed values, on the core loop when a thread handoff would not pay, and
@@ -32,14 +31,6 @@ final class SignatureVerifier implements AutoCloseable {
   private static final int MIN_POOLED_CHECKS = 4;
 
   private static final int BACKLOG_CHECKS_PER_THREAD = 256;
-
-  /**
-   * Lets the core thread go before a burst of checks, which gained one ledger about 8%. It is off
-   * because a saturated machine may lose as much. Turn it on where one ledger is the limit and
-   * cores are idle (journal/hashing-stage.md).
-   */
-  private static final boolean HAS_LOW_PRIORITY =
-      Boolean.getBoolean("tarnwell.lowPriorityVerifiers");
 
   private enum SliceResult {
     SLICES_LEFT,
@@ -69,9 +60,7 @@ final class SignatureVerifier implements AutoCloseable {
                 30,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                HAS_LOW_PRIORITY
-                    ? ThreadPriority.createLowPriorityFactory("verifier-")
-                    : Thread.ofPlatform().daemon().name("verifier-", 0).factory(),
+                Thread.ofPlatform().daemon().name("verifier-", 0).factory(),
                 new ThreadPoolExecutor.DiscardPolicy());
     if (pool != null) {
       pool.allowCoreThreadTimeOut(true);

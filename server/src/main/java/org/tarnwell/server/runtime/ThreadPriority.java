@@ -20,17 +20,15 @@ public final class ThreadPriority {
   private ThreadPriority() {}
 
   public static ExecutorService createLowPriorityPool(String namePrefix, int threadCount) {
-    return Executors.newFixedThreadPool(threadCount, createLowPriorityFactory(namePrefix));
-  }
-
-  public static ThreadFactory createLowPriorityFactory(String namePrefix) {
     ThreadFactory threads = Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
-    return worker ->
-        threads.newThread(
-            () -> {
-              lowerPriority();
-              worker.run();
-            });
+    return Executors.newFixedThreadPool(
+        threadCount,
+        worker ->
+            threads.newThread(
+                () -> {
+                  lowerPriority();
+                  worker.run();
+                }));
   }
 
   /** Applies to the calling thread only. */
