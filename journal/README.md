@@ -63,6 +63,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [gateway](gateway.md): The gateway
 - [generative-coalition](generative-coalition.md): A generative coalition replaces the menu of attacks
 - [grants-and-holds](grants-and-holds.md): Grants, holds and splits
+- [hashing-stage](hashing-stage.md): What kept one ledger from using a machine
 - [header-proofs](header-proofs.md): Proving a header through a descendant
 - [history-index](history-index.md): Storing results and indexing history
 - [id-horizon](id-horizon.md): Ids that need no history

@@ -20,7 +20,7 @@ On a node with `peer_threads` 0 both loops are one, and a mailbox is a direct ca
 | decision | reason |
 | --- | --- |
 | Admission precedes the signature check, on the core thread. | Checking at arrival would save one trip through that thread. But under overload, on a member that redirects, and during a destination's freeze, most checks would be wasted. Not built. |
-| The scheduler stays on the core loop. | It shares that thread's time, which only that thread can measure. The API loop shares its own time in `ExchangeQueue`. |
+| The scheduler stays on the core loop. | It shares that thread's time, which only that thread can measure. The API loop shares its own time in a `FairQueue`. |
 | A mailbox is posted when the event ends, not the turn. | The answers of a certificate do not wait for the next update's execution. |
 | The core loop encodes what exceeds 8,192 waiting items, and every answer without a small bound. | Otherwise a flood of large JSON pages would queue seconds of work before other clients' answers. This needs no pause and no wake-up. |
 | `/health`, `/metrics` and the like pass the scheduler. | They read the node, and a hung core thread must still fail a health check. |
@@ -67,7 +67,7 @@ probably because a task shares no block cache with the next. So small machines d
 
 ## Next steps
 
-1. Seven queues remain, in clearer roles: `ExchangeQueue` and `CallScheduler` share two threads' time, `heldCalls` waits for a leader, `FairAdmission` for room, and `unverified` only batches.
+1. One `FairQueue` now serves exchanges, peers, handshakes, pages and admission. A submission can still wait in it at the listener, in `CallScheduler`, in `heldCalls`, in `FairAdmission`, in `unverified`, at the verifier and in `RequestQueue`.
    `heldCalls` and `FairAdmission` could become one queue in `CallGate`, if it keeps both deadlines.
 2. What is left on the core thread: the id lookup (5% of it), the scheduler and gate, the table of waiters, result paths, and the index lookups of history pages.
 3. `ArchiveFiles.getPath` formats a name for every read, which is 9% of a stored entry's cost.

@@ -1,5 +1,7 @@
 # Hashing an update on several cores
 
+The parts are now on by default from 1,536 items, within the [hashing stage](hashing-stage.md). This entry describes their first version.
+
 ## Problem
 
 A ledger at 100,000 transfers a second needs a core thread under 8 µs per transfer. Executing a debit took 5 µs of it, and

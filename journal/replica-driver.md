@@ -31,3 +31,8 @@ rationed the resulting reloads, and a review passed both: 2,500 copies of one fo
 The exceptions existed because a response might end before the next certificate. It now carries the headers up to that certificate, or up to the
 sender's head. So at a certified height, or in an ended epoch, only proven updates execute, and the exceptions and both limits are deleted. The same
 scripts cost no reload. A fork that arrives before its certificate still costs one; the replica keeps that proposal, which convicts its signer.
+
+## Without the shared holder
+
+`ReplicaParts` had grown to 26 fields. `Channels`, `LogSync`, `CallHandler` and `ReplicaTimers` now create their own parts and forward the log's changes and the ticks to them, and each class gets the groups that it uses.
+Three cycles remain: `EpochSessions` takes a factory, `LogUpdater` creates the `LogSync` that writes through it, and `AppendPolicy` reads that `LogSync`.
