@@ -1,6 +1,7 @@
 // What authorizes a call's private answer (docs/api.md).
 import { formatAddress } from "./address.js";
 import { hashRecord } from "./hashing.js";
+import type { NetworkClient } from "./network-client.js";
 import type { Credential } from "./schema.generated.js";
 import { derivePublicKey, signHash } from "./signatures.js";
 import type { Posting } from "./verification.js";
@@ -17,6 +18,7 @@ export class ReaderCredentials {
     seed: Uint8Array,
     private readonly networkId: string,
     private readonly ledger: number,
+    private readonly grantId?: string,
   ) {
     this.#seed = Uint8Array.from(seed);
     this.#key = derivePublicKey(seed);
@@ -28,11 +30,37 @@ export class ReaderCredentials {
     if (credential?.expiry !== expiry) {
       const grantHash = hashRecord("ReadGrant", { ledger: this.ledger, node, expiry });
       const signature = signHash(this.#seed, this.networkId, grantHash);
-      credential = { kind: "reader", key: this.#key, node, expiry, signature };
+      const { grantId } = this;
+      credential = { kind: "reader", key: this.#key, node, expiry, signature, ...(grantId && { grantId }) };
       this.#credentialsByNode.set(node, credential);
     }
     return credential;
   }
+}
+
+/** Returns a function that gives a key's credential for a node. With grantId, the key is that grant's. */
+export function createCredentialSource(
+  client: NetworkClient,
+  seed: Uint8Array,
+  ledger: number,
+  grantId?: string,
+): (node: number) => Credential {
+  const credentials = new ReaderCredentials(seed, client.network.networkId, ledger, grantId);
+  let isRefreshingHeight = false;
+  /** A credential from an old height has expired. */
+  async function refreshStaleHeight() {
+    if (isRefreshingHeight || client.chain.clock.estimateHeight(ledger) !== undefined) return;
+    isRefreshingHeight = true;
+    // The call that needs the credential retries, and reports its own failure.
+    await client
+      .refreshHeight(ledger, { timeoutMs: client.network.blockIntervalMs })
+      .catch(() => {});
+    isRefreshingHeight = false;
+  }
+  return (node) => {
+    refreshStaleHeight();
+    return credentials.getCredential(node, client.lagDetector.getCredentialHeight(ledger));
+  };
 }
 
 /** Authorizes the other half of a debit or credit that is saved on `ledger`. */

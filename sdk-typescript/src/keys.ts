@@ -7,13 +7,14 @@ import { hex } from "@scure/base";
 import { formatAddress, parseAddress } from "./address.js";
 import { copyKey } from "./argument-copies.js";
 import { FormatError, PassphraseError } from "./errors.js";
+import { createRequestId, parseId } from "./ids.js";
 import { parseJsonText } from "./json-text.js";
 import { derivePublicKey } from "./signatures.js";
 
 const ITERATION_COUNT = 600_000;
 const MIN_ITERATION_COUNT = 100_000;
 const MAX_ITERATION_COUNT = 10_000_000;
-const ROLES = ["signing", "view", "recovery"] as const;
+const ROLES = ["signing", "view", "recovery", "grant"] as const;
 const VERSION_1_PROPERTIES = ["version", "seed", "ledger"];
 const VERSION_2_PROPERTIES = [
   ...VERSION_1_PROPERTIES,
@@ -21,6 +22,7 @@ const VERSION_2_PROPERTIES = [
   "role",
   "public_key",
   "encrypted_seed",
+  "grant_id",
 ];
 
 export type KeyRole = (typeof ROLES)[number];
@@ -33,6 +35,8 @@ export interface WalletKey {
   walletKey?: string;
   /** Absent for a signing key. */
   role?: KeyRole;
+  /** The grant or hold that the key spends. Present exactly with the role grant. */
+  grantId?: string;
 }
 
 /** The public part of a key, which its file shows without the passphrase. */
@@ -40,6 +44,7 @@ export interface KeyInfo {
   address: string;
   publicKey: string;
   role: KeyRole;
+  grantId?: string;
 }
 
 interface PublicPart {
@@ -47,6 +52,7 @@ interface PublicPart {
   wallet_key?: string;
   role: KeyRole;
   public_key: string;
+  grant_id?: string;
 }
 
 interface EncryptedSeed {
@@ -66,6 +72,11 @@ export function createKeyForWallet(address: string, role: KeyRole): WalletKey {
   return { ...createKey(ledger), walletKey: key, ...(role !== "signing" && { role }) };
 }
 
+/** Creates the key of the grant or hold that the wallet at `address` will create under grantId. */
+export function createGrantKey(address: string, grantId = createRequestId()): WalletKey {
+  return { ...createKeyForWallet(address, "grant"), grantId: parseId(grantId) };
+}
+
 /** Store both keys, in separate places, before Wallet.openWallet({ recoveryKey }). */
 export function createKeysForNewWallet(ledger: number): { key: WalletKey; recoveryKey: WalletKey } {
   const key = createKey(ledger);
@@ -81,7 +92,8 @@ export function getKeyAddress(key: WalletKey): string {
 }
 
 export function getKeyInfo(key: WalletKey): KeyInfo {
-  return { address: getKeyAddress(key), publicKey: getPublicKey(key), role: key.role ?? "signing" };
+  const { role = "signing", grantId } = key;
+  return { address: getKeyAddress(key), publicKey: getPublicKey(key), role, ...(grantId && { grantId }) };
 }
 
 function requireProperty(condition: boolean, expectation: string): void {
@@ -112,6 +124,11 @@ function decodeEncryptedSeed(json: unknown): EncryptedSeed {
   };
 }
 
+function parseGrantId(role: KeyRole, grantId: string | undefined): string | undefined {
+  requireProperty((role === "grant") === (grantId != null), "a grant_id exactly if role is grant");
+  return grantId == null ? undefined : parseId(grantId);
+}
+
 function decodeKeyFile(text: string): { part: PublicPart; seed: Uint8Array | EncryptedSeed } {
   const file = Object(parseJsonText(text.replace(/^\ufeff/, "")));
   const properties = file.version === 1 ? VERSION_1_PROPERTIES : VERSION_2_PROPERTIES;
@@ -133,8 +150,9 @@ function decodeKeyFile(text: string): { part: PublicPart; seed: Uint8Array | Enc
   requireProperty(ROLES.includes(file.role), `a role of ${ROLES.join(", ")}`);
   const decodeKey = (name: string) => hex.encode(decodeHexProperty(file[name], name, 32));
   const wallet_key = file.wallet_key == null ? undefined : decodeKey("wallet_key");
+  const grant_id = parseGrantId(file.role, file.grant_id);
   return {
-    part: { ledger, wallet_key, role: file.role, public_key: decodeKey("public_key") },
+    part: { ledger, wallet_key, role: file.role, public_key: decodeKey("public_key"), grant_id },
     seed,
   };
 }
@@ -152,19 +170,21 @@ function assembleKey(part: PublicPart, seed: Uint8Array, ledger?: number): Walle
     ledger: selectLedger(part, ledger),
     ...(part.wallet_key && { walletKey: part.wallet_key }),
     ...(part.role !== "signing" && { role: part.role }),
+    ...(part.grant_id && { grantId: part.grant_id }),
   };
 }
 
 function getPublicPart(key: WalletKey): PublicPart {
   const public_key = getPublicKey(key);
+  const { ledger, role = "signing" } = key;
   const wallet_key = key.walletKey === public_key ? undefined : key.walletKey;
-  return { ledger: key.ledger, wallet_key, role: key.role ?? "signing", public_key };
+  return { ledger, wallet_key, role, public_key, grant_id: parseGrantId(role, key.grantId) };
 }
 
 async function createCipher(
   passphrase: string,
   { iterations, salt, nonce }: Omit<EncryptedSeed, "ciphertext">,
-  { ledger, wallet_key, role, public_key }: PublicPart,
+  { ledger, wallet_key, role, public_key, grant_id }: PublicPart,
 ) {
   if (!passphrase) throw new PassphraseError("passphrase is missing or empty");
   const password = utf8ToBytes(passphrase.normalize("NFKC"));
@@ -177,7 +197,8 @@ async function createCipher(
         256,
       )
     : await pbkdf2Async(sha256, password, salt, { c: iterations, dkLen: 32 });
-  const associatedData = ["tarnwell-key/2", ledger, wallet_key, role, public_key].join(":");
+  const fields = ["tarnwell-key/2", ledger, wallet_key, role, public_key];
+  const associatedData = (grant_id ? [...fields, grant_id] : fields).join(":");
   return gcm(new Uint8Array(cipherKey), nonce, utf8ToBytes(associatedData));
 }
 
@@ -192,6 +213,7 @@ export function inspectKeyFile(text: string, ledger?: number): KeyInfo & { isEnc
     address: formatAddress({ ledger: selectLedger(part, ledger), key }),
     publicKey: part.public_key,
     role: part.role,
+    ...(part.grant_id && { grantId: part.grant_id }),
     isEncrypted: "ciphertext" in seed,
   };
 }

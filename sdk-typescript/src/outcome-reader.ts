@@ -18,7 +18,7 @@ import type {
   ResultProof,
   SignedRequest,
 } from "./schema.generated.js";
-import { addAbortCallback, runWithTimeout } from "./timeouts.js";
+import { addAbortCallback, type CallOptions, runWithOptions, runWithTimeout } from "./timeouts.js";
 import {
   getDebit,
   getProvenHeader,
@@ -78,6 +78,20 @@ function createReceipt(debit: ResultProof, credit: ResultProof): Receipt {
   };
 }
 
+/** Returns the status unknown if `operation` finds nothing, or fails for a transient reason. */
+export async function lookUpResult(
+  id: string,
+  options: CallOptions,
+  operation: (signal: AbortSignal) => Promise<RequestResult | undefined>,
+): Promise<RequestResult> {
+  try {
+    return (await runWithOptions(options, operation)) ?? { id, status: "unknown" };
+  } catch (cause) {
+    if (hasProblemCode(cause, "unauthorized") || cause instanceof ConflictError) throw cause;
+    return { id, status: "unknown", cause };
+  }
+}
+
 export class OutcomeReader {
   readonly #ledger: number;
   readonly #walletKey: string;
@@ -126,6 +140,12 @@ export class OutcomeReader {
       { ...this.specifyOutcomeCall(call, id), getCredential, finalCodes: ["unauthorized"] },
       signal,
     );
+  }
+
+  /** Returns the final status of the id's current outcome, if it has one. */
+  async findStatus(id: string, signal: AbortSignal): Promise<RequestResult | undefined> {
+    const outcome = await this.findOutcome(id, "current", signal);
+    return outcome && this.completeOutcome(id, outcome, signal);
   }
 
   /** Follows a saved outcome to its final status, whatever its content. */

@@ -14,6 +14,8 @@ import { type CallOptions, runWithOptions } from "./timeouts.js";
 
 /** Without the part's claim. */
 const MAX_PART_ROWS = 255;
+/** An atomic part has no claim, which is a rejected row and would reject it. */
+export const MAX_ATOMIC_ROWS = MAX_PART_ROWS + 1;
 
 export interface SendContext {
   wallet: { address: string };
@@ -33,6 +35,8 @@ export class PartSender {
     private readonly plan: BatchPlan,
     private readonly reader: BatchReader,
     private readonly options: CallOptions,
+    /** Whether all open rows go into one atomic part. */
+    private readonly isAtomic = false,
   ) {}
 
   /** Gives every open row a result. An error would discard those of the rows that are paid. */
@@ -54,18 +58,18 @@ export class PartSender {
   }
 
   async #sendNextPart(): Promise<void> {
-    const { plan, reader } = this;
+    const { plan, reader, isAtomic } = this;
     const openLedger = (plan.findOpenLedger(this.#deferredLedgers) ??
       plan.findOpenLedger()) as number;
     const isDeferred = this.#deferredLedgers.has(openLedger);
     const ledger = this.#separatesLedgers ? openLedger : undefined;
-    const rows = plan.planPart(this.#maxRowCount, ledger);
+    const rows = plan.planPart(isAtomic ? MAX_ATOMIC_ROWS : this.#maxRowCount, ledger);
     // A problem proves nothing. So one ends the call only if the next attempt then differs, or no
     // longer ends at that problem.
     const endingCodes: ProblemCode[] = [];
-    if (!isDeferred) endingCodes.push("destination_unavailable");
+    if (!isDeferred && !isAtomic) endingCodes.push("destination_unavailable");
     if (!this.#isConflictRefuted) endingCodes.push("conflict");
-    if (rows.length > 1) endingCodes.push("too_large");
+    if (rows.length > 1 && !isAtomic) endingCodes.push("too_large");
     let proof: ResultProof;
     try {
       proof = await runWithOptions(this.options, (signal) =>
@@ -101,10 +105,11 @@ export class PartSender {
     for (const { id } of paymentRows)
       if (needsMarker(id))
         await sender.commitAction(computeMarkerId(id), { kind: "cancel" }, [], signal);
-    const rows = [...paymentRows, this.reader.claims.createClaimRow(wallet.address, this.#nonce)];
+    const { isAtomic } = this;
+    const rows = isAtomic ? paymentRows : [...paymentRows, this.reader.claims.createClaimRow(wallet.address, this.#nonce)];
     const outcome = await sender.commitAction(
       computePartId(this.plan.batchUuid, this.reader.partCount),
-      { kind: "multi_transfer", rows, maxFee: fee, nonce: this.#nonce, isAtomic: false },
+      { kind: "multi_transfer", rows, maxFee: fee, nonce: this.#nonce, isAtomic },
       endingCodes,
       signal,
     );

@@ -118,7 +118,8 @@ export class PendingCall<Kind extends Answer["kind"]> {
     const { router } = this;
     const { tracker, chain } = router;
     const nowMs = performance.now();
-    const isWatch = this.specification.call.kind === "watch";
+    const { call } = this.specification;
+    const isWatch = call.kind === "watch" || (call.kind === "get_feed_page" && call.waits);
     const escalateAtMs = isWatch
       ? Number.POSITIVE_INFINITY
       : this.#startedAtMs + this.#escalationDelayMs;
@@ -151,7 +152,7 @@ export class PendingCall<Kind extends Answer["kind"]> {
     this.#isEscalated ||= this.router.acquireEscalationSlot(kind);
     if (!this.#isEscalated) return;
     for (const { members, state } of listOpenEpochs(route)) {
-      if (kind === "read" && state === "frozen") continue;
+      if ((kind === "read" || kind === "get_feed_head") && state === "frozen") continue;
       for (const { operator } of members) {
         const isDue = nowMs >= (this.#escalationRetryAtMs.get(operator) ?? 0);
         if (isDue && !this.#escalatedAttempts.has(operator)) this.#startAttempt(operator, true);

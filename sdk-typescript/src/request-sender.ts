@@ -31,6 +31,8 @@ export interface Submission {
   action: Action;
   /** Whether the SDK has just created the id, so that it cannot have been signed before. */
   isNewId: boolean;
+  /** Whether a transfer under a grant also ends it. */
+  isFinal?: boolean;
   /** Called only if the id is unused, before the request leaves. If it throws, nothing is sent. */
   onSigned?(signed: SignedRequest): unknown;
   /** Called before the signature, once the id is proven unused. If it throws, nothing is signed. */
@@ -48,10 +50,12 @@ export class RequestSender {
   readonly #publicKey: string;
   readonly #canCancel: boolean;
 
+  /** With grantId, every request is signed under that grant. */
   constructor(
     private readonly client: NetworkClient,
     private readonly outcomes: OutcomeReader,
     key: WalletKey,
+    private readonly grantId?: string,
   ) {
     this.#signer = new RequestSigner(key.seed, client.network.networkId);
     this.#address = getKeyAddress(key);
@@ -65,13 +69,13 @@ export class RequestSender {
    * saved after this check is still remembered when the new one expires, so only one can apply.
    */
   async signIfUnused(
-    { id, action, isNewId, mayStayUnsent, onSigned, onUnused }: Submission,
+    { id, action, isNewId, isFinal, mayStayUnsent, onSigned, onUnused }: Submission,
     signal: AbortSignal,
   ): Promise<SignedRequest | Answer_Outcome> {
     const { lagDetector } = this.client;
     const estimateExpiry = () => this.#estimateExpiry(signal);
     // Invalid fields must fail before any wait.
-    const fields = normalizeRecord("Request", { wallet: this.#address, id, expiry: 0n, action });
+    const fields = normalizeRecord("Request", { ...this.#createContent(id, action, isFinal), expiry: 0n });
     let expiry = await lagDetector.limitExpiry(this.#ledger, await estimateExpiry(), signal);
     const ledgerHeight = lagDetector.getLedgerHeight(this.#ledger);
     const isOfflineSignature = mayStayUnsent && ledgerHeight === 0n;
@@ -97,6 +101,11 @@ export class RequestSender {
     return mayStayUnsent || onSigned
       ? this.#signer.signAlone(request)
       : this.#signer.signRequest(request);
+  }
+
+  #createContent(id: string, action: Action, isFinal = false): Omit<Request, "expiry"> {
+    const { grantId } = this;
+    return { wallet: this.#address, id, action, ...(grantId && { grant: { grantId, isFinal } }) };
   }
 
   async #estimateExpiry(signal: AbortSignal): Promise<bigint> {
@@ -145,7 +154,7 @@ export class RequestSender {
     outcome: Answer_Outcome,
     signal: AbortSignal,
   ): Promise<RequestResult> {
-    checkContent({ wallet: this.#address, id, action }, outcome);
+    checkContent(this.#createContent(id, action), outcome);
     try {
       return { ...(await this.outcomes.completeOutcome(id, outcome, signal)), isRepeat: true };
     } catch (cause) {

@@ -1,5 +1,6 @@
 // The ids that a caller must not choose for a new payment (docs/client-formats.md, "Derived ids").
-import { FormatError } from "./errors.js";
+import { FormatError, hasProblemCode } from "./errors.js";
+import { computeScope, mayBeInScope } from "./grants.js";
 import { hasRecoveryPrefix } from "./ids.js";
 import type { OutcomeReader } from "./outcome-reader.js";
 import { getAttemptId, isAttemptId, isPaymentRequestId } from "./payment-request.js";
@@ -33,7 +34,12 @@ export async function refuseReservedId(
       );
     }
   }
-  if (!hasRecoveryPrefix(id)) return;
   const options = { limit: 0, signal, timeoutMs: Number.POSITIVE_INFINITY };
-  refuseRecoveryId(id, (await reader.getHistory(options)).keys);
+  if (hasRecoveryPrefix(id)) refuseRecoveryId(id, (await reader.getHistory(options)).keys);
+  if (!mayBeInScope(id)) return;
+  const { grants } = await reader
+    .getGrants(options)
+    .catch((error) => (hasProblemCode(error, "not_found") ? { grants: [] } : Promise.reject(error)));
+  if (grants.some((grant) => id.startsWith(computeScope(grant.wallet, grant.terms.key, grant.id))))
+    throw new FormatError(`id=${id} belongs to an open grant or hold, whose key alone may sign it`);
 }

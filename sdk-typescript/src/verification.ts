@@ -10,6 +10,7 @@ import type {
   EpochRecord,
   Header,
   HeaderProof,
+  MerklePath,
   QuorumProof_Certificate,
   Receipt,
   Request,
@@ -77,6 +78,14 @@ export function getProvenHeader(proof: HeaderProof): Header {
   return proof.ancestors[0] ?? proof.certificate.header;
 }
 
+/** Requires that the header is newer than the call that chose `nonce`. */
+export function checkNonce(nonce: string, path: MerklePath | undefined, header: Header): void {
+  requireProof(
+    path && isValidPath(hashRecord("ReadNonce", { value: nonce }), path, header.readsRoot),
+    `header at height=${header.height} does not commit to nonce=${nonce}`,
+  );
+}
+
 export function checkEntryLink(previous: WalletEntry, entry: WalletEntry): void {
   requireProof(
     entry.previous === hashRecord("Result.WalletEntry", previous) &&
@@ -129,8 +138,10 @@ function isEntryOfRequest(entry: Posting, { wallet, action }: RequestContent): b
 export function checkContent(request: RequestContent, { proof: { result } }: Answer_Outcome): void {
   const isSame =
     "request" in result
-      ? result.request.action.kind === "cancel" ||
-        formatContent(result.request.action) === formatContent(request.action)
+      ? // Before a grant exists, its payer can save a rejection under an id of its scope.
+        !result.request.grant === !request.grant &&
+        (result.request.action.kind === "cancel" ||
+        formatContent(result.request.action) === formatContent(request.action))
       : isPosting(result) && isEntryOfRequest(result, request);
   if (!isSame)
     throw new ConflictError(
@@ -318,16 +329,7 @@ export class ProofVerifier {
         isValidPath(hashRecord("WalletState", state), page.statePath, header.stateRoot),
       `state of wallet=${read.wallet} is not proven at height=${header.height}`,
     );
-    requireProof(
-      read.nonce === undefined ||
-        (page.noncePath &&
-          isValidPath(
-            hashRecord("ReadNonce", { value: read.nonce }),
-            page.noncePath,
-            header.readsRoot,
-          )),
-      `header at height=${header.height} does not commit to nonce=${read.nonce}`,
-    );
+    if (read.nonce !== undefined) checkNonce(read.nonce, page.noncePath, header);
     const limit = BigInt(read.limit ?? Math.max(1, entries.length));
     const after =
       read.after !== NEWEST_ENTRIES

@@ -1,15 +1,16 @@
 import { formatAddress, parseAddress } from "./address.js";
 import { copyOptions } from "./argument-copies.js";
 import { predatesFormatThree } from "./batch-history.js";
-import { ReaderCredentials } from "./credentials.js";
+import { createCredentialSource } from "./credentials.js";
 import { computeMarkerId, showsDerivation } from "./derived-ids.js";
 import { EntryTimes } from "./entry-times.js";
-import { ConflictError, FormatError, hasProblemCode, OpenPeriodError } from "./errors.js";
+import { ConflictError, FormatError, OpenPeriodError } from "./errors.js";
+import { GrantReader, type WalletGrants } from "./grant-reader.js";
 import { type HistoryPage, HistoryReader, MAX_PAGE_ENTRIES } from "./history-reader.js";
 import { parseId } from "./ids.js";
 import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
-import { type AbsenceBound, OutcomeReader, type RequestResult } from "./outcome-reader.js";
+import { type AbsenceBound, lookUpResult, OutcomeReader, type RequestResult } from "./outcome-reader.js";
 import {
   getAttemptId,
   isLastAttempt,
@@ -67,7 +68,7 @@ export class WalletReader {
   protected readonly outcomes: OutcomeReader;
   readonly #history: HistoryReader;
   readonly #requestWatcher: RequestWatcher;
-  #isRefreshingHeight = false;
+  readonly #grants: GrantReader;
 
   constructor(
     protected readonly client: NetworkClient,
@@ -78,29 +79,19 @@ export class WalletReader {
     this.address = getKeyAddress(key);
     this.ledger = parseAddress(this.address).ledger;
     this.publicKey = getPublicKey(key);
-    const { networkId } = client.network;
-    const credentials = new ReaderCredentials(key.seed, networkId, this.ledger);
-    const getCredential = (node: number) => {
-      this.#refreshStaleHeight();
-      return credentials.getCredential(node, client.lagDetector.getCredentialHeight(this.ledger));
-    };
+    const getCredential = createCredentialSource(client, key.seed, this.ledger);
+    this.#grants = new GrantReader(client, this.address, getCredential);
     this.#history = new HistoryReader(client, this.address, getCredential);
     this.outcomes = new OutcomeReader(client, this.address, this.#history, getCredential);
     this.#requestWatcher = new RequestWatcher(this.#history, this.outcomes);
   }
 
-  /** A grant from an old height has expired. */
-  async #refreshStaleHeight(): Promise<void> {
-    const { client, ledger } = this;
-    if (this.#isRefreshingHeight || client.chain.clock.estimateHeight(ledger) !== undefined) return;
-    this.#isRefreshingHeight = true;
-    // The call that needs the grant retries, and reports its own failure.
-    await client
-      .refreshHeight(ledger, { timeoutMs: client.network.blockIntervalMs })
-      .catch(() => {});
-    this.#isRefreshingHeight = false;
+  /** Returns the open grants and holds, with the balance and the part of it that is available. */
+  getGrants(options: CallOptions = {}): Promise<WalletGrants> {
+    return runWithOptions(options, (signal) => this.#grants.readGrants(signal));
   }
 
+  /** Includes what holds reserve. */
   async getBalance(options: CallOptions = {}): Promise<bigint> {
     return (await this.getHistory({ ...options, limit: 0 })).balance;
   }
@@ -255,13 +246,6 @@ export class WalletReader {
     return undefined;
   }
 
-  #getOwnStatus(id: string, options: CallOptions): Promise<RequestResult> {
-    return this.#lookUp(id, options, async (signal) => {
-      const outcome = await this.outcomes.findOutcome(id, "current", signal);
-      return outcome && this.outcomes.completeOutcome(id, outcome, signal);
-    });
-  }
-
   /** Looks up a payment to this wallet by its id, or that of its request, and its sender's address. */
   async getIncomingStatus(
     paymentId: string,
@@ -284,10 +268,10 @@ export class WalletReader {
   async getPaymentResult(entry: WalletEntry, options: CallOptions = {}): Promise<RequestResult> {
     entry = { ...entry };
     const { id, type } = entry;
-    if (type === "debit") return this.#getOwnStatus(id, options);
+    if (type === "debit") return lookUpResult(id, options, (signal) => this.outcomes.findStatus(id, signal));
     if (type !== "credit")
       throw new FormatError(`entry has type=${type}, expected debit or credit`);
-    return this.#lookUp(id, options, (signal) => this.#completeCredit(entry, signal));
+    return lookUpResult(id, options, (signal) => this.#completeCredit(entry, signal));
   }
 
   /**
@@ -300,7 +284,7 @@ export class WalletReader {
   ): Promise<RequestResult> {
     const request = normalizePaymentRequest(paymentRequest);
     if (request.to !== this.address)
-      return this.#lookUp(request.id, options, (signal) =>
+      return lookUpResult(request.id, options, (signal) =>
         this.#findLastAttempt(request.id, signal),
       );
     return this.#lookUpWithFallback(request.id, options, async (bound, signal) => {
@@ -320,7 +304,7 @@ export class WalletReader {
     const request = normalizePaymentRequest(paymentRequest);
     if (request.to !== this.address)
       throw new FormatError(`request is to=${request.to}, expected ${this.address}`);
-    return this.#lookUp(request.id, options, async (signal) => {
+    return lookUpResult(request.id, options, async (signal) => {
       const outcome = await this.#requestWatcher.waitForOutcome(request, signal);
       return this.#completeRequest(request.id, outcome, signal);
     });
@@ -369,7 +353,7 @@ export class WalletReader {
     options: CallOptions,
     operation: (bound: AbsenceBound, signal: AbortSignal) => Promise<RequestResult | undefined>,
   ): Promise<RequestResult> {
-    return this.#lookUp(id, options, (signal) => {
+    return lookUpResult(id, options, (signal) => {
       const current = operation("current", signal);
       const fallback = waitForDelay(FALLBACK_DELAY_MS, signal)
         .then(() => (signal.aborted ? undefined : operation(0n, signal)))
@@ -377,18 +361,5 @@ export class WalletReader {
         .then((result) => (result && result.status !== "unknown" ? result : current));
       return Promise.race([current, fallback]);
     });
-  }
-
-  async #lookUp(
-    id: string,
-    options: CallOptions,
-    operation: (signal: AbortSignal) => Promise<RequestResult | undefined>,
-  ): Promise<RequestResult> {
-    try {
-      return (await runWithOptions(options, operation)) ?? { id, status: "unknown" };
-    } catch (cause) {
-      if (hasProblemCode(cause, "unauthorized") || cause instanceof ConflictError) throw cause;
-      return { id, status: "unknown", cause };
-    }
   }
 }

@@ -104,6 +104,7 @@ export class MemoryLedger {
           const sequence = BigInt(this.entries.length);
           return { entries, balance, sequence, chainHeight, height, timeMillis } as HistoryPage;
         },
+        getGrants: async () => ({ balance: this.balance, available: this.balance, grants: [] }),
         async *readStatement() {
           ledger.historyReadCount++;
           yield* [...ledger.entries];

@@ -4,7 +4,9 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { hex } from "@scure/base";
 import { encodeBinary } from "../src/binary.js";
-import { hashRecord, hashResult, isValidPath } from "../src/hashing.js";
+import { ReaderCredentials } from "../src/credentials.js";
+import { computeScope, deriveScopedId, evaluateGrant } from "../src/grants.js";
+import { buildMerkleTree, hashRecord, hashResult, isValidPath } from "../src/hashing.js";
 import { computeRefundId, computeRowId } from "../src/ids.js";
 import {
   ConflictError,
@@ -13,6 +15,9 @@ import {
   FormatError,
   formatAccountAddress,
   formatJson,
+  formatKeyFile,
+  type Grant,
+  PassphraseError,
   formatPaymentUri,
   parseAccountAddress,
   parsePaymentUri,
@@ -208,4 +213,37 @@ test("payment requests", () => {
     assert.equal(hashResult(decodeJson("Result", vector.result)), vector.result_hash);
   }
   for (const uri of invalid_uris) assert.throws(() => parsePaymentUri(uri), FormatError, uri);
+});
+
+test("grants.json: the key file, a capture, a credential and the evaluation of grants", async () => {
+  const vectors = readVectors("grants");
+  const keyFile = JSON.stringify(vectors.key_file);
+  const key = await decryptKeyFile(keyFile, vectors.passphrase);
+  const grantId = vectors.key_file.grant_id;
+  assert.deepEqual([key.role, key.grantId], ["grant", grantId]);
+  const otherFile = keyFile.replace(grantId, vectors.caller_id);
+  await assert.rejects(decryptKeyFile(otherFile, vectors.passphrase), PassphraseError);
+  assert.throws(() => formatKeyFile({ ...key, grantId: undefined }), FormatError);
+
+  const capture = decodeJson("SignedRequest", vectors.capture);
+  const publicKey = derivePublicKey(key.seed);
+  const scope = computeScope(key.walletKey as string, publicKey, grantId);
+  for (const id of [vectors.caller_id, capture.request.id])
+    assert.equal(deriveScopedId(scope, id), capture.request.id);
+  const signer = new RequestSigner(key.seed, client.network_id);
+  assert.deepEqual(await signer.signRequest(capture.request), capture);
+  const credentials = new ReaderCredentials(key.seed, client.network_id, key.ledger, grantId);
+  const token = encodeBinary("Credential", credentials.getCredential(2, 100n));
+  assert.equal(Buffer.from(token).toString("base64url"), vectors.token);
+
+  const grants = (vectors.grants as unknown[]).map((json) => decodeJson("Grant", json));
+  const { root } = buildMerkleTree(grants.map((grant) => hashRecord("Grant", grant)));
+  assert.equal(root, vectors.grants_root);
+  for (const { index, time_millis, open, remaining, held } of vectors.evaluations) {
+    const grant = evaluateGrant(grants[index] as Grant, BigInt(time_millis));
+    assert.deepEqual(
+      grant && [grant.remainingAmount, grant.heldAmount],
+      open ? [BigInt(remaining), BigInt(held)] : undefined,
+    );
+  }
 });

@@ -21,6 +21,7 @@ import {
 import "./wallet-attempts.js";
 import "./wallet-batches.js";
 import "./wallet-crashes.js";
+import "./wallet-grants.js";
 import "./wallet-history.js";
 import "./wallet-key-retention.js";
 import "./wallet-keys.js";

@@ -7,6 +7,7 @@ import type { LedgerSummary } from "../overview.js";
 import { AttemptList } from "./attempt-list.js";
 import { useAttempts } from "./attempts.js";
 import { BatchPanel } from "./batch-panel.js";
+import { GrantsPanel, useGrants } from "./grants-panel.js";
 import { HistoryPanel } from "./history-panel.js";
 import type { UnlockedKey } from "./key-files.js";
 import { KeyNotices } from "./key-notices.js";
@@ -34,6 +35,10 @@ export function OpenWallet({ session, ledgers, parameters, onKey, children }: Pr
   const state = useWalletState(session);
   const attempts = useAttempts(session);
   const { balance, verifiedAtMs, error } = state;
+  const walletGrants = useGrants(session, balance);
+  const heldAmount = walletGrants ? walletGrants.balance - walletGrants.available : 0n;
+  // A balance without holds is current at once, and the read of the grants follows it.
+  const available = heldAmount > 0n ? walletGrants?.available : balance;
   const ledger = ledgers[wallet.ledger];
   const fee = BigInt(ledger?.fee ?? 0);
   const isSigningKey = wallet.role === "signing";
@@ -56,6 +61,11 @@ export function OpenWallet({ session, ledgers, parameters, onKey, children }: Pr
           </small>
         </h2>
         <p id="balance">{balance === undefined ? "–" : formatExact(balance)}</p>
+        {heldAmount > 0n && (
+          <p id="available">
+            {formatExact(available ?? 0n)} is available, and holds reserve {formatExact(heldAmount)}.
+          </p>
+        )}
         {error !== undefined && (
           <p class="error" role="alert">
             {describeError(error)}
@@ -96,7 +106,8 @@ export function OpenWallet({ session, ledgers, parameters, onKey, children }: Pr
           {canPay ? (
             <PaymentForm
               key={parameters.get("pay")}
-              {...{ session, ledgers, fee, balance, attempts }}
+              {...{ session, ledgers, fee, attempts }}
+              balance={available}
               ledgerTimeMs={state.ledgerTimeMs ?? 0}
               initialRecipient={parameters.get("pay") ?? ""}
             />
@@ -119,11 +130,14 @@ export function OpenWallet({ session, ledgers, parameters, onKey, children }: Pr
         newestEntries={state.newestEntries}
         isPending={state.isHistoryPending === true}
         fee={fee}
-        balance={balance}
+        balance={available}
         onRefund={attempts.startAttempt}
       />
       {balance !== undefined && (
         <RequestsPanel session={session} newestEntries={state.newestEntries} />
+      )}
+      {walletGrants?.grants[0] && (
+        <GrantsPanel session={session} grants={walletGrants.grants} canRevoke={canPay} />
       )}
       {canPay && <BatchPanel session={session} ledgerCount={ledgers.length} fee={fee} />}
       {canPay && state.keys && <KeysPanel session={session} keys={state.keys} onKey={onKey} />}

@@ -43,7 +43,7 @@ export function Review({
   const balanceWarning =
     balance !== undefined &&
     amount + fees > balance &&
-    `This is ${formatExact(amount + fees - balance)} more than your balance of ${formatExact(balance)}, so it cannot be paid.`;
+    `This is ${formatExact(amount + fees - balance)} more than your available balance of ${formatExact(balance)}, so it cannot be paid.`;
   const rows = {
     ...details,
     Amount: formatExact(amount),

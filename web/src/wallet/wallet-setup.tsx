@@ -105,6 +105,14 @@ function ImportedKeyForm(props: Omit<Props, "ledgers"> & { keyFile: string }) {
   const { keyFile, client, storage, onKey } = props;
   const { address, publicKey, role, isEncrypted } = inspectKeyFile(keyFile);
   const passphraseField = { ...PASSPHRASE_FIELD, label: "The file's passphrase" };
+  if (role === "grant") {
+    return (
+      <p class="notice">
+        This is the key of a grant or hold, which cannot open a wallet. Use it with the command line
+        or an SDK.
+      </p>
+    );
+  }
   if (role === "recovery") {
     return (
       <>

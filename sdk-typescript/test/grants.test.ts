@@ -1,0 +1,297 @@
+// Grants, holds, splits and the feed on one real cluster.
+import assert from "node:assert/strict";
+import { createHash, randomBytes } from "node:crypto";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import {
+  type Answer,
+  ConflictError,
+  createGrantKey,
+  createKey,
+  createKeyForWallet,
+  createRequestId,
+  type FeedEvent,
+  FeedReader,
+  FormatError,
+  formatJson,
+  Grantee,
+  getKeyAddress,
+  getKeyInfo,
+  InsufficientFundsError,
+  InvalidRowError,
+  type NetworkClient,
+  parseJson,
+  type RequestResult,
+  TimeoutError,
+  VerificationError,
+  Wallet,
+  WalletReader,
+} from "../src/index.js";
+import { readKeyFile, writeKeyFile } from "../src/node.js";
+import { Cluster, runTarnwell } from "./cluster.js";
+
+const cluster = new Cluster();
+let client: NetworkClient;
+let treasury: Wallet;
+let fee: bigint;
+
+async function createFundedWallet(ledger: number, amount = 0n) {
+  const created = await cluster.createWallet(client, ledger);
+  if (amount > 0n) await treasury.sendPayment({ to: created.wallet.address, amount });
+  return created;
+}
+
+async function getSummary(pending: Promise<RequestResult> | RequestResult): Promise<string> {
+  const result = await pending;
+  const reason = "reason" in result ? ` ${result.reason}` : "";
+  return `${result.status}${reason}${result.isRepeat ? " repeat" : ""}`;
+}
+
+/** Returns a client to which every node sends its answers as modifyAnswer leaves them. */
+function createTamperedClient(modifyAnswer: (answer: Answer) => void): NetworkClient {
+  return cluster.createClient({
+    async fetch(url, init) {
+      const response = await fetch(url, init);
+      if (!`${url}`.endsWith("/v1/batch") || !response.ok) return response;
+      const lines = (await response.text()).split("\n").filter(Boolean);
+      const modifiedLines = lines.map((line) => {
+        const item = parseJson("Batch.Item", line);
+        modifyAnswer(item.answer);
+        return `${formatJson("Batch.Item", item)}\n`;
+      });
+      return new Response(modifiedLines.join(""), { headers: response.headers });
+    },
+  });
+}
+
+/** Requires that the call keeps refusing the answers, for the reason in `pattern`. */
+function assertUnverified(call: Promise<unknown>, pattern: RegExp): Promise<void> {
+  return assert.rejects(call, (error: Error) => {
+    assert.ok(error instanceof TimeoutError && error.cause instanceof VerificationError, error);
+    assert.match(error.cause.message, pattern);
+    return true;
+  });
+}
+
+async function listEvents(events: AsyncIterable<FeedEvent>): Promise<FeedEvent[]> {
+  const list: FeedEvent[] = [];
+  for await (const event of events) list.push(event);
+  return list;
+}
+
+before(async () => {
+  await cluster.startCluster();
+  client = cluster.createClient();
+  treasury = (await cluster.createWallet(client, 6, 100_000n)).wallet;
+  fee = await treasury.getFee();
+});
+
+after(() => cluster.deleteCluster());
+
+test("a grant pays within its terms, once per id, until it is revoked", async () => {
+  const { wallet } = await createFundedWallet(0, 1000n);
+  const to = (await createFundedWallet(1)).wallet.address;
+  const key = createGrantKey(wallet.address);
+  const terms = { key, limit: 100n, maxAmount: 60n, periodSeconds: 3600, to };
+  assert.deepEqual(await wallet.createGrant(terms), { id: key.grantId, status: "completed" });
+  assert.equal(await getSummary(wallet.createGrant(terms)), "completed repeat");
+  await assert.rejects(wallet.createGrant({ ...terms, limit: 101n }), ConflictError);
+  for (const change of [{ limit: 0n }, { maxAmount: 101n }, { periodSeconds: 0 }, { period: 1 }])
+    await assert.rejects(wallet.createGrant({ ...terms, ...change }), FormatError);
+  await assert.rejects(wallet.createGrant({ ...terms, id: createRequestId() }), FormatError);
+
+  const grantee = new Grantee(client, key);
+  const payment = { id: createRequestId(), to, amount: 60n };
+  const result = await grantee.sendPayment(payment);
+  assert.ok(result.status === "completed" && result.receipt);
+  assert.equal((await client.verifyReceipt(result.receipt)).id, grantee.deriveId(payment.id));
+  assert.equal(await getSummary(grantee.sendPayment(payment)), "completed repeat");
+  await assert.rejects(grantee.sendPayment({ ...payment, amount: 1n }), ConflictError);
+  assert.equal(await getSummary(grantee.sendPayment({ to, amount: 41n })), "rejected limit_exceeded");
+  const otherPayment = { to: treasury.address, amount: 1n };
+  assert.equal(await getSummary(grantee.sendPayment(otherPayment)), "rejected not_permitted");
+  assert.equal((await grantee.getGrant())?.remainingAmount, 40n);
+  const scopedId = grantee.deriveId(createRequestId());
+  await assert.rejects(wallet.sendPayment({ ...otherPayment, id: scopedId }), /open grant or hold/);
+
+  const { grantId } = grantee;
+  assert.equal(await getSummary(wallet.revokeGrant({ grantId })), "completed");
+  assert.equal(await grantee.getGrant(), undefined);
+  assert.equal(await getSummary(grantee.sendPayment({ to, amount: 1n })), "rejected no_grant");
+  assert.equal(await getSummary(grantee.getStatus(payment.id)), "completed");
+  const balance = 940n - fee;
+  assert.deepEqual(await wallet.getGrants(), { balance, available: balance, grants: [] });
+});
+
+test("a hold reserves its amount for a payee's own key and the preimage", async () => {
+  const { wallet } = await createFundedWallet(0, 1000n);
+  const shop = await createFundedWallet(2);
+  const [to, preimage] = [shop.wallet.address, randomBytes(32)];
+  const hashLock = createHash("sha256").update(preimage).digest("hex");
+  const terms = { key: shop.wallet.publicKey, to, amount: 500n, lifetimeSeconds: 3600, hashLock };
+  const { id: grantId } = await wallet.createHold(terms);
+  const available = 500n - 4n * fee;
+  assert.equal((await wallet.getGrants()).available, available);
+  const row = { to, amount: available + 1n };
+  assert.equal(await getSummary(wallet.sendPayment(row)), "rejected insufficient_funds");
+  const batch = { id: "exceeds the available balance", rows: [row] };
+  await assert.rejects(wallet.sendBatch(batch), InsufficientFundsError);
+  assert.equal(await getSummary(wallet.revokeGrant({ grantId })), "rejected not_permitted");
+
+  const hold = new Grantee(client, shop.key, { payer: wallet.address, grantId });
+  assert.equal(await getSummary(hold.captureHold({ to, amount: 1n })), "rejected not_permitted");
+  const capture = { to, amount: 100n, memo: preimage.toString("hex") };
+  assert.equal(await getSummary(hold.captureHold(capture)), "completed");
+  assert.equal((await hold.getGrant())?.heldAmount, 400n + 3n * fee);
+  assert.equal(await getSummary(hold.captureHold({ ...capture, isFinal: true })), "completed");
+  assert.equal(await getSummary(hold.releaseGrant()), "rejected no_grant");
+  assert.equal((await wallet.getGrants()).available, 800n - 2n * fee);
+});
+
+test("a refunded capture returns to its hold, and a release ends it", async () => {
+  const { wallet } = await createFundedWallet(0, 1000n);
+  const [key, to] = [createGrantKey(wallet.address), getKeyAddress(createKey(1))];
+  await wallet.createHold({ key, to, amount: 500n, lifetimeSeconds: 3600 });
+  const hold = new Grantee(client, key);
+  assert.equal(await getSummary(hold.captureHold({ to, amount: 9n })), "refunded unknown_recipient");
+  assert.equal((await hold.getGrant())?.remainingAmount, 500n);
+  const id = createRequestId();
+  assert.equal(await getSummary(hold.releaseGrant({ id })), "completed");
+  assert.equal(await getSummary(hold.releaseGrant({ id })), "completed repeat");
+  assert.equal((await wallet.getGrants()).available, 1000n);
+});
+
+test("a rejection that the payer has saved under a capture's id is a conflict", async () => {
+  const { wallet } = await createFundedWallet(0);
+  const hold = new Grantee(client, createGrantKey(wallet.address));
+  const payment = { id: hold.deriveId(createRequestId()), to: treasury.address, amount: 5000n };
+  await treasury.sendPayment({ to: wallet.address, amount: 10n });
+  assert.equal(await getSummary(wallet.sendPayment(payment)), "rejected insufficient_funds");
+  await assert.rejects(hold.captureHold(payment), ConflictError);
+});
+
+test("the SDK and the command line use each other's grant key files and ids", async () => {
+  const { wallet, key } = await createFundedWallet(3, 1000n);
+  const [walletFile, holdFile, grantFile] = ["wallet", "hold", "grant"].map((name) =>
+    join(cluster.directory, `${name}.key`),
+  ) as [string, string, string];
+  const to = treasury.address;
+  const runWallet = (...words: string[]) =>
+    runTarnwell("wallet", ...words, "--network", cluster.networkFile);
+  const holdKey = createGrantKey(wallet.address);
+  await Promise.all([writeKeyFile(walletFile, key, null), writeKeyFile(holdFile, holdKey, null)]);
+  await wallet.createHold({ key: holdKey, to, amount: 50n, lifetimeSeconds: 3600 });
+  const id = createRequestId();
+  await Promise.all([
+    runWallet("hold", "capture", "--key", holdFile, "--amount=20", "--id", id),
+    runWallet("grant", "create", "--key", walletFile, "--limit=9", "--output", grantFile),
+  ]);
+  const repeat = new Grantee(client, holdKey).captureHold({ id, to, amount: 20n });
+  assert.equal(await getSummary(repeat), "completed repeat");
+  const grantee = new Grantee(client, await readKeyFile(grantFile));
+  assert.equal(await getSummary(grantee.sendPayment({ to, amount: 9n })), "completed");
+});
+
+test("an omitted, altered or replayed grant does not verify", async () => {
+  const { wallet, key: walletKey } = await createFundedWallet(4, 1000n);
+  const key = createGrantKey(wallet.address);
+  await wallet.createHold({ key, to: treasury.address, amount: 500n, lifetimeSeconds: 3600 });
+  const options = { timeoutMs: 4000 };
+  const omitting = createTamperedClient((answer) => {
+    if (answer.kind === "grants_page") answer.grants = [];
+    if (answer.kind === "proven_grant") answer.grant.terms.limit++;
+  });
+  let firstAnswer: Answer | undefined;
+  const replaying = createTamperedClient((answer) => {
+    if (answer.kind !== "proven_grant") return;
+    firstAnswer ??= structuredClone(answer);
+    Object.assign(answer, firstAnswer);
+  });
+  await new Grantee(replaying, key).getGrant();
+  await Promise.all([
+    assertUnverified(new WalletReader(omitting, walletKey).getGrants(options), /not proven/),
+    assertUnverified(new Grantee(omitting, key).getGrant(options), /not proven/),
+    assertUnverified(new Grantee(replaying, key).getGrant(options), /nonce/),
+  ]);
+});
+
+test("a split debits all of its rows or none", async () => {
+  const { wallet } = await createFundedWallet(0, 100n);
+  const payees = await Promise.all([0, 1, 2].map((ledger) => createFundedWallet(ledger)));
+  const rows = payees.map((payee) => ({ to: payee.wallet.address, amount: 40n }));
+  const split = { id: createRequestId(), rows };
+  const sendSplit = async () => Promise.all((await wallet.sendSplit(split)).map(getSummary));
+  assert.deepEqual(await sendSplit(), Array(3).fill("rejected insufficient_funds"));
+  assert.equal(await wallet.getBalance(), 100n);
+  await treasury.sendPayment({ to: wallet.address, amount: 900n });
+
+  const unopenedRow = { to: getKeyAddress(createKey(0)), amount: 1n };
+  const batch = { id: "atomic", rows: [...rows, unopenedRow], isAtomic: true };
+  const statuses = (await wallet.sendBatch(batch)).map(({ status }) => status);
+  assert.deepEqual(statuses, Array(4).fill("rejected"));
+  assert.equal(await wallet.getBalance(), 1000n);
+
+  assert.deepEqual(await sendSplit(), Array(3).fill("completed"));
+  assert.deepEqual(await sendSplit(), Array(3).fill("completed repeat"));
+  assert.equal(await wallet.getBalance(), 880n - 3n * fee);
+  const longSplit = { id: "long", rows: Array(257).fill(rows[0]) };
+  await assert.rejects(wallet.sendSplit(longSplit), InvalidRowError);
+});
+
+test("a feed yields each entry of its wallets once, resumes, and detects a gap", async () => {
+  const { wallet: first } = await createFundedWallet(0, 1000n);
+  const { wallet: second } = await createFundedWallet(1);
+  const viewKey = createKeyForWallet(first.address, "view");
+  const sharedKey = { ...getKeyInfo(viewKey), address: second.address };
+  const feed = new FeedReader(client, viewKey);
+  const after = "0:0,1:0,2:0";
+  assert.deepEqual(await listEvents(feed.readEvents({ after })), []);
+  await Promise.all([first.addViewKey(viewKey), second.addViewKey(sharedKey)]);
+  const rows = Array.from({ length: 300 }, (_, index) => ({
+    to: second.address,
+    amount: 1n,
+    memo: `${index}`,
+  }));
+  await first.sendBatch({ id: "rows", rows });
+
+  const events = await listEvents(feed.readEvents({ after }));
+  assert.equal(events.length, 602);
+  for (const wallet of [first, second]) {
+    assert.deepEqual(
+      events.filter((event) => event.wallet === wallet.address).map(({ entry }) => entry),
+      (await wallet.getHistory({ limit: 301 })).entries,
+    );
+  }
+  const getCursor = (index: number) => (events.at(index) as FeedEvent).cursor;
+  assert.equal((await listEvents(feed.readEvents({ after: getCursor(99) }))).length, 502);
+  const keyFile = join(cluster.directory, "feed.key");
+  await writeKeyFile(keyFile, viewKey, null);
+  // The command line refuses a checksum that differs from its own.
+  const feedArguments = ["--network", cluster.networkFile, "--key", keyFile];
+  const lastEvent = await runTarnwell("wallet", "feed", ...feedArguments, "--cursor", getCursor(-2));
+  assert.equal(lastEvent.cursor, getCursor(-1));
+  for (const foreignCursor of ["0:5:000000000000", "0:302", "2:1"])
+    await assert.rejects(listEvents(feed.readEvents({ after: foreignCursor })), ConflictError);
+  await assert.rejects(listEvents(feed.readEvents({ after: "99:0" })), { code: "not_found" });
+  assert.throws(() => feed.readEvents({ after: "0:0,0:1" }), FormatError);
+
+  const omitting = createTamperedClient((answer) => {
+    if (answer.kind === "feed_page") answer.items.splice(1, 1);
+  });
+  const gappedEvents = new FeedReader(omitting, viewKey).readEvents({ after, timeoutMs: 4000 });
+  await assertUnverified(listEvents(gappedEvents), /do not end at a segment/);
+
+  const controller = new AbortController();
+  const stream = feed.followEvents({ after: getCursor(-1), signal: controller.signal });
+  const nextEvent = stream.next();
+  await treasury.sendPayment({ to: second.address, amount: 7n });
+  assert.equal((await nextEvent).value.entry.amount, 7n);
+  const end = stream.next();
+  controller.abort();
+  assert.equal((await end).done, true);
+
+  await second.revokeViewKey(sharedKey);
+  const withheldEvents = await listEvents(feed.readEvents({ after: "1:0" }));
+  assert.equal(withheldEvents.length, 303);
+  assert.ok(withheldEvents.slice(0, -1).every(({ entry }) => entry === undefined));
+});
