@@ -49,7 +49,7 @@ test("another tab shows, warns of and finishes a payment whose tab is reloaded",
 test("a payment above the balance has a warning, and its repeat stays the newest after a reload", async () => {
   const [{ page, wallet }, payee] = await Promise.all([openFundedWallet(100n), createSdkWallet()]);
   await reviewPayment(page, payee.address, "500");
-  await page.getByText("This is 401 more than your balance of 100").waitFor();
+  await page.getByText("This is 401 more than your available balance of 100").waitFor();
   await checkNarrowLayout(page, "review-above-balance-narrow");
   await confirmPayment(page);
   await waitForAttempt(page, /Not paid/);
