@@ -21,6 +21,13 @@ export function copyPayment(payment: Payment): Payment {
 }
 
 export function copyKey<T extends WalletKey | KeyInfo>(key: T): T {
-  const copy = copyProperties(key, ["ledger", "walletKey", "role", "grantId", "address", "publicKey"]);
+  const copy = copyProperties(key, [
+    "ledger",
+    "walletKey",
+    "role",
+    "grantId",
+    "address",
+    "publicKey",
+  ]);
   return "seed" in key ? { ...copy, seed: copyBytes(key.seed) } : copy;
 }

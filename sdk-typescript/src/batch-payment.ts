@@ -14,10 +14,11 @@ import {
 import { computeBatchUuid, computePartId } from "./ids.js";
 import type { NetworkClient } from "./network-client.js";
 import type { RequestResult } from "./outcome-reader.js";
-import { PartSender, type SendContext } from "./part-sender.js";
+import { MAX_ATOMIC_ROWS, PartSender, type SendContext } from "./part-sender.js";
 import { createTransfer, type Payment } from "./payment-fields.js";
 import { refuseRecoveryId } from "./reserved-ids.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
+import type { WalletReader } from "./wallet-reader.js";
 
 /** A ledger that is down must not delay the review of the other rows for long. */
 const RECIPIENT_TIMEOUT_MS = 5000;
@@ -29,6 +30,8 @@ export interface PaymentBatch {
   /** Any name or UUID, which no other batch of the wallet has. A repeat has the same one. */
   id: string;
   rows: readonly BatchPayment[];
+  /** Debits all unpaid rows or none. The batch then has at most 256 rows. */
+  isAtomic?: boolean;
   /** Also pays the rows whose similarPayment needs confirmation. */
   allowsSimilarRows?: boolean;
   /**
@@ -66,6 +69,7 @@ export interface BatchReview {
   rows: BatchRowState[];
   /** The amounts and fees of the unpaid and failed rows. */
   requiredAmount: bigint;
+  /** Without what holds reserve, unless no row is left to pay. */
   balance: bigint;
   /** The review has seen the wallet's history through this entry. */
   sequence: bigint;
@@ -75,6 +79,7 @@ export interface BatchReview {
 
 /** What a run of a batch uses of its wallet. */
 export interface BatchContext extends ReadContext, Omit<SendContext, "wallet"> {
+  wallet: ReadContext["wallet"] & Pick<WalletReader, "getGrants">;
   client: Pick<NetworkClient, "hasLedger" | "isWalletOpen">;
 }
 
@@ -106,6 +111,10 @@ export class BatchPayer {
     private readonly options: BatchOptions,
   ) {
     const batchUuid = computeBatchUuid(batch.id);
+    if (batch.isAtomic && batch.rows.length > MAX_ATOMIC_ROWS) {
+      const cause = new FormatError(`an atomic batch has at most ${MAX_ATOMIC_ROWS} rows`);
+      throw new InvalidRowError(MAX_ATOMIC_ROWS, cause);
+    }
     const rows = batch.rows.map((payment, rowIndex) => parseRow(payment, rowIndex, 0n));
     try {
       for (const [rowIndex, payment] of batch.rows.entries())
@@ -151,9 +160,19 @@ export class BatchPayer {
       }
       throw refusal;
     }
+    return this.#sendOpenRows(reader);
+  }
+
+  /** Reads no history and leaves the balance to the ledger, so its cost is that of its rows. */
+  async sendUnreviewedRows(): Promise<RequestResult[]> {
+    return this.#sendOpenRows(await this.#readBatch(false));
+  }
+
+  async #sendOpenRows(reader: BatchReader): Promise<RequestResult[]> {
+    const { context, options } = this;
     this.#isApproved = true;
     for (const [rowIndex, result] of this.#results) this.#reportResult(rowIndex, result);
-    await new PartSender(context, this.#plan, reader, options).sendParts();
+    await new PartSender(context, this.#plan, reader, options, this.batch.isAtomic).sendParts();
     return this.#plan.rows.map((_, rowIndex) => this.#results.get(rowIndex) as RequestResult);
   }
 
@@ -177,7 +196,7 @@ export class BatchPayer {
     }
   }
 
-  async #readBatch(): Promise<BatchReader> {
+  async #readBatch(readsHistory = true): Promise<BatchReader> {
     const [plan, history, { context }] = [this.#plan, this.#history, this];
     const options = { ...this.options, reviewedHeight: this.batch.reviewedHeight };
     await this.#checkLedgers();
@@ -191,8 +210,10 @@ export class BatchPayer {
       rowCounts.set(recipient, (rowCounts.get(recipient) ?? 0) + 1);
     await reader.readSlots(rowCounts);
     if (!plan.hasOpenRows) return reader;
-    await reader.readHistory();
-    await reader.readSlots(history.countFirstSlots(rowCounts));
+    if (readsHistory) {
+      await reader.readHistory();
+      await reader.readSlots(history.countFirstSlots(rowCounts));
+    }
     await reader.resolveUnknownDebits();
     history.excludeOwnDebits((id) => plan.isUsed(id));
     if (!plan.hasOpenRows) return reader;
@@ -283,7 +304,15 @@ export class BatchPayer {
       } satisfies BatchRowState;
     });
     const { sequence, height, ...page } = reader.firstPage;
-    const balance = requiredAmount > page.balance ? await reader.readNewEntries() : page.balance;
+    const heldAmount = this.#plan.hasOpenRows ? await this.#readHeldAmount() : 0n;
+    const totalBalance =
+      requiredAmount + heldAmount > page.balance ? await reader.readNewEntries() : page.balance;
+    const balance = totalBalance > heldAmount ? totalBalance - heldAmount : 0n;
     return { rows, requiredAmount, balance, sequence, height };
+  }
+
+  async #readHeldAmount(): Promise<bigint> {
+    const { balance, available } = await this.context.wallet.getGrants(this.options);
+    return balance - available;
   }
 }

@@ -31,7 +31,14 @@ export class ReaderCredentials {
       const grantHash = hashRecord("ReadGrant", { ledger: this.ledger, node, expiry });
       const signature = signHash(this.#seed, this.networkId, grantHash);
       const { grantId } = this;
-      credential = { kind: "reader", key: this.#key, node, expiry, signature, ...(grantId && { grantId }) };
+      credential = {
+        kind: "reader",
+        key: this.#key,
+        node,
+        expiry,
+        signature,
+        ...(grantId && { grantId }),
+      };
       this.#credentialsByNode.set(node, credential);
     }
     return credential;

@@ -233,7 +233,9 @@ export class FeedReader {
     viewKey: WalletKey,
   ) {
     if (viewKey?.role !== "view")
-      throw new FormatError(`key has role=${viewKey?.role ?? "signing"}, and only a view key has a feed`);
+      throw new FormatError(
+        `key has role=${viewKey?.role ?? "signing"}, and only a view key has a feed`,
+      );
     this.#seed = Uint8Array.from(viewKey.seed);
     this.publicKey = getPublicKey(viewKey);
   }
@@ -260,9 +262,15 @@ export class FeedReader {
     const options = { signal: controller.signal, timeoutMs };
     type Pages = AsyncGenerator<PositionedEvent[]>;
     /** By ledger. The one that has yielded last is at the end, so that a backlog delays no other. */
-    const nextPages = new Map<number, Promise<[number, Pages, IteratorResult<PositionedEvent[]>]>>();
+    const nextPages = new Map<
+      number,
+      Promise<[number, Pages, IteratorResult<PositionedEvent[]>]>
+    >();
     const requestPage = (ledger: number, pages: Pages) => {
-      nextPages.set(ledger, pages.next().then((page) => [ledger, pages, page]));
+      nextPages.set(
+        ledger,
+        pages.next().then((page) => [ledger, pages, page]),
+      );
       // The next race reports a failure.
       nextPages.get(ledger)?.catch(() => {});
     };

@@ -35,7 +35,12 @@ export class GrantReader {
   async readGrants(signal: AbortSignal): Promise<WalletGrants> {
     const { dispatcher, verifier, chain } = this.client;
     const ledger = this.#ledger;
-    const read = { wallet: this.#wallet, nonce: createReadNonce(), after: NEWEST_ENTRIES, limit: 0 };
+    const read = {
+      wallet: this.#wallet,
+      nonce: createReadNonce(),
+      after: NEWEST_ENTRIES,
+      limit: 0,
+    };
     const answer = await dispatcher.sendUntilVerified(
       {
         ledger,

@@ -93,7 +93,12 @@ export function getKeyAddress(key: WalletKey): string {
 
 export function getKeyInfo(key: WalletKey): KeyInfo {
   const { role = "signing", grantId } = key;
-  return { address: getKeyAddress(key), publicKey: getPublicKey(key), role, ...(grantId && { grantId }) };
+  return {
+    address: getKeyAddress(key),
+    publicKey: getPublicKey(key),
+    role,
+    ...(grantId && { grantId }),
+  };
 }
 
 function requireProperty(condition: boolean, expectation: string): void {

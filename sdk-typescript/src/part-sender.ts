@@ -106,7 +106,9 @@ export class PartSender {
       if (needsMarker(id))
         await sender.commitAction(computeMarkerId(id), { kind: "cancel" }, [], signal);
     const { isAtomic } = this;
-    const rows = isAtomic ? paymentRows : [...paymentRows, this.reader.claims.createClaimRow(wallet.address, this.#nonce)];
+    const rows = isAtomic
+      ? paymentRows
+      : [...paymentRows, this.reader.claims.createClaimRow(wallet.address, this.#nonce)];
     const outcome = await sender.commitAction(
       computePartId(this.plan.batchUuid, this.reader.partCount),
       { kind: "multi_transfer", rows, maxFee: fee, nonce: this.#nonce, isAtomic },

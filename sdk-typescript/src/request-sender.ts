@@ -75,7 +75,10 @@ export class RequestSender {
     const { lagDetector } = this.client;
     const estimateExpiry = () => this.#estimateExpiry(signal);
     // Invalid fields must fail before any wait.
-    const fields = normalizeRecord("Request", { ...this.#createContent(id, action, isFinal), expiry: 0n });
+    const fields = normalizeRecord("Request", {
+      ...this.#createContent(id, action, isFinal),
+      expiry: 0n,
+    });
     let expiry = await lagDetector.limitExpiry(this.#ledger, await estimateExpiry(), signal);
     const ledgerHeight = lagDetector.getLedgerHeight(this.#ledger);
     const isOfflineSignature = mayStayUnsent && ledgerHeight === 0n;

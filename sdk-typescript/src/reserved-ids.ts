@@ -39,7 +39,9 @@ export async function refuseReservedId(
   if (!mayBeInScope(id)) return;
   const { grants } = await reader
     .getGrants(options)
-    .catch((error) => (hasProblemCode(error, "not_found") ? { grants: [] } : Promise.reject(error)));
+    .catch((error) =>
+      hasProblemCode(error, "not_found") ? { grants: [] } : Promise.reject(error),
+    );
   if (grants.some((grant) => id.startsWith(computeScope(grant.wallet, grant.terms.key, grant.id))))
     throw new FormatError(`id=${id} belongs to an open grant or hold, whose key alone may sign it`);
 }

@@ -141,7 +141,7 @@ export function checkContent(request: RequestContent, { proof: { result } }: Ans
       ? // Before a grant exists, its payer can save a rejection under an id of its scope.
         !result.request.grant === !request.grant &&
         (result.request.action.kind === "cancel" ||
-        formatContent(result.request.action) === formatContent(request.action))
+          formatContent(result.request.action) === formatContent(request.action))
       : isPosting(result) && isEntryOfRequest(result, request);
   if (!isSame)
     throw new ConflictError(

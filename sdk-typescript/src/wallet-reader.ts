@@ -10,7 +10,12 @@ import { type HistoryPage, HistoryReader, MAX_PAGE_ENTRIES } from "./history-rea
 import { parseId } from "./ids.js";
 import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
-import { type AbsenceBound, lookUpResult, OutcomeReader, type RequestResult } from "./outcome-reader.js";
+import {
+  type AbsenceBound,
+  lookUpResult,
+  OutcomeReader,
+  type RequestResult,
+} from "./outcome-reader.js";
 import {
   getAttemptId,
   isLastAttempt,
@@ -268,7 +273,8 @@ export class WalletReader {
   async getPaymentResult(entry: WalletEntry, options: CallOptions = {}): Promise<RequestResult> {
     entry = { ...entry };
     const { id, type } = entry;
-    if (type === "debit") return lookUpResult(id, options, (signal) => this.outcomes.findStatus(id, signal));
+    if (type === "debit")
+      return lookUpResult(id, options, (signal) => this.outcomes.findStatus(id, signal));
     if (type !== "credit")
       throw new FormatError(`entry has type=${type}, expected debit or credit`);
     return lookUpResult(id, options, (signal) => this.#completeCredit(entry, signal));

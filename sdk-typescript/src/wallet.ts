@@ -21,6 +21,13 @@ import {
   TimeoutError,
   UnexpectedRecoveryKeyError,
 } from "./errors.js";
+import {
+  type GrantCreation,
+  type NewGrant,
+  type NewHold,
+  parseNewGrant,
+  parseNewHold,
+} from "./grants.js";
 import { computeRecoveryId, computeViewKeyChangeId, createRequestId, parseId } from "./ids.js";
 import { normalizeRecord } from "./json.js";
 import {
@@ -234,6 +241,8 @@ export class Wallet extends WalletReader {
         `request id=${id} is not signed by wallet=${this.address} for this network`,
       );
     }
+    if (signed.request.grant)
+      throw new FormatError(`request id=${id} is under a grant: repeat it with its Grantee`);
     return runWithOptions(options, (signal) => this.#sender.sendSigned(signed, signal));
   }
 
@@ -246,6 +255,19 @@ export class Wallet extends WalletReader {
     return (await this.#createBatchPayer(batch, options)).sendRows();
   }
 
+  /**
+   * Debits all of at most 256 rows or none. On another ledger, each credit completes or is refunded
+   * by itself. It is a batch without a review: a repeat of the id retries only the failed rows.
+   */
+  async sendSplit(
+    split: Pick<PaymentBatch, "id" | "rows">,
+    options: BatchOptions = {},
+  ): Promise<RequestResult[]> {
+    this.#requireRole("signing");
+    const batch = { id: split.id, rows: split.rows, isAtomic: true };
+    return (await this.#createBatchPayer(batch, options)).sendUnreviewedRows();
+  }
+
   /** Reads which rows are paid, resemble other payments, or have no open recipient. Sends nothing. */
   async reviewBatch(batch: PaymentBatch, options: CallOptions = {}): Promise<BatchReview> {
     return (await this.#createBatchPayer(batch, options)).reviewRows();
@@ -253,7 +275,13 @@ export class Wallet extends WalletReader {
 
   async #createBatchPayer(batch: PaymentBatch, options: BatchOptions): Promise<BatchPayer> {
     batch = {
-      ...copyProperties(batch, ["id", "allowsSimilarRows", "reviewedSequence", "reviewedHeight"]),
+      ...copyProperties(batch, [
+        "id",
+        "isAtomic",
+        "allowsSimilarRows",
+        "reviewedSequence",
+        "reviewedHeight",
+      ]),
       rows: batch.rows.map(copyPayment),
     };
     options = { ...copyOptions(options), onResult: options.onResult?.bind(options) };
@@ -322,6 +350,31 @@ export class Wallet extends WalletReader {
       return { id: NIL, status: "unknown", cause };
     }
     return this.refundPayment({ payment: credit, refundId, maxFee }, options);
+  }
+
+  /** Lets another key pay within limits. The result's id names the grant. A repeat never revives one that has ended. */
+  async createGrant(grant: NewGrant, options: CallOptions = {}): Promise<RequestResult> {
+    return this.#submitCreation(parseNewGrant(this.address, grant), options);
+  }
+
+  /** Like createGrant, and reserves the amount for one payee. Only the hold's key can end it early. */
+  async createHold(hold: NewHold, options: CallOptions = {}): Promise<RequestResult> {
+    return this.#submitCreation(parseNewHold(this.address, hold), options);
+  }
+
+  #submitCreation({ id, action, checkFee }: GrantCreation, options: CallOptions) {
+    const checkUnsent = async (signal: AbortSignal) => checkFee(await this.#fetchFee(signal));
+    return this.#submitAction(id, () => action, copyOptions(options), checkUnsent);
+  }
+
+  /** The result is rejected with no_grant if the grant is not open, and with not_permitted if it is a hold. */
+  async revokeGrant(
+    { id, grantId, ...remainder }: { grantId: string; id?: string },
+    options: CallOptions = {},
+  ): Promise<RequestResult> {
+    refuseUnknownProperties(remainder);
+    const action: Action = { kind: "end_grant", grantId: parseId(grantId) };
+    return this.#submitAction(id, () => action, options);
   }
 
   /** Lets a key from createKeyForWallet(address, "view") read the wallet. */

@@ -24,7 +24,7 @@ import {
   type RequestResult,
   TimeoutError,
   VerificationError,
-  Wallet,
+  type Wallet,
   WalletReader,
 } from "../src/index.js";
 import { readKeyFile, writeKeyFile } from "../src/node.js";
@@ -107,7 +107,10 @@ test("a grant pays within its terms, once per id, until it is revoked", async ()
   assert.equal((await client.verifyReceipt(result.receipt)).id, grantee.deriveId(payment.id));
   assert.equal(await getSummary(grantee.sendPayment(payment)), "completed repeat");
   await assert.rejects(grantee.sendPayment({ ...payment, amount: 1n }), ConflictError);
-  assert.equal(await getSummary(grantee.sendPayment({ to, amount: 41n })), "rejected limit_exceeded");
+  assert.equal(
+    await getSummary(grantee.sendPayment({ to, amount: 41n })),
+    "rejected limit_exceeded",
+  );
   const otherPayment = { to: treasury.address, amount: 1n };
   assert.equal(await getSummary(grantee.sendPayment(otherPayment)), "rejected not_permitted");
   assert.equal((await grantee.getGrant())?.remainingAmount, 40n);
@@ -153,7 +156,10 @@ test("a refunded capture returns to its hold, and a release ends it", async () =
   const [key, to] = [createGrantKey(wallet.address), getKeyAddress(createKey(1))];
   await wallet.createHold({ key, to, amount: 500n, lifetimeSeconds: 3600 });
   const hold = new Grantee(client, key);
-  assert.equal(await getSummary(hold.captureHold({ to, amount: 9n })), "refunded unknown_recipient");
+  assert.equal(
+    await getSummary(hold.captureHold({ to, amount: 9n })),
+    "refunded unknown_recipient",
+  );
   assert.equal((await hold.getGrant())?.remainingAmount, 500n);
   const id = createRequestId();
   assert.equal(await getSummary(hold.releaseGrant({ id })), "completed");
@@ -268,7 +274,13 @@ test("a feed yields each entry of its wallets once, resumes, and detects a gap",
   await writeKeyFile(keyFile, viewKey, null);
   // The command line refuses a checksum that differs from its own.
   const feedArguments = ["--network", cluster.networkFile, "--key", keyFile];
-  const lastEvent = await runTarnwell("wallet", "feed", ...feedArguments, "--cursor", getCursor(-2));
+  const lastEvent = await runTarnwell(
+    "wallet",
+    "feed",
+    ...feedArguments,
+    "--cursor",
+    getCursor(-2),
+  );
   assert.equal(lastEvent.cursor, getCursor(-1));
   for (const foreignCursor of ["0:5:000000000000", "0:302", "2:1"])
     await assert.rejects(listEvents(feed.readEvents({ after: foreignCursor })), ConflictError);

@@ -24,7 +24,10 @@ test("the page shows what a hold leaves available, and revokes a grant but no ho
   assert.match(await items.nth(1).innerText(), /^Grant to any payee.*70 of 70 left.*renews/s);
   assert.equal(await items.nth(0).getByRole("button").count(), 0);
   await waitForBalance(page, "900");
-  assert.match(await page.locator("#available").innerText(), RegExp(`^${400n - 4n * fee} is avail`));
+  assert.match(
+    await page.locator("#available").innerText(),
+    RegExp(`^${400n - 4n * fee} is avail`),
+  );
   await checkNarrowLayout(page, "grants-narrow");
   await reviewPayment(page, to, "450");
   await page.getByText(`more than your available balance of ${400n - 4n * fee}`).waitFor();

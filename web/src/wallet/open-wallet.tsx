@@ -63,7 +63,8 @@ export function OpenWallet({ session, ledgers, parameters, onKey, children }: Pr
         <p id="balance">{balance === undefined ? "–" : formatExact(balance)}</p>
         {heldAmount > 0n && (
           <p id="available">
-            {formatExact(available ?? 0n)} is available, and holds reserve {formatExact(heldAmount)}.
+            {formatExact(available ?? 0n)} is available, and holds reserve {formatExact(heldAmount)}
+            .
           </p>
         )}
         {error !== undefined && (
