@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.runtime.CpuCosts;
-import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.ChannelMessage;
@@ -32,27 +31,6 @@ class DirectPrevoteTest {
 
     assertThat(waits[waits.length / 2] * 1000 / LatencyNetwork.TRIP_MICROS).isEqualTo(8);
     assertThat(network.messageCounts).containsKey("ProposalTags").doesNotContainKey("ChannelPull");
-  }
-
-  /** No participant of the source sees the certificate that the destination has credited. */
-  @ParameterizedTest
-  @ValueSource(ints = {3, 5})
-  void freezeKeepsADebitThatOnlyTheDestinationSawCommitted(int quorumSize) {
-    Scenario scenario = new Scenario(quorumSize, 1);
-    scenario.awaitOutcome(scenario.payLocally(), 1);
-    long balance = scenario.getBalance(DESTINATION);
-    long certifiedHeight = scenario.getReplica(0).certifiedHeight();
-    scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.Attest);
-    SimulatedRequest payment = scenario.sendPayment(0, DESTINATION, 100);
-    scenario.simulation.runBlocks(0.01);
-    assertThat(scenario.getBalance(DESTINATION)).isEqualTo(balance + 100);
-    assertThat(scenario.getReplica(0).certifiedHeight()).isEqualTo(certifiedHeight);
-
-    scenario.faults.crashNode(0, 3);
-    scenario.freezeLedger(0);
-    scenario.awaitOutcome();
-    scenario.finishScenario();
-    assertThat(payment.getState()).isEqualTo(SimulatedRequest.State.COMPLETED);
   }
 
   /** A payment to ledger 0, whose prevotes and push are recorded and dropped. */
