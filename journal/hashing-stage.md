@@ -18,7 +18,8 @@ Traced runs of `03c7b432`, with the median transfer's steps:
 
 In the third row every update was full and the window had room, yet the leader made only one per 22 ms. The interval began when the previous execution ended,
 and applied however much work waited. Now 1,024 waiting entries end it. The wider limits mostly lengthened the queues, so the admission, the SDK's window and the generator were wrong guesses.
-`max_pending_calls` still doubled from 16 cores on, because a gateway's third of 32,768 lasts only 109 ms at the goal. The [channel backlog](channel-rate-limits.md) grew too.
+A gateway's third of `max_pending_calls` still lasts only 109 ms at the goal, so from 16 cores on a submission counts as half a call.
+The runs below doubled the limit for all calls, which again left a flood of watches unlimited. The [channel backlog](channel-rate-limits.md) grew too.
 
 ## Options for a second thread
 

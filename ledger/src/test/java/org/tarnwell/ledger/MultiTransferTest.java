@@ -219,7 +219,9 @@ final class MultiTransferTest {
   void rowsCountTowardTheLimitsOfAnUpdateAndAChannel() {
     ledger.applyEntries(ledger.createTransfer(0, remote, 1));
     int partCount = Limits.MAX_UPDATE_ROWS / Limits.MAX_TRANSFER_ROWS;
-    for (int update = 0; update < 3; update++) {
+    for (int update = 0;
+        update < Limits.MAX_CHANNEL_BACKLOG / Limits.MAX_UPDATE_ROWS - 1;
+        update++) {
       UpdateBuilder builder = ledger.beginUpdate();
       for (int part = 0; part < partCount; part++) {
         assertThat(builder.addEntry(createPart(remote, Limits.MAX_TRANSFER_ROWS)))

@@ -47,10 +47,16 @@ public record ResourceLimits(
     return Objects.requireNonNullElse(callsPerSecondPerAddress, 50_000);
   }
 
-  /** One gateway's third of 65,536 allows 100,000 submissions a second at 200 ms each. */
   public int getMaxPendingCalls() {
-    return Objects.requireNonNullElse(
-        maxPendingCalls, Runtime.getRuntime().availableProcessors() < 16 ? 32_768 : 65_536);
+    return Objects.requireNonNullElse(maxPendingCalls, 32_768);
+  }
+
+  /**
+   * Returns how many submissions count as one pending call. With 2, one gateway's share allows
+   * 100,000 a second at 200 ms each.
+   */
+  public int getSubmissionsPerCall() {
+    return maxPendingCalls == null && Runtime.getRuntime().availableProcessors() >= 16 ? 2 : 1;
   }
 
   public int getIdleTimeoutMs() {

@@ -13,6 +13,7 @@ import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.Exchange;
 import org.tarnwell.server.http.SharedCapacity;
@@ -54,7 +55,11 @@ final class CallAdmission {
   private final Mailbox toCore;
   private final Mailbox fromCore;
   private final CallDispatcher dispatcher;
-  private final int maxPendingCalls;
+
+  /** The units of capacity that a call takes. A submission takes one. */
+  private final int unitsPerCall;
+
+  private final long maxUnits;
   private final SharedCapacity pendingCalls;
   private final Map<Integer, SharedCapacity> hostedLedgers = new HashMap<>();
 
@@ -65,13 +70,14 @@ final class CallAdmission {
   private final Map<Class<?>, CallStatistics> statistics = new HashMap<>();
   private long abandonedCount;
 
-  CallAdmission(CoreLoop apiLoop, CoreLoop core, CallDispatcher dispatcher, int maxPendingCalls) {
+  CallAdmission(CoreLoop apiLoop, CoreLoop core, CallDispatcher dispatcher, ResourceLimits limits) {
     this.toCore = new Mailbox(apiLoop, core);
     this.fromCore = new Mailbox(core, apiLoop);
     this.dispatcher = dispatcher;
-    this.maxPendingCalls = maxPendingCalls;
-    this.pendingCalls = new SharedCapacity(maxPendingCalls);
-    this.otherLedgers = new SharedCapacity(maxPendingCalls);
+    this.unitsPerCall = limits.getSubmissionsPerCall();
+    this.maxUnits = (long) unitsPerCall * limits.getMaxPendingCalls();
+    this.pendingCalls = new SharedCapacity(maxUnits);
+    this.otherLedgers = new SharedCapacity(maxUnits);
   }
 
   /** Call it on the core loop. */
@@ -81,7 +87,7 @@ final class CallAdmission {
         () -> {
           hostedLedgers.keySet().retainAll(ledgers);
           for (int ledger : ledgers) {
-            hostedLedgers.computeIfAbsent(ledger, _ -> new SharedCapacity(maxPendingCalls));
+            hostedLedgers.computeIfAbsent(ledger, _ -> new SharedCapacity(maxUnits));
           }
         });
   }
@@ -91,7 +97,7 @@ final class CallAdmission {
   }
 
   long getPendingCalls() {
-    return pendingCalls.getUsed();
+    return pendingCalls.getUsed() / unitsPerCall;
   }
 
   Map<Class<?>, CallStatistics> getStatistics() {
@@ -101,11 +107,13 @@ final class CallAdmission {
   /** Throws {@link ApiException} if no call would be admitted, which saves decoding the request. */
   void requireRoom(Exchange exchange) {
     InetAddress client = exchange.getClientAddress();
-    if (!pendingCalls.hasRoom(client, 1)) {
+    if (!pendingCalls.hasRoom(client, unitsPerCall)) {
       throw new ApiException(
           ProblemCode.OVERLOADED,
           "this address has pending_calls=%d, which is its share of the node's free_calls=%d"
-              .formatted(pendingCalls.getHeld(client), pendingCalls.getFree()));
+              .formatted(
+                  pendingCalls.getHeld(client) / unitsPerCall,
+                  pendingCalls.getFree() / unitsPerCall));
     }
   }
 
@@ -132,10 +140,10 @@ final class CallAdmission {
    */
   private boolean hasRoom(PendingCall call, CallClass type) {
     long freeCount = pendingCalls.getFree();
-    return pendingCalls.hasRoom(call.client, 1)
+    return pendingCalls.hasRoom(call.client, call.units)
         && call.ledgerCalls.getHeld(call.client)
             <= (type == CallClass.SUBMISSION ? freeCount / 2 : 2 * freeCount)
-        && call.ledgerCalls.getFree() > maxPendingCalls / 8;
+        && call.ledgerCalls.getFree() > maxUnits / 8;
   }
 
   /**
@@ -178,6 +186,7 @@ final class CallAdmission {
     final InetAddress client;
     final AnswerEncoder encoder;
     final int index;
+    final int units;
     final long arrivalNanos;
     final SharedCapacity ledgerCalls;
     final CallStatistics counters;
@@ -189,6 +198,7 @@ final class CallAdmission {
       this.client = exchange.getClientAddress();
       this.encoder = encoder;
       this.index = index;
+      this.units = CallClass.classifyCall(call) == CallClass.SUBMISSION ? 1 : unitsPerCall;
       this.arrivalNanos = arrivalNanos;
       this.ledgerCalls = hostedLedgers.getOrDefault(call.ledger(), otherLedgers);
       this.counters = statistics.computeIfAbsent(call.call().getClass(), _ -> new CallStatistics());
@@ -260,8 +270,8 @@ final class CallAdmission {
     }
 
     void addUsage(int count) {
-      pendingCalls.addUsage(client, count);
-      ledgerCalls.addUsage(client, count);
+      pendingCalls.addUsage(client, (long) count * units);
+      ledgerCalls.addUsage(client, (long) count * units);
     }
 
     void writeAnswer(Answer answer, @Nullable Runnable write) {

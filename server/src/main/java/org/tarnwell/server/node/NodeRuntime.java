@@ -145,7 +145,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
             limits.getPeerThreads());
     // After the listener, so that on one loop a request is parsed and started within one turn.
     this.dispatcher = new CallDispatcher(loop, this::handleCall, verifier::isBacklogged);
-    this.calls = new CallAdmission(api.getLoop(), loop, dispatcher, limits.getMaxPendingCalls());
+    this.calls = new CallAdmission(api.getLoop(), loop, dispatcher, limits);
     this.condition =
         new NodeCondition(
             node,
