@@ -1,28 +1,38 @@
 import type { OpenGrant, WalletGrants } from "@tarnwell/sdk";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { ActionButton } from "../action-button.js";
 import { abbreviateAddress, formatDate, formatExact } from "../formatting.js";
 import { abbreviateKey } from "./key-files.js";
 import { FORM_TIMEOUT_MS, requireCompleted, type Session } from "./session.js";
 
-/** Creating or ending a grant adds no entry, so it reads once per block, and whenever `balance` changes. */
+/**
+ * Creating or ending a grant adds no entry, so it reads once per block, and when `balance` changes.
+ * One read is in flight, however often that is.
+ */
 export function useGrants({ wallet, client, signal }: Session, balance: bigint | undefined) {
   const [walletGrants, setWalletGrants] = useState<WalletGrants>();
+  const endDelay = useRef(() => {});
+  useEffect(() => endDelay.current(), [balance]);
+  const isOpen = balance !== undefined;
   useEffect(() => {
-    if (balance === undefined) return;
-    let isStopped = false;
+    let isStopped = !isOpen;
     async function pollGrants() {
-      if (isStopped || signal.aborted) return;
-      // The balance's read reports the same failures.
-      const current = await wallet.getGrants({ signal }).catch(() => undefined);
-      if (current && !isStopped) setWalletGrants(current);
-      setTimeout(pollGrants, client.network.blockIntervalMs);
+      while (!isStopped && !signal.aborted) {
+        const delay = new Promise<void>((resolve) => {
+          endDelay.current = resolve;
+          setTimeout(resolve, client.network.blockIntervalMs);
+        });
+        // The balance's read reports the same failures.
+        const current = await wallet.getGrants({ signal }).catch(() => undefined);
+        if (current && !isStopped) setWalletGrants(current);
+        await delay;
+      }
     }
     pollGrants();
     return () => {
       isStopped = true;
     };
-  }, [wallet, balance]);
+  }, [wallet, isOpen]);
   return walletGrants;
 }
 
