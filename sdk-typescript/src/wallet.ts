@@ -160,7 +160,7 @@ export class Wallet extends WalletReader {
     checkRecoveryKey(keys, publicKey, false);
   }
 
-  /** Returns what the ledger charges for each payment. It never changes. */
+  /** Returns what the ledger charges for each payment. Its operator can change that with notice. */
   getFee(options: CallOptions = {}): Promise<bigint> {
     return runWithOptions(options, (signal) => this.#fetchFee(signal));
   }
