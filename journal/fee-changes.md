@@ -10,8 +10,11 @@
 
 Released SDKs cannot decode the list, so a route omits it and shows the highest fee from 3 blocks ago to 120 ahead. They refresh a route every block, so a request that is signed just before an increase still applies.
 
-**Notice.** An increase takes 31 days, so that it is known when any hold that it affects is created, and to a customer who is offline for a month. The chain counts blocks and does not know their interval.
-With blocks below 10 s a long hold can therefore reserve too little, and its capture then needs the difference from the available balance.
+**Notice.** An increase takes 31 days, so that it is known when any hold that it affects is created, and to a customer who is offline for a month. It first was 267,840 blocks at any interval.
+With blocks of 1 s, a payer who was the operator could then have raised the fee past a hold's limit on fees, and so cancelled the hold. The chain now divides 31 days by the genesis' interval.
+
+**Tests.** The simulator sets a notice of 4 blocks, and changes fees in a third of its rounds. On real processes, with a notice patched to 100 blocks, the commands of release `0d0bfe35` made 45 payments across an increase without a rejection.
+They also withdrew, deposited and read a history, and the audit passed after a decrease and a restart.
 
 **Grants.** A grantee chooses the `maxFee` of its payments, and a period could spend four current fees. With a changing fee, a merchant and an operator could have drained the wallet.
 A grant now fixes its limit on fees at its creation, which has a `maxFee` of its own.

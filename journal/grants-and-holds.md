@@ -67,6 +67,31 @@ A split is a batch with one atomic part, so the same id with and without `--atom
 
 **Mutants.** `GrantLimits` follows the committed results with its own arithmetic. `tools/check_simulator_mutants.py --only ^grant --count 150` finds all 11, at seeds 8 to 76.
 The refund that raises the next period first survived: random bursts rarely put a refund between two payments of a new period. The traffic now aims at the first boundary, and seed 57 finds it.
-The simulator's grants meet no lost commit and no change of a fee; `GrantTest` and `FeeChangeTest` cover those on the ledger alone.
 
 **Release `0d0bfe35`,** on a real cluster, read the balance and history of a wallet with a hold and a grant, paid from it, was refused the held money, and verified a capture's receipt.
+
+## Independent test
+
+No payment was lost, and no limit was exceeded. Each of these defects has a test:
+
+| defect | fix |
+| --- | --- |
+| A key change restarted the timers of all its wallet's escalated requests. A payer who leads its ledger could censor a capture until the hold expired. | A grant's request keeps its timer. |
+| On a chain with short blocks, a hold outlasted the [notice of a fee](fee-changes.md). | The notice follows the block interval. |
+| A refund returned its fee to the hold, even if the available balance had paid it. So a payee could double what its hold reserves. | A row stores its first reserve, which bounds that. |
+| A thief's hold could spend the recovered wallet's later income on fees, up to its amount. | It pays only its reserved fees. |
+| Each recovery gave a wallet 4 more of a ledger's last rows, up to 512. | At most 8. |
+| Before a hold exists, its payer can save a rejection under a capture's id, if it guesses that. The payee reported `insufficient_funds`. | It is a conflict. |
+| An owner's id in an open scope ended as `unknown`. | The SDK refuses it before signing. A node's refusal could not be final, since the grant may end. |
+
+**`ledger_full` during a repair** is right: it moves nothing, and an id whose debit was lost waits for its channel instead. But the invariant accepted it at any time, and now only while a channel is held.
+The invariant also follows void updates, and `RandomLossTest` repairs ledgers with grants and changed fees. The simulator's grant keys now use request tags.
+
+**Without result,** on real processes: concurrent final captures and their repeats; one batch id with and without `--atomic`, at once and from release `0d0bfe35`; 8,000 payments that raced for two limits while the leader was killed;
+a recovery with 256 grants and holds; a grant's key on the REST routes. The [black-box checker](../docs/promises.md) now races for grants and holds, and sends splits.
+
+**What remains.**
+
+- Closing the guessed id needs a class of ids that no owner may sign, or a secret in the derivation. Released programs may use any id, and an external signer need not be deterministic.
+- A lost grant without a payee that is created again spends its limit before the repair repeats its lost payments.
+- Grants need not expire, so 33,000 funded wallets can fill a ledger's 262,144 rows for good, for about one fee per row.

@@ -21,6 +21,10 @@ final class RandomFaults {
   private final Simulation simulation;
   private final World world;
   private final SplittableRandom random;
+
+  /** Separate, so that a seed without a change of a fee does not depend on these draws. */
+  private final SplittableRandom feeRandom;
+
   private final FaultInjector faults;
   private final RandomAttacks attacks;
   private final RandomDiskFaults diskFaults;
@@ -30,6 +34,7 @@ final class RandomFaults {
     this.simulation = simulation;
     world = simulation.getWorld();
     random = world.getRandom();
+    feeRandom = new SplittableRandom(world.getVerifier().getNetworkId().hashCode());
     faults = simulation.getFaults();
     attacks = new RandomAttacks(simulation);
     diskFaults = new RandomDiskFaults(simulation, diskRandom);
@@ -54,6 +59,9 @@ final class RandomFaults {
     double spanBlocks = random.nextDouble(2, 8);
     simulation.getTraffic().scheduleOperations(random.nextInt(10, 40), spanBlocks + 2);
     simulation.getTraffic().scheduleGrants(spanBlocks);
+    if (feeRandom.nextInt(3) == 0) {
+      simulation.getTraffic().scheduleFeeChanges(feeRandom, spanBlocks / 2);
+    }
     if (random.nextInt(5) == 0) {
       simulation.getTraffic().scheduleLongHistory(0, spanBlocks / 3);
     }

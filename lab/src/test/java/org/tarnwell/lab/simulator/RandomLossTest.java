@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,6 +12,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.traffic.RandomTraffic;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
@@ -30,7 +32,28 @@ class RandomLossTest {
     Scenario scenario =
         Scenario.createWithLostCommits(
             Topology.createTopology(NODE_COUNT, 3), seed, IntStream.range(0, NODE_COUNT).toArray());
+    restoreNetworkUnderTraffic(scenario, _ -> {});
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void repairsKeepTheTermsOfGrantsAndTheFeesOfDebits(long seed) {
+    Scenario scenario =
+        Scenario.createWithLostCommits(
+            Topology.createTopology(NODE_COUNT, 3), seed, IntStream.range(0, NODE_COUNT).toArray());
+    restoreNetworkUnderTraffic(
+        scenario,
+        blocks -> {
+          RandomTraffic traffic = scenario.simulation.getTraffic();
+          traffic.scheduleFeeChanges(scenario.world.getRandom(), blocks);
+          traffic.scheduleLongGrants(blocks);
+        });
+  }
+
+  /** scheduleMore adds traffic for a number of blocks, before the loss and after it. */
+  private static void restoreNetworkUnderTraffic(Scenario scenario, DoubleConsumer scheduleMore) {
     List<DiskImage> images = new ArrayList<>();
+    scheduleMore.accept(8);
     scenario.simulation.getTraffic().scheduleOperations(200, 8);
     for (int node = 0; node < NODE_COUNT; node++) {
       scenario.simulation.runBlocks(scenario.world.getRandom().nextDouble(1.5));
@@ -59,6 +82,7 @@ class RandomLossTest {
         Runbook.declareBase(scenario, ledger);
       }
     }
+    scheduleMore.accept(3);
     scenario.simulation.getTraffic().scheduleOperations(60, 6);
     scenario.simulation.runBlocks(6);
     scenario.finishScenario();

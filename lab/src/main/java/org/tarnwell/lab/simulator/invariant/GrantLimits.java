@@ -1,13 +1,20 @@
 package org.tarnwell.lab.simulator.invariant;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Result;
@@ -32,6 +39,9 @@ final class GrantLimits implements CommittedUpdateListener {
 
   private record Payment(long period, long amount) {}
 
+  /** isRepairing tells whether a channel was held before or after the update. */
+  private record Commit(Update update, List<Result> results, boolean isRepairing) {}
+
   private static final class OpenGrant {
     final GrantTerms terms;
     final long createdMillis;
@@ -50,6 +60,11 @@ final class GrantLimits implements CommittedUpdateListener {
       return terms.periodSeconds() == 0
           ? 0
           : (timeMillis - createdMillis) / 1000 / terms.periodSeconds();
+    }
+
+    void addPayment(Result.WalletEntry debit) {
+      payments.put(debit.id(), new Payment(getPeriod(debit.timeMillis()), debit.amount()));
+      debitCount++;
     }
 
     long getRemainingAmount(long timeMillis) {
@@ -74,8 +89,43 @@ final class GrantLimits implements CommittedUpdateListener {
   private final Map<Address, Map<UUID, OpenGrant>> grantsByWallet = new HashMap<>();
   private final Map<Address, Long> balances = new HashMap<>();
 
+  /** A repair has repeated a debit or withdrawal of each, which may have taken held money. */
+  private final Set<Address> repairedWallets = new HashSet<>();
+
+  private final Set<Integer> repairingLedgers = new HashSet<>();
+  private final Map<Integer, List<Commit>> revocableCommits = new HashMap<>();
+
+  /** Their state is cleared, and follows from revocableCommits. */
+  private final Set<Integer> staleLedgers = new HashSet<>();
+
+  private final FaultModel model;
+  private final IntFunction<Ledger> getReferenceLedger;
+
+  GrantLimits(FaultModel model, IntFunction<Ledger> getReferenceLedger) {
+    this.model = model;
+    this.getReferenceLedger = getReferenceLedger;
+  }
+
   @Override
   public void onCommitted(Update update, List<Result> results) {
+    int ledger = update.header().ledger();
+    if (staleLedgers.remove(ledger)) {
+      Objects.requireNonNull(revocableCommits.get(ledger)).forEach(this::applyCommit);
+    }
+    boolean wasRepairing = repairingLedgers.remove(ledger);
+    boolean isRepairing = !getReferenceLedger.apply(ledger).listHeldPeers().isEmpty();
+    if (isRepairing) {
+      repairingLedgers.add(ledger);
+    }
+    Commit commit = new Commit(update, results, wasRepairing || isRepairing);
+    if (model.mayLoseCommits(ledger)) {
+      revocableCommits.computeIfAbsent(ledger, _ -> new ArrayList<>()).add(commit);
+    }
+    applyCommit(commit);
+  }
+
+  private void applyCommit(Commit commit) {
+    Update update = commit.update;
     int ledger = update.header().ledger();
     long timeMillis = update.header().timeMillis();
     Map<RequestKey, SignedRequest> requests = new HashMap<>();
@@ -87,7 +137,7 @@ final class GrantLimits implements CommittedUpdateListener {
             .forEach(id -> requests.put(new RequestKey(request.wallet().key(), id), signed));
       }
     }
-    for (Result result : results) {
+    for (Result result : commit.results) {
       Request request = result.findRequest();
       if (result instanceof Result.WalletEntry entry) {
         SignedRequest signed =
@@ -102,7 +152,7 @@ final class GrantLimits implements CommittedUpdateListener {
         Map<UUID, OpenGrant> grants = getOpenGrants(request.wallet(), timeMillis);
         checkScope(grants, signed, request.id());
         if (result instanceof Result.Rejection rejection) {
-          checkRejection(grants, signed, rejection.reason(), timeMillis);
+          checkRejection(grants, signed, rejection.reason(), commit);
         } else if (result instanceof Result.GrantOutcome) {
           applyChange(grants, signed, timeMillis);
         }
@@ -112,9 +162,12 @@ final class GrantLimits implements CommittedUpdateListener {
 
   @Override
   public void onVoided(Update update, List<Result> results) {
-    if (!grantsByWallet.values().stream().allMatch(Map::isEmpty)) {
-      throw new IllegalStateException("a script that voids commits must create no grant");
-    }
+    int ledger = update.header().ledger();
+    List<Commit> commits = Objects.requireNonNull(revocableCommits.get(ledger));
+    commits.removeLast();
+    Stream.of(grantsByWallet.keySet(), balances.keySet(), repairedWallets)
+        .forEach(wallets -> wallets.removeIf(wallet -> wallet.ledger() == ledger));
+    staleLedgers.add(ledger);
   }
 
   private Map<UUID, OpenGrant> getOpenGrants(Address wallet, long timeMillis) {
@@ -136,6 +189,8 @@ final class GrantLimits implements CommittedUpdateListener {
       grants.values().forEach(grant -> grant.payments.remove(entry.id()));
     } else if (entry.type() == EntryType.SIGNING_KEY_SET) {
       grants.values().removeIf(grant -> !grant.terms.isHold());
+    } else if (signed == null && entry.type().isOutflow()) {
+      addRepeatedOutflow(wallet, grants, entry);
     }
     if (signed != null) {
       checkScope(grants, signed, entry.id());
@@ -148,14 +203,25 @@ final class GrantLimits implements CommittedUpdateListener {
           throw new InvariantViolation(
               "GrantsKeepTheirTerms", "request=%s has entry=%s", signed, entry);
         }
-        grant.payments.put(entry.id(), new Payment(grant.getPeriod(timeMillis), entry.amount()));
-        grant.debitCount++;
+        grant.addPayment(entry);
         if (use.isFinal()) {
           grants.remove(use.grantId());
         }
       }
     }
     checkHeldAmount(wallet, timeMillis);
+  }
+
+  private void addRepeatedOutflow(
+      Address wallet, Map<UUID, OpenGrant> grants, Result.WalletEntry entry) {
+    repairedWallets.add(wallet);
+    grants.forEach(
+        (grantId, grant) -> {
+          if (GrantIds.isInScope(
+              GrantIds.computeScope(wallet.key(), grant.terms.key(), grantId), entry.id())) {
+            grant.addPayment(entry);
+          }
+        });
   }
 
   private void applyChange(Map<UUID, OpenGrant> grants, SignedRequest signed, long timeMillis) {
@@ -181,7 +247,7 @@ final class GrantLimits implements CommittedUpdateListener {
             .sum();
     // A wallet without an entry has its opening balance, which the next entry checks.
     long balance = balances.getOrDefault(wallet, heldAmount);
-    if (balance < heldAmount) {
+    if (balance < heldAmount && !repairedWallets.contains(wallet)) {
       throw new InvariantViolation(
           "HoldsAreHonored",
           "wallet=%s has balance=%d below heldAmount=%d",
@@ -191,15 +257,17 @@ final class GrantLimits implements CommittedUpdateListener {
     }
   }
 
-  private static void checkRejection(
-      Map<UUID, OpenGrant> grants, SignedRequest signed, Reason reason, long timeMillis) {
+  private void checkRejection(
+      Map<UUID, OpenGrant> grants, SignedRequest signed, Reason reason, Commit commit) {
+    long timeMillis = commit.update.header().timeMillis();
+    boolean isRepaired = repairedWallets.contains(signed.request().wallet());
     OpenGrant grant = findGrant(grants, signed);
     if (grant != null
         && grant.debitCount < GUARANTEED_PAYMENT_COUNT
         && signed.request().action() instanceof Action.Transfer transfer
         && grant.allowsTransfer(transfer, timeMillis)
-        && (grant.terms.isHold() || reason != Reason.INSUFFICIENT_FUNDS)
-        && (grant.terms.payee() != null || reason != Reason.LEDGER_FULL)
+        && ((grant.terms.isHold() && !isRepaired) || reason != Reason.INSUFFICIENT_FUNDS)
+        && (grant.terms.payee() != null || !commit.isRepairing || reason != Reason.LEDGER_FULL)
         && reason != Reason.UNKNOWN_RECIPIENT) {
       throw new InvariantViolation(
           "HoldsAreHonored", "request=%s is within its terms, but has reason=%s", signed, reason);

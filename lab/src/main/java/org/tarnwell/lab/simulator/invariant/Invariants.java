@@ -40,7 +40,7 @@ public final class Invariants {
                 noSilentLoss,
                 progress,
                 new PaymentRequests(),
-                new GrantLimits()));
+                new GrantLimits(model, ledger -> getDurability().getReferenceLedger(ledger))));
     seatRetention = new SeatRetention(world, model);
     honestNodeSafety = new HonestNodeSafety(world, model);
     world

@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator.traffic;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -29,6 +30,9 @@ final class GrantTraffic {
   private final SplittableRandom random;
   private final SimulatedWallets wallets;
 
+  /** Each makes one payment. */
+  private final List<Runnable> longGrants = new ArrayList<>();
+
   GrantTraffic(World world, SimulatedWallets wallets) {
     this.world = world;
     this.wallets = wallets;
@@ -40,6 +44,43 @@ final class GrantTraffic {
     for (int count = 0; count < grantCount; count++) {
       world.getLoop().scheduleAfterBlocks(random.nextDouble(blocks), this::startGrant);
     }
+  }
+
+  /** See {@link RandomTraffic#scheduleLongGrants}. */
+  void scheduleLongGrants(double blocks) {
+    for (int count = 0; count < 8; count++) {
+      Address wallet =
+          wallets.getAddress(
+              random.nextInt(world.getLedgerCount()), random.nextInt(Topology.WALLETS_PER_LEDGER));
+      Signer key = world.createWalletSigner(wallet.ledger(), 100);
+      GrantTerms terms =
+          random.nextBoolean()
+              ? GrantTerms.createHold(key.getPublicKey(), drawPayee(), 1000, Duration.ofDays(1))
+              : GrantTerms.createGrant(key.getPublicKey(), 1000);
+      SignedRequest creation =
+          wallets.signRequest(
+              wallet, new Action.CreateGrant(terms, SimulatedWallets.MAX_FEE), EXPIRY_BLOCKS);
+      wallets.submitRequest(creation);
+      longGrants.add(() -> payUnderLongGrant(creation.request(), terms, key));
+    }
+    for (Runnable pay : longGrants) {
+      for (int count = 0; count < 6; count++) {
+        world.getLoop().scheduleAfterBlocks(random.nextDouble(blocks), pay);
+      }
+    }
+  }
+
+  private void payUnderLongGrant(Request creation, GrantTerms terms, Signer key) {
+    long scope = GrantIds.computeScope(creation.wallet().key(), terms.key(), creation.id());
+    Address payee = terms.payee() == null ? drawPayee() : terms.payee();
+    Request payment =
+        new Request(
+            creation.wallet(),
+            new UUID(scope, random.nextLong()),
+            world.getChain().getHeight() + EXPIRY_BLOCKS,
+            new Action.Transfer(payee, random.nextLong(150, 350), SimulatedWallets.MAX_FEE, ""),
+            new GrantUse(creation.id(), false));
+    wallets.submitRequest(wallets.signWithKey(key, List.of(payment)).getFirst());
   }
 
   private void startGrant() {
@@ -155,8 +196,8 @@ final class GrantTraffic {
 
   private SignedRequest signAsGrantee(Request creation, Signer key, UUID id, Action action) {
     GrantUse use = new GrantUse(creation.id(), random.nextInt(10) == 0);
-    return SignedRequest.signRequest(
-        key, new Request(creation.wallet(), id, creation.expiry(), action, use));
+    Request request = new Request(creation.wallet(), id, creation.expiry(), action, use);
+    return wallets.signWithKey(key, List.of(request)).getFirst();
   }
 
   /** One in four is not open, so that a payment to another ledger is refunded. */

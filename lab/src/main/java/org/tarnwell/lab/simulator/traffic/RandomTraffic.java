@@ -19,11 +19,13 @@ public final class RandomTraffic {
   private final SplittableRandom random;
   private final SimulatedWallets wallets;
   private final SimulatedAccounts accounts;
+  private final GrantTraffic grants;
 
   public RandomTraffic(World world, SimulatedWallets wallets, SimulatedAccounts accounts) {
     this.world = world;
     this.wallets = wallets;
     this.accounts = accounts;
+    grants = new GrantTraffic(world, wallets);
     random = world.getRandom();
   }
 
@@ -42,8 +44,29 @@ public final class RandomTraffic {
    * In half of the calls, creates a few grants and holds within the next blocks block intervals.
    */
   public void scheduleGrants(double blocks) {
-    new GrantTraffic(world, wallets)
-        .scheduleGrants(random.nextBoolean() ? 0 : random.nextInt(1, 6), blocks);
+    grants.scheduleGrants(random.nextBoolean() ? 0 : random.nextInt(1, 6), blocks);
+  }
+
+  /**
+   * Creates grants and holds that stay open, and uses them during the next blocks block intervals.
+   * Each call also uses those of the earlier calls, whose payments a declared base may have lost.
+   */
+  public void scheduleLongGrants(double blocks) {
+    grants.scheduleLongGrants(blocks);
+  }
+
+  /** Changes a few fees within the next blocks block intervals, and some of them twice. */
+  public void scheduleFeeChanges(SplittableRandom feeRandom, double blocks) {
+    for (int count = feeRandom.nextInt(1, 5); count > 0; count--) {
+      int ledger = feeRandom.nextBoolean() ? 0 : feeRandom.nextInt(world.getLedgerCount());
+      long fee =
+          feeRandom.nextBoolean()
+              ? feeRandom.nextInt(2)
+              : feeRandom.nextLong(2, SimulatedWallets.MAX_FEE + 1);
+      world
+          .getLoop()
+          .scheduleAfterBlocks(feeRandom.nextDouble(blocks), () -> accounts.changeFee(ledger, fee));
+    }
   }
 
   /** Gives ledger enough updates that its replicas replace their genesis snapshot. */

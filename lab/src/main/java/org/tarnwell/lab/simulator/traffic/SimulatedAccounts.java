@@ -43,6 +43,13 @@ public final class SimulatedAccounts implements SimulationObserver {
     submitPending();
   }
 
+  /** Submits the order of the ledger's operator once. The chain may lose or refuse it. */
+  void changeFee(int ledger, long fee) {
+    Signer operator =
+        world.getNode(world.getChain().getCurrentEpoch(ledger).operator()).getSigner();
+    submitTransaction(signOrder(world, operator, createId(), new AccountOrder.SetFee(ledger, fee)));
+  }
+
   /** Offers one payment per account and block, which overfills blocks of a small capacity. */
   public void congestChain(int blockCount) {
     congestedUntilHeight =

@@ -118,10 +118,11 @@ public final class SimulatedWallets {
   }
 
   private List<SignedRequest> signRequests(Address wallet, List<Request> requests) {
-    return SignedRequest.signRequests(
-        Objects.requireNonNull(signers.get(wallet)),
-        requests,
-        session == null ? null : session.getId());
+    return signWithKey(Objects.requireNonNull(signers.get(wallet)), requests);
+  }
+
+  List<SignedRequest> signWithKey(Signer key, List<Request> requests) {
+    return SignedRequest.signRequests(key, requests, session == null ? null : session.getId());
   }
 
   /** Signs a MultiTransfer with a row of amount for each recipient. Its ids are of version 7. */
