@@ -187,7 +187,7 @@ A second review, by a model that wrote neither the repair nor that verdict, foun
 
 | Claim | Verdict |
 | --- | --- |
-| A second payer can pay a request whose payment is lost | **Avoidable, and fixed.** Only payments with `terms` need to be refused. While any channel is held, a local one is deferred, and another ledger's is refunded as `LEDGER_FULL`, a reason that released SDKs know. A credit that waited would block its channel. `ChannelRepairTest.requestWhosePaymentIsLostTakesNoSecondPayment` failed without the rule. **Cost:** a peer that never answers stops this ledger's payment requests, as it stops its cancellations. Plain payments continue |
+| A second payer can pay a request whose payment is lost | **Avoidable, and fixed.** Only payments with `terms` need to be refused. While any channel is held, a local one is rejected, and another ledger's is refunded, as `LEDGER_FULL`, a reason that released SDKs know. A local one was first deferred, until a seed failed `EscalatedCallsAreDecided` beside a ledger that stayed frozen. A credit that waited would block its channel. `ChannelRepairTest.requestWhosePaymentIsLostTakesNoSecondPayment` failed without the rule. **Cost:** a peer that never answers stops this ledger's payment requests, as it stops its cancellations. Plain payments continue |
 | A wallet can use a lost id again | **Holds, and is narrower than stated.** A repeat of the same payment, batch row or refund names the held channel, and waits. It takes the wallet's signature on a different payment under that id, which normally gets a conflict. Any id may be a lost one, so an exact rule stops every request until the last peer answers |
 | A stalled peer delays cancellations and proofs of expiry | **Holds.** The ledger has the same state whether or not the peer processed a debit under the id, and a `Cancel` names no recipient. Proofs of expiry wait only for the recipient's channel. The administrator cannot yet release the channel of a peer that never answers; that is possible, and not built |
 | `longRepairOutlastsItsLeaderAndARestartOfEveryNode` now drops the proposals of later parts | **As strict.** It keeps its workload, seed and assertions, and still restarts the leader between two parts |

@@ -94,17 +94,13 @@ final class RepairRules {
 
   /**
    * Returns whether request pays into a held channel, spends a balance that a repair may still
-   * need, cancels an id that a repair may still debit, pays a payment request that a repair may
-   * still credit, or takes money out of a vault that has a deficit.
+   * need, cancels an id that a repair may still debit, or takes money out of a vault that has a
+   * deficit.
    */
   static boolean awaitsRepair(LedgerState state, Request request) {
     boolean hasDeficit = state.advances.getDeficit() > 0;
     Action action = request.action();
-    boolean paysLocalRequest =
-        action instanceof Action.Transfer transfer
-            && transfer.terms() != null
-            && transfer.recipient().ledger() == state.ledgerId;
-    if (action instanceof Action.Cancel || paysLocalRequest) {
+    if (action instanceof Action.Cancel) {
       return !state.heldChannels.isEmpty();
     }
     if ((state.heldChannels.isEmpty() && !hasDeficit)

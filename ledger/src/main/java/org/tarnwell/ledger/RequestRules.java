@@ -340,7 +340,10 @@ final class RequestRules {
     }
     UUID requestId =
         terms.computeRequestId(transfer.recipient(), transfer.amount(), transfer.memo());
-    return state.paidRequests.checkPayment(terms, requestId, state.ledgerId, state.timeMillis);
+    Reason reason =
+        state.paidRequests.checkPayment(terms, requestId, state.ledgerId, state.timeMillis);
+    // A repair may still credit this request. Waiting would let any stalled ledger block it.
+    return reason == null && !state.heldChannels.isEmpty() ? Reason.LEDGER_FULL : reason;
   }
 
   private @Nullable Reason checkWithdrawal(long balance, long amount) {

@@ -120,11 +120,10 @@ final class ChannelRepairTest {
     assertThat(ledger.results).contains(new Result.Refusal(third.id, 1, Reason.LEDGER_FULL));
     deliverMessages(ledger, third);
     assertThat(third.getBalance(third.getAddress(0))).isEqualTo(BALANCE);
-    Entry.Submission localPayment = ledger.createRequest(payer, payRequest);
-    assertThat(ledger.offerEntry(localPayment)).isEqualTo(Admission.DESTINATION_UNAVAILABLE);
+    assertRejected(ledger.createRequest(payer, payRequest), Reason.LEDGER_FULL);
 
     repairChannel(ledger, peer);
-    assertRejected(localPayment, Reason.ALREADY_PAID);
+    assertRejected(ledger.createRequest(payer, payRequest), Reason.ALREADY_PAID);
     assertThat(ledger.getBalance(neighbor)).isEqualTo(BALANCE + 5 + 20);
     RequestTerms otherTerms = new RequestTerms(ledger.clockMillis / 1000 + 6000, new UUID(1, 2));
     third.applyEntries(
