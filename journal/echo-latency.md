@@ -50,9 +50,22 @@ It differs from the prototype in three ways:
 - **A busy destination declines.** The national workload's busiest receiver would otherwise get some 35,000 more packets a second (estimated). So transfers to it still take 9 trips.
 
 **The review.** A certificate can exist that no participant of the source has seen. It has every member's synced prevote, so every report and every view's suffix holds its update.
-A dishonest member could already assemble one from the prevotes that heartbeats share. `DirectPrevoteTest` credits such a debit, kills the leader and freezes the source. The coalition drops, alters, replays and re-signs the new messages.
+A dishonest member could already assemble one from the prevotes that heartbeats share. `UnseenCertificateTest` credits such a debit, kills the leader and freezes the source. The coalition drops, alters, replays and re-signs the new messages.
 
 A first version took the unknown previous head of a channel for the last message's predecessor. A large first run then looked like a gap, and caused a pull.
+
+### Independent test
+
+Two defects were found by reading, and each has a test in `DirectPrevoteTest` that failed first:
+
+- A run's messages were counted, but its memos had no limit. So a source's member could make a leader hold 8 frames of 32 MiB for each of its seats. Such a run is now ignored.
+- An assembled delivery counted as its carrier's. Another member's forged signature then replaced the proof of a valid delivery from that carrier which awaited its check, and both were dropped.
+  That cost a pull, and could hit a delivery on which the carrier timed the leader. Assembled deliveries now wait apart.
+
+A debit whose certificate only the destination had seen survived a crash of the leader or of all participants, a resignation, a rollback of the leader, a restored member and a wiped minority, with and without a freeze.
+After a declared base, the repair repeated it once.
+
+Of the changed tests, those that drop deliveries are as strict as before. So is the case of `CheckerScenariosTest`, now that its wait again ends after 0.4 blocks instead of 1.
 
 ## Unanimity timeouts without faults
 

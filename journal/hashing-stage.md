@@ -79,3 +79,14 @@ With parts, the leader executed for 47% of the time. The gaps between updates ha
 | Admission, 10%; waiters, 9%; result paths and answers, 4% | The API loop, if it held the table of waiters |
 | Index entries and encoding for the log, 8% | The hashing's parts |
 | Encoding of proposals and deliveries, 6% | The socket thread |
+
+## Independent test
+
+Reading found no state that the hashing thread writes and an overlapping call reads, apart from the status, which waits. Runs with reads, duplicates, kills and the promise check, on a shared machine:
+
+| Run | Transfers | Result |
+| --- | --- | --- |
+| Default thresholds, 14 cores, one saturated ledger of 5 members | 441,255 | No violation |
+| Every update offloaded, and split from 24 items on; two runs | 17,755 and 11,572 | No violation |
+| The same, 8 servers on 2 cores at three times their capacity, with blocks of 3 s | 60,629 | About 23,000 missed P2's deadline, amid stall freezes; no other violation. It was not compared with an earlier commit |
+| The simulator, with offloading in every seed | 120 seeds | No failure |

@@ -54,3 +54,9 @@ The nodes of a shared host do not initialize the trained classes. One cold run e
 | As it ships | 1,014 | 28,465 |
 | With `tarnwell.optimizeEarly` | 2,802 | 34,135 |
 | The training's old compiler options | 4,026 | 31,266 |
+
+## Independent test
+
+The warm-up initializes classes beside the first traffic, so a cycle of initializers could deadlock or leave a constant null. A bytecode search, three calls deep, looked for cycles among the libraries' listed classes.
+The risky one is Netty's `HttpHeaders` and `EmptyHttpHeaders`, which `NodeServer.loadClasses` happens to initialize before any other thread runs.
+The seven that remain for the warm-up have subclasses that are reached only through their superclass. A library upgrade can change that, and no test checks it.

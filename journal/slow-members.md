@@ -60,3 +60,9 @@ A first version also sent an update at once when it was full of *credits*. `Chan
 That run's logs were not kept, so its cause is inferred. Six nodes take part in about 36 ledgers, and the median doubles only if those include the busiest.
 The simulator shows two mechanisms that would then do it: the cold member's pace, and the shrinking window. The operator's return to the lead is no suspect, since it waits 20 s.
 TLS handshakes with 400 peers, and compilation, are what makes the member slow; the probation covers both. Nothing here was run at that size.
+
+## Independent test
+
+Reading found no unsafe prevote after a vote: it still needs its echoes and the same signature checks, and `requireLock` precedes every signature while an id is uncheckable.
+`tools/check_commit_rule.py` is no evidence either way, since it models the thresholds without echoes or witnesses. A false claim of load or coldness reaches only the documented maxima, or the locked path.
+On real processes with quorums of 5, a pause, two kills and a rollback at 200 transfers a second broke no promise, and the longest wait was 767 ms.
