@@ -182,7 +182,6 @@ final class RequestTagScenariosTest {
     scenario.faults.crashChain(3);
     proposeForgery(() -> forger.sendOwnPayment(wallet, _ -> true));
     if (isDiskLost) {
-      scenario.simulation.runBlocks(0.3);
       scenario.faults.wipeDisks(List.of(2), 0.01);
     }
 
