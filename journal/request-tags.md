@@ -27,11 +27,11 @@ It *relies* on tags only with every member's confirmation.
    deferred check. So no later check removes it, and a restart skips its checks. If one honest member has not confirmed, nobody relies, and the
    old argument for shared checks holds.
 3. **A freeze ends.** An honest report lists an invalid signature only after reliance. Then every honest member has the id on disk, and endorses the update unchecked.
-4. **No honest node is convicted.** An honest leader checks every signature, and a verdict for a request's signature names only the proposer.
+4. **No honest node is convicted.** An honest leader checks every signature, and a verdict for a request's signature names the voters only if its signer never confirms the update, so that nobody relies.
 5. **A wallet alone causes nothing.** With a valid signature and invalid tags, a member checks that signature and confirms as usual.
 6. **A withheld confirmation is a withheld prevote.** The leader's timeout leads to the locked path, where members check signatures.
 
-What is lost: a member that votes for a forged request keeps its stake, as it already did if it only prevoted. And a request that a
+What is lost: a request that a
 wallet and its leader have committed without a signature is not provably the wallet's; the log proves only the leader's fraud.
 
 ## Options
@@ -44,7 +44,7 @@ wallet and its leader have committed without a signature is not provably the wal
 | Locked path | No tags | It exists to go on without one member, and confirmations need all |
 | Binding | The last sibling of every tagged request: 32 stored bytes and no signature. Restarts, evictions and new members heal by themselves | A binding in some requests needs the client to know the members' caches |
 | Members' public keys | Unsigned answers. A false key only invalidates tags | A registry field |
-| Verdict | Proposer only, for any request's signature | Convicting voters unless the member has confirmed: members then sign different verdicts, and a leader can arrange that to escape |
+| Verdict | One against the proposer, and a second against the voters by each member that has not confirmed | Only one of the two per member: they then differ, and a leader can arrange that to escape. Only the first: see the review |
 | A session's *signing* key, to which wallets delegate | | It needs no confirmation and would spare the leader's check too, but only by one signature over many wallets' requests. That helps gateways and the load generator, and no independent wallet |
 
 ## Measurements
@@ -90,4 +90,36 @@ The same loop alone took 53 to 73 µs while other programs kept the machine busy
 ## Tests
 
 `RequestTagScenariosTest` fails with each of eight planted defects: no binding, any tag, no expiry, no confirmations, a confirmation that is not stored, a restart that checks again,
-a verdict against the voters, and a rejection that forbids the endorsement. Five are in `tools/check_simulator_mutants.py`; whether random seeds alone find them was not run.
+a verdict against the voters, and a rejection that forbids the endorsement. Five are in `tools/check_simulator_mutants.py`.
+
+## Independent review
+
+No theft, lost commit, permanent freeze or honest conviction was found. Four things were weaker than before, and e24899e9 fixes them.
+
+| Finding | Fix |
+| --- | --- |
+| The voters for a plain forgery kept their stakes, which release 0d0bfe35 took | The second verdict. No honest member confirms a forgery, so the honest majority signs it. It waits for the member's report, which shows a durable freeze and an intact disk, and is omitted if the confirmation's slot was reused |
+| A captured quorum could add any `batchPath` to a theft. The audit still failed, but excused the members, and dropped the finding if the replay failed later | The finding names both explanations and stays. A path without a sibling stops the replay as before |
+| A client with a session bound a recovery key at its first signature. The session's key then stood for that key for an hour | A key change binds no key |
+| The simulator's checkers accepted a wallet's tags after the session's expiry | They compare it with the update's chain height. Otherwise they are no exemption: they accept only the exact request that the wallet tagged |
+
+Checking every signature before a vote would also restore the conviction. It was rejected: members vote for committed heads and co-sign ancestors unchecked, and each missed case convicts an honest one.
+
+Two costs remain. A wallet and its leader can make the audit fail for good, with no conviction unless a member checks that signature.
+And a wiped member cannot endorse such an update, so its freeze needs a declaration if the wiped and the dishonest members are a majority.
+
+**Latency.** The confirmations travel beside the echoes, and add about 4 ms, not a trip of 20. These runs had 8 operators on 12 cores, a 40 ms round trip and 4,000 transfers/s
+from one ledger. "Without" sets `confirmationCostChecks` to a million. All passed the promise check; the third pairs ran on an overloaded machine.
+
+| Members | p50 ms without | With | p99 ms without | With | Server cores without | With |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 | 223, 222, 314 | 227, 225, 310 | 259, 260, 483 | 263, 260, 458 | 4.0, 3.9, 3.1 | 3.5, 3.2, 2.6 |
+| 7 | 234, 229, 396 | 238, 234, 308 | 286, 270, 674 | 299, 273, 442 | 5.0, 4.7, 3.7 | 4.2, 4.2, 3.1 |
+
+**A member killed at the peak**, of 5, in single runs on those cores. All passed the promise check, with no freeze and no other leader of the loaded ledger.
+A saturated ledger fell from 36,600 to 18,800 transfers/s; without tags, from 23,600 to 19,400. At 28,000 offered, it served 18,500 to 20,300
+until about 20 s after the restart, and then all again. So size a network for its rate without tags.
+
+**Simulator.** 240 ad hoc seeds held confirmations back during a crash of the leader or of all nodes, a resignation, a freeze or a wiped disk, with 3, 5 and 7 members. None failed.
+Random seeds are weak here: 120 missed the mutant without a binding. With every attack replaced by `forgeTags`, 150 seeds caught that one and "any tag is valid",
+but not the other three of the five. Only the scenarios guard those.
