@@ -5,6 +5,7 @@ import { createAuthorizationHeaders } from "./api/credentials.js";
 import { formatAddress } from "./api/encoding.js";
 import type { Signer } from "./api/signatures.js";
 import type { Credential, WalletEntry, WalletPage } from "./api/types.js";
+import { GrantLoad } from "./grants.js";
 import { MerchantLoad } from "./merchants.js";
 import { executeRequest, type RequestOptions, type Wallet } from "./requests.js";
 import { queryOldResults } from "./statements.js";
@@ -23,6 +24,7 @@ export class LoadGenerator {
   private readonly senders: Wallet[];
   private readonly recipients: Wallet[];
   private readonly merchants: MerchantLoad;
+  private readonly grants: GrantLoad;
   private isStopped = false;
   private isDrained = false;
 
@@ -36,6 +38,7 @@ export class LoadGenerator {
     this.senders = random.shuffleItems(wallets);
     this.recipients = random.shuffleItems(wallets);
     this.merchants = new MerchantLoad(client, random, this.senders);
+    this.grants = new GrantLoad(client, random, this.senders, payoutSigner);
   }
 
   /** Resolves when `stopLoad` has been called and every operation has ended. */
@@ -134,6 +137,8 @@ export class LoadGenerator {
       return this.merchants.issueRequest(random.drawSkewedItem(this.recipients), amount);
     if (percentile < 42) return this.merchants.payOldRequest();
     if (percentile < 46) return queryOldResults(client, random, sender.address);
+    if (percentile < 48) return this.grants.raceForGrant(sender);
+    if (percentile < 49.5) return this.grants.sendSplit(sender);
     await sendTransfer(recipient, amount);
     if (percentile > 90) return attemptAccess(client, random, this.payoutSigner);
     return percentile < 63 && client.readPage(random.drawItem([sender.address, recipient]), 0, 0);

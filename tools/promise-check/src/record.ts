@@ -1,5 +1,6 @@
 import type {
   Block,
+  GrantTerms,
   Header,
   Request,
   RequestPayment,
@@ -39,6 +40,16 @@ export interface RequestRecord {
   status: "unknown" | "completed" | "rejected" | "refunded" | "expired";
   /** Why the status is still `unknown`. */
   failure?: string;
+}
+
+/** A grant or hold that its ledger has created. Times are the ledger's. */
+export interface GrantRecord {
+  wallet: string;
+  id: string;
+  terms: GrantTerms;
+  createdMs: number;
+  /** Of its release or revocation. */
+  endedMs?: number;
 }
 
 export interface ReadRecord extends Interval {
@@ -107,6 +118,9 @@ export class RunRecord {
   /** The amount that the chain deposited into each of the checker's wallets, by address. */
   deposits = new Map<string, bigint>();
   requests: RequestRecord[] = [];
+  grants: GrantRecord[] = [];
+  /** The ids of each split's rows, which are among the requests. */
+  splits: string[][] = [];
   reads: ReadRecord[] = [];
   /** Every certified header that any answer carried, by hash. */
   headers = new Map<string, Header>();

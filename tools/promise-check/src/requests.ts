@@ -6,7 +6,15 @@ import { createPaymentCredential } from "./api/credentials.js";
 import { hashLeaf, hashRecord, parseAddress } from "./api/encoding.js";
 import { getProvenHeader } from "./api/proofs.js";
 import type { Signer } from "./api/signatures.js";
-import type { Action, Outcome, Posting, Request, ResultProof } from "./api/types.js";
+import type {
+  Action,
+  GrantUse,
+  Outcome,
+  Posting,
+  Request,
+  ResultProof,
+  SignedRequest,
+} from "./api/types.js";
 import type { RequestRecord, SavedResult } from "./record.js";
 import { requireValue } from "./support.js";
 
@@ -16,8 +24,15 @@ export interface Wallet {
   ledger: number;
 }
 
+export interface Grantee {
+  signer: Signer;
+  use: GrantUse;
+}
+
 export interface RequestOptions {
   id?: string;
+  /** Signs in place of the wallet. */
+  grantee?: Grantee;
   expiryBlocks?: number;
   /** Is signed under the same id and submitted at once. The record gets whichever applied. */
   rivalAction?: Action;
@@ -37,7 +52,7 @@ function createRequestId(): string {
   return index % 2 === 0 ? v7() : v4();
 }
 
-function toSavedResult(proof: ResultProof): SavedResult {
+export function toSavedResult(proof: ResultProof): SavedResult {
   const header = getProvenHeader(proof.header);
   return {
     result: proof.result,
@@ -48,6 +63,11 @@ function toSavedResult(proof: ResultProof): SavedResult {
   };
 }
 
+export function signRequest(signer: Signer, request: SignedRequest["request"]): SignedRequest {
+  const signature = signer.signHash(hashRecord("Request", request));
+  return { request, signature, ...(request.grant && { signer: signer.key }) };
+}
+
 /** Returns undefined once the history proves that the request expired without an entry. */
 async function submitRequest(
   client: LedgerClient,
@@ -56,13 +76,13 @@ async function submitRequest(
   scanFrom: number,
   record: RequestRecord,
 ): Promise<Outcome | undefined> {
-  const signature = wallet.signer.signHash(hashRecord("Request", request));
+  const signed = signRequest(wallet.signer, request);
   const expiry = Number(request.expiry);
   let isInHistory = false;
   for (;;) {
     const outcome = await client.sendCall(
       wallet.ledger,
-      { kind: "submit", request: { request, signature } },
+      { kind: "submit", request: signed },
       (answer, { node }) => {
         if (answer.kind !== "problem")
           return client.verifyOutcome(wallet.address, request.id, answer);
@@ -86,7 +106,7 @@ async function submitRequest(
   }
 }
 
-async function settleDebit(
+export async function settleDebit(
   client: LedgerClient,
   wallet: Wallet,
   debit: Posting,
@@ -150,7 +170,14 @@ export async function executeRequest(
   options: RequestOptions = {},
 ): Promise<RequestRecord> {
   const expiry = String(client.chain.getHeight() + (options.expiryBlocks ?? 30));
-  const request = { wallet: wallet.address, id: options.id ?? createRequestId(), expiry, action };
+  const request: Request = {
+    wallet: wallet.address,
+    id: options.id ?? createRequestId(),
+    expiry,
+    action,
+  };
+  if (options.grantee) request.grant = options.grantee.use;
+  const sender = { ...wallet, signer: options.grantee?.signer ?? wallet.signer };
   const record: RequestRecord = {
     request,
     startMs: performance.now(),
@@ -164,7 +191,7 @@ export async function executeRequest(
     const rival = options.rivalAction && { ...request, action: options.rivalAction };
     const copies = options.isDuplicated || rival ? [request, rival ?? request] : [request];
     const outcomes = await Promise.all(
-      copies.map((copy) => submitRequest(client, wallet, copy, scanFrom, record)),
+      copies.map((copy) => submitRequest(client, sender, copy, scanFrom, record)),
     );
     const outcome = outcomes.find((item) => item !== undefined);
     const result = outcome?.proof.result;
@@ -185,7 +212,7 @@ export async function executeRequest(
         ...request,
         action: { ...action, amount: String(BigInt(action.amount) + 1n) },
       };
-      await submitRequest(client, wallet, conflicting, scanFrom, record);
+      await submitRequest(client, sender, conflicting, scanFrom, record);
     }
   } catch (error) {
     record.status = "unknown";
@@ -195,7 +222,7 @@ export async function executeRequest(
 }
 
 /** Asks the leader for an outcome, which may predate its epoch. */
-export async function queryOutcome(client: LedgerClient, record: RequestRecord): Promise<void> {
+export async function queryOutcome(client: LedgerClient, record: RequestRecord): Promise<Outcome> {
   const { wallet, id } = record.request;
   const { ledger, key } = parseAddress(wallet);
   const outcome = await client.sendCall(
@@ -204,4 +231,5 @@ export async function queryOutcome(client: LedgerClient, record: RequestRecord):
     (answer) => client.verifyOutcome(wallet, id, answer),
   );
   record.outcomes.push(toSavedResult(outcome.proof));
+  return outcome;
 }

@@ -41,6 +41,12 @@ export function summarizeRecord(record: RunRecord): object {
     partial_refunds: record.requests.filter(
       ({ request: { action } }) => action.kind === "transfer" && action.memo.startsWith("refund "),
     ).length,
+    grant_payments: countBy(
+      record.requests.filter(({ request }) => request.grant),
+      ({ outcomes: [outcome], status }) =>
+        outcome?.result.kind === "rejection" ? outcome.result.reason : status,
+    ),
+    splits: record.splits.length,
     absence_statements: record.absences.length,
     one_way_outage_ms: record.boundedFaults
       .filter(({ kind }) => kind === "one_way")

@@ -14,7 +14,7 @@ import {
 } from "../src/checks/faults.js";
 import { CHECKS, checkRecord } from "../src/checks/index.js";
 import { checkLedgersKept, listVacancies } from "../src/checks/operators.js";
-import type { BoundedFault, RequestRecord, RunRecord } from "../src/record.js";
+import type { BoundedFault, GrantRecord, RequestRecord, RunRecord } from "../src/record.js";
 import { executeRequest } from "../src/requests.js";
 import type { CheckSession } from "../src/session.js";
 import { requireValue, waitUntil } from "../src/support.js";
@@ -38,14 +38,16 @@ before(async () => {
   }
   const { requests, accessAttempts, absences } = session.record;
   await waitUntil(
-    "the record has a refund, a refused private call, a partial refund and a statement",
+    "the record has a refund, a refused private call, a partial refund, a statement, a capture and a split",
     120_000,
     () =>
       requests.length > 100 &&
       requests.some(({ status }) => status === "refunded") &&
       accessAttempts.some(({ refusal }) => refusal === "unauthorized") &&
       requests.some(isCompletedRefund) &&
-      absences.length > 0,
+      absences.length > 0 &&
+      listCaptures(session.record).length > 0 &&
+      listDebitedSplits(session.record).length > 0,
   );
   cleanRecord = await session.finishRun();
 });
@@ -57,6 +59,39 @@ after(async () => {
 
 function isCompletedRefund({ request: { action }, status }: RequestRecord): boolean {
   return status === "completed" && action.kind === "transfer" && action.memo.startsWith("refund ");
+}
+
+/** Lists the completed payments of holds that outlast the test. */
+function listCaptures({
+  grants,
+  requests,
+}: RunRecord): { hold: GrantRecord; capture: RequestRecord }[] {
+  return grants
+    .filter(({ terms }) => terms.is_hold && terms.lifetime_seconds !== "1")
+    .flatMap((hold) =>
+      requests
+        .filter(
+          ({ request, status }) => request.grant?.grant_id === hold.id && status === "completed",
+        )
+        .map((capture) => ({ hold, capture })),
+    );
+}
+
+function listDebitedSplits({ splits, requests }: RunRecord): string[][] {
+  return splits.filter(([id]) =>
+    requests.some(({ request, status }) => request.id === id && status === "completed"),
+  );
+}
+
+/** Adds a payment of 1 under a hold, which was rejected just after the hold's creation. */
+function addRejectedCapture(record: RunRecord, reason: string): void {
+  const { hold, capture } = getLast(listCaptures(record));
+  hold.createdMs--;
+  const action = { ...capture.request.action, amount: "1" };
+  const request = { ...capture.request, id: randomUUID(), action };
+  const result = { kind: "rejection", request, reason } as const;
+  const outcomes = [{ ...getLast(capture.outcomes), result, timeMs: hold.createdMs }];
+  record.requests.push({ ...capture, request, outcomes });
 }
 
 function getLast<T>(items: Iterable<T>): T {
@@ -197,6 +232,41 @@ function extendOutage(record: RunRecord, blockCount: number, reporters?: number[
 }
 
 const MUTATIONS: [check: string, defect: string, mutate: (record: RunRecord) => unknown][] = [
+  [
+    "checkGrantLimits",
+    "a capture beyond its hold",
+    (record) => Object.assign(getLast(listCaptures(record)).hold.terms, { limit: "399" }),
+  ],
+  [
+    "checkGrantLimits",
+    "a capture after a release",
+    (record) => Object.assign(getLast(listCaptures(record)).hold, { endedMs: 0 }),
+  ],
+  [
+    "checkGrantRejections",
+    "a false limit",
+    (record) => addRejectedCapture(record, "limit_exceeded"),
+  ],
+  ["checkGrantRejections", "a forgotten hold", (record) => addRejectedCapture(record, "no_grant")],
+  [
+    "checkGrantRejections",
+    "an unfunded hold",
+    (record) => addRejectedCapture(record, "insufficient_funds"),
+  ],
+  [
+    "checkHeldAmounts",
+    "held money that is spent",
+    (record) => {
+      const { hold } = getLast(listCaptures(record));
+      hold.createdMs -= 100_000;
+      hold.terms.limit = String(10n ** 18n);
+    },
+  ],
+  [
+    "checkSplitsAtomic",
+    "a row without a debit",
+    (record) => getLast(listDebitedSplits(record)).push(randomUUID()),
+  ],
   [
     "checkAcknowledgedEntries",
     "a dropped entry",

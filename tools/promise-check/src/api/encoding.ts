@@ -177,6 +177,13 @@ export function computeRequestId(transfer: Transfer, version: 8 | 15 = 8): strin
   return formatUuid(bytes.fill(0, 14), version);
 }
 
+/** Returns the first 19 characters of each id in a grant's scope. */
+export function computeScopePrefix(wallet: string, key: string, grant_id: string): string {
+  const bytes = Buffer.from(hashRecord("GrantIds.ScopeInput", { wallet, key, grant_id }), "hex");
+  bytes.writeUInt8(bytes.readUInt8(0) & 0x7f, 0);
+  return formatUuid(bytes, 13).slice(0, 19);
+}
+
 /** `deriveId` of docs/client-formats.md, for a `parent` whose version is not 7. */
 export function deriveId(parent: string, label: string): string {
   const parentBytes = Buffer.from(parent.replaceAll("-", ""), "hex");

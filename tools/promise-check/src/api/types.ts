@@ -42,11 +42,45 @@ export interface Transfer {
 
 export type Action = Transfer | { kind: "withdraw"; account: string; amount: string };
 
-export interface Request {
+export interface GrantTerms {
+  key: string;
+  limit: string;
+  period_seconds: string;
+  max_amount: string;
+  payee: string;
+  lifetime_seconds: string;
+  is_hold: boolean;
+}
+
+/** The actions whose outcome is no entry of a history. */
+export type ControlAction =
+  | { kind: "create_grant"; terms: GrantTerms; max_fee: string }
+  | { kind: "end_grant"; grant_id: string }
+  | {
+      kind: "multi_transfer";
+      rows: { id: string; recipient: string; amount: string; memo: string }[];
+      max_fee: string;
+      nonce: string;
+      is_atomic: boolean;
+    };
+
+export interface GrantUse {
+  grant_id: string;
+  is_final: boolean;
+}
+
+export interface Request<T = Action> {
   wallet: string;
   id: string;
   expiry: string;
-  action: Action;
+  action: T;
+  grant?: GrantUse;
+}
+
+export interface SignedRequest {
+  request: Request<Action | ControlAction>;
+  signature: string;
+  signer?: string;
 }
 
 /** The fields that an entry shares with its redacted form. */
@@ -83,6 +117,7 @@ export type Result =
   | ({ kind: "wallet_entry" } & WalletEntry)
   | ({ kind: "redacted_entry" } & Posting)
   | { kind: "rejection"; request: Request; reason: string }
+  | { kind: "grant_outcome" | "row_outcomes"; request: Request<ControlAction> }
   | { kind: "refusal"; source: number; channel_sequence: string; reason: string };
 
 export interface ResultProof {
@@ -141,7 +176,7 @@ export interface LedgerCall {
 }
 
 export type Call =
-  | { kind: "submit"; request: { request: Request; signature: string } }
+  | { kind: "submit"; request: SignedRequest }
   | { kind: "get_outcome"; wallet: string; id: string }
   | { kind: "get_credit"; source: number; channel_sequence: string }
   | { kind: "read"; wallet: string; nonce: string; after: string; limit: number }

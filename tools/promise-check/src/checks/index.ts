@@ -10,6 +10,12 @@ import {
   checkStoresSurviveCrashes,
 } from "./faults.js";
 import {
+  checkGrantLimits,
+  checkGrantRejections,
+  checkHeldAmounts,
+  checkSplitsAtomic,
+} from "./grants.js";
+import {
   checkAcknowledgedEntries,
   checkCertificatesSurvive,
   checkHeaderChains,
@@ -62,6 +68,7 @@ export const CHECKS: Record<string, ((record: RunRecord) => Iterable<string>)[]>
   P4: [checkBalances, checkReserves, checkConservation],
   P5: [checkFinalAnswers, checkRejections, checkAbsenceStatements],
   merchants: [checkRequestsPaidOnce, checkRequestProofs, checkRefundTotals],
+  grants: [checkGrantLimits, checkGrantRejections, checkHeldAmounts, checkSplitsAtomic],
   time: [checkEntryTimes],
   payout: [checkWithdrawalsPaid, checkPayoutBalance],
   privacy: [checkReadsNeedCredentials, checkReceiptsHideBalances],

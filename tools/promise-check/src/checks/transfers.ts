@@ -3,7 +3,8 @@ import { isDeepStrictEqual } from "node:util";
 import { hashLeaf, parseAddress } from "../api/encoding.js";
 import type { WalletEntry } from "../api/types.js";
 import type { RequestRecord, RunRecord } from "../record.js";
-import { groupBy } from "../support.js";
+import { groupBy, sumAmounts } from "../support.js";
+import { listGrantHistories } from "./grants.js";
 import { findPriorPositions, listObservations } from "./histories.js";
 
 type OwnedEntry = WalletEntry & { address: string };
@@ -108,6 +109,8 @@ export function* checkFinalAnswers(record: RunRecord): Iterable<string> {
       isRecipientOpen ? "no_headroom" : "unknown_recipient",
       // `checkRequestsPaidOnce` judges these.
       ...("terms" in request.action ? ["already_paid", "request_expired", "expiry_too_far"] : []),
+      // `checkGrantRejections` judges these.
+      ...(request.grant ? ["limit_exceeded", "no_grant"] : []),
     ];
     if (reason && !possibleReasons.includes(reason)) {
       yield `request ${request.id} was refused for the false reason ${reason}`;
@@ -127,9 +130,10 @@ export function* checkFinalAnswers(record: RunRecord): Iterable<string> {
   }
 }
 
-/** A rejection for funds needs a balance below its cost at some point while it was in flight. */
+/** A rejection for funds needs a balance below its cost and the open holds while it was in flight. */
 export function* checkRejections(record: RunRecord): Iterable<string> {
   const observationsByWallet = groupBy(listObservations(record), (item) => item.address);
+  const holds = listGrantHistories(record).filter(({ terms }) => terms.is_hold);
   const fees = new Map(
     record.blocks
       .flatMap((block) => block.ledgers)
@@ -152,7 +156,16 @@ export function* checkRejections(record: RunRecord): Iterable<string> {
         outcome.result.reason !== "insufficient_funds"
       )
         continue;
-      const cost = BigInt(request.action.amount) + (fees.get(parseAddress(address).ledger) ?? 0n);
+      const fee = fees.get(parseAddress(address).ledger) ?? 0n;
+      const heldAmounts = holds
+        .filter(
+          (hold) =>
+            hold.wallet === address &&
+            hold.createdMs <= outcome.timeMs &&
+            outcome.timeMs <= hold.endMs,
+        )
+        .map(({ terms }) => String(BigInt(terms.limit) + 4n * fee));
+      const cost = sumAmounts([request.action.amount, ...heldAmounts]) + fee;
       const wasShort = history
         .slice(Math.max(0, (priorByStart.get(startMs) ?? 0) - 1))
         .some(
