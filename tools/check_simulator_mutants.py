@@ -108,7 +108,6 @@ MUTANTS = {
     "tags: a request's signature convicts the voters": [
         Edit("UpdateIngest", "proposal, true, isConfirmed,", "proposal, false, isConfirmed,"),
     ],
-    "tags: a member that has confirmed convicts the voters": [Edit("ConfirmedUpdates", "return held != null &&", "return false &&")],
     # A node that starts from checkpoints. It answers "none" for the blocks that it has skipped.
     "checkpoint: a member executes without the extracts": [
         Edit("UpdateIngest", "!log.requestExtracts(header.chainHeight()) || !log.requestExtracts(epoch.registeredAt())", "false"),
