@@ -7,6 +7,9 @@
 Each entry extends the [feed](../feed.md#cost) of each of its wallet's view keys: 54 µs per debit with 16 unshared keys, against 5. No limit of an update counts those links.
 By that figure an update with 4,096 requests and 4,096 rows takes 0.4 s, and a delivery of 24,576 credits over 1 s, while the failover timeout is 0.8 s. No money is lost.
 
+One run on a busy machine, with four nodes and a client that kept 8,192 rows to 1,900 wallets in flight for 15 s: 24,500 transfers a second and at most 0.5 s without view keys, and 3,800 and 10.7 s with 16 each.
+No member suspected the leader. A flood from another ledger was not run.
+
 ## Why it is not fixed
 
 A limit on links would be a validity rule that depends on the state. The rules that keep requests from crowding out a delivery, and the members' check that an update was full, read only the entries.
