@@ -375,9 +375,10 @@ public final class LedgerLog {
 
   private byte @Nullable [] findMissingResultKey(long height) {
     SignedHeader signed = findArchivedHeader(height);
-    return signed == null || signed.header().resultsRoot().equals(Hash.ZERO)
-        ? null
-        : results.findMissingKey(height);
+    if (signed == null) {
+      return Table.HEADER.createKey(ledger, height);
+    }
+    return signed.header().resultsRoot().equals(Hash.ZERO) ? null : results.findMissingKey(height);
   }
 
   /**

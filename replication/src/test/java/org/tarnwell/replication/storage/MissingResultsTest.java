@@ -47,6 +47,18 @@ final class MissingResultsTest {
   }
 
   @Test
+  void lookupInAnUpdateThatIsLostWithItsHeaderFails() {
+    appendUpdate(64);
+    store.deleteKey(Table.HEADER.createKey(0, 1));
+    store.deleteKey(ResultStore.createBlockKey(0, 1, 0));
+    store.deleteKey(ResultStore.createBlockKey(0, 1, 1));
+
+    assertThatThrownBy(() -> log.getIndex().findCredit(SECOND_BLOCK_KEY))
+        .hasMessageContaining("lacks key");
+    assertThatThrownBy(new LedgerLog(store, 0)::getIndex).hasMessageContaining("lacks key");
+  }
+
+  @Test
   void resultOfAReplacedUpdateIsAbsent() {
     appendUpdate(64);
     log.truncateLog(0);

@@ -6,6 +6,7 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
@@ -71,23 +72,35 @@ final class ArchiveGroups {
   /** Passes the offset of each entry with the {@link EntryLayout} to entrySink. */
   static byte[] encodeResults(byte[] block, IntConsumer entrySink) {
     byte[] packed = PackedResults.packBlock(block, entrySink);
-    return encodeGroup(
-        packed == null ? Method.VALUE : Method.RESULTS,
-        packed == null ? compressBytes(block, GROUP_LEVEL) : packed,
-        block.length,
-        LogSegment.computeChecksum(block),
-        0);
+    if (packed == null
+        || !Arrays.equals(PackedResults.unpackBlock(packed, 0, block.length), block)) {
+      return encodeValue(block);
+    }
+    return encodeGroup(Method.RESULTS, packed, block.length, LogSegment.computeChecksum(block), 0);
   }
 
   /** results starts with the dictionary, and entries holds the offsets of its entries. */
   static byte[] encodeBody(byte[] body, byte[] results, int[] entries, int storedDictionaryBytes) {
     byte[] packed = PackedBody.packBody(body, results, entries);
+    if (!Arrays.equals(PackedBody.unpackBody(packed, results, body.length), body)) {
+      return encodeValue(body);
+    }
     return encodeGroup(
         Method.BODY,
         compressBytes(packed, BODY_LEVEL),
         body.length,
         LogSegment.computeChecksum(body),
         storedDictionaryBytes);
+  }
+
+  /** Also replaces a packed form that does not read back, which every replica would write alike. */
+  private static byte[] encodeValue(byte[] value) {
+    return encodeGroup(
+        Method.VALUE,
+        compressBytes(value, GROUP_LEVEL),
+        value.length,
+        LogSegment.computeChecksum(value),
+        0);
   }
 
   private static byte[] compressBytes(byte[] bytes, int level) {

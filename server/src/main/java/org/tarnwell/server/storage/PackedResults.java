@@ -40,6 +40,9 @@ final class PackedResults {
   /** A number is written and read as a whole word, which may extend past the last item. */
   private static final int PADDING_BYTES = Long.BYTES;
 
+  /** An entry grows by 3 bytes at most, and the item before it by its flags and its length. */
+  private static final int MAX_GROWTH_PER_ENTRY = 3 + 1 + Integer.BYTES;
+
   private static final VarHandle NUMBER_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -62,9 +65,9 @@ final class PackedResults {
    * and other results, which would stay uncompressed.
    */
   static byte @Nullable [] packBlock(byte[] block, IntConsumer entrySink) {
-    // An entry shrinks by more than the flags and the length of the item before it.
+    int maxGrowth = (block.length / LENGTH + 1) * MAX_GROWTH_PER_ENTRY;
     PackedResults packer =
-        new PackedResults(block, new byte[block.length + 1 + Integer.BYTES + PADDING_BYTES]);
+        new PackedResults(block, new byte[block.length + maxGrowth + PADDING_BYTES]);
     int entryCount = 0;
     int copiedOffset = 0;
     for (int offset = findFirstResult(block); offset < block.length; ) {
