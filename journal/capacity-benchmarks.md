@@ -38,3 +38,19 @@ therefore below those of a machine that is half idle, and only their ratios coun
 - With `--max-in-flight 20000`, a saturated case cannot exceed 20,000 transfers per mean latency. Raise it before believing a rate near 100,000/s.
 - The generator's figure includes the arrivals that it draws and does not send, about a tenth of it at three times the capacity.
 - On four cores the nodes run without the optimizing compiler, and a transfer costs two to four times as much. Such runs give shares, not rates.
+
+## With request tags, the hashing stage and packed records
+
+`f03d680c` against `0d0bfe35` on 16 cores of a 32-core virtual machine (AMD EPYC), in three alternating pairs. Every promise check passed.
+
+| Pair | `0d0bfe35`, `efficiency`, saturated | Server and generator µs | `f03d680c`, `efficiency-ramp`, within 360 ms | Its p99, ms | Server and generator µs | Ratio | Seconds that the cores waited for their host |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 30,329/s | 354; 81 | 55,243/s | 332 | 193; 47 | 1.82 | 55; 6 |
+| 2 | 35,172/s | 322; 76 | 42,175/s | 241 | 246; 61 | 1.20 | 13; 28 |
+| 3 | 36,085/s | 313; 72 | 55,647/s | 244 | 192; 48 | 1.54 | 21; 1 |
+
+- The ratio of the medians is 1.57, against a target of 1.5. **That margin is within the noise**: the host delayed the old release more, and on other hosts it has reached 39,000 to 50,000/s.
+- The second ramp missed 360 ms narrowly at its next three steps, with 374 to 407 ms up to 54,413/s.
+- The ramps saturated at about 56,000, 57,000 and over 64,000/s, with 13 of 16 cores busy at the reported rate.
+- In the ramps' last phases, the store's flusher and the background threads took 20 to 42 µs per transfer, more than in the shorter saturated runs. That is untraced; index merges grow with the run's length.
+- On `03c7b432`, saturated `efficiency` gave 42,125 to 44,067/s against 39,345 to 49,939. [One ledger](hashing-stage.md) has its own entry.

@@ -30,7 +30,11 @@ class CoalitionTest {
     simulation.startSimulation();
     simulation.runBlocks(1.5);
     List<Integer> nodes = List.of(1, 2, 3, 4).subList(0, 1 + seatCount);
-    List<Class<?>> types = List.of(PeerMessage.Deliver.class, PeerMessage.ChannelNotice.class);
+    List<Class<?>> types =
+        List.of(
+            PeerMessage.Deliver.class,
+            PeerMessage.DirectPrevote.class,
+            PeerMessage.ChannelNotice.class);
     Rule rule = new Rule(Rule.Effect.DROP, types, Audience.EVERYONE, 0, 0, Long.MAX_VALUE, 0);
     simulation.startCoalition(
         nodes, ledger -> ledger == 5, new Strategy(true, false, 0, null, null, List.of(rule)));
