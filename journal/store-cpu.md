@@ -84,6 +84,25 @@ The changes were not run one by one. In the first pair's profiles, slices of the
 A transfer takes 380 bytes per replica on a busy ledger and 1,073 on a quiet one, in one run on two cores; they were 414 and 1,043. An idle ledger took 3.98 MB a day: the growth of one node's
 checkpoint over 420 blocks with four ledgers, the chain's blocks included.
 
+## Independent test
+
+| Defect | Fix |
+| --- | --- |
+| The packer assumed that every entry shrinks. One with twelve unrelated numbers grows, and overflowed the buffer, which would stop the flusher at every start. Only a dishonest quorum can certify such numbers | The buffer has the worst case's size |
+| A lookup took the ids of an update for unused if its header was missing as well as its results. No cause of such a loss is known | A missing header counts as damage |
+
+Every replica runs the same packer, so a defect in it would lose all copies. The flusher now unpacks each form before it writes it, and falls back to Zstandard on a difference.
+That takes 0.2 to 0.3 µs per entry in a microbenchmark, or about 2 µs per transfer on four replicas. With a defect planted in each packer, both values still read back.
+`PackingRoundTripTest` derives its values from the records' shapes, and fails if a record, field or enum constant occurs in no packed form.
+
+These found nothing, on four real nodes with quorums of 3:
+
+- An upgrade of 30,000 transfers that were still in the replay window, followed by kills of one and of all nodes, and a wiped member's snapshots.
+- Six kills of a member during its backfill, with an `archive_directory`. Its 288,000 results and their bodies then equaled a peer's, and its index found each request, credit and entry.
+- A start with flipped bits in the bulk files replaces the store. A backup refuses a truncated or deleted bulk file.
+
+A run of the upgrade at 2,000 transfers a second, beside a build, was overloaded: it missed P2 and P5, and no other promise. The order of syncs was only read, since a kill loses no written page.
+
 ## What failed, and what remains
 
 - Varints without a loop were a wrong guess: encoding took 27 ns per entry in place of 35, but decoding 41 in place of 29, and both doubled with C1. The commit "Code index varints without a loop" has them, and the next reverts it.
