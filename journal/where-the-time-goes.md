@@ -107,6 +107,18 @@ A one-core machine sends 5,700 TCP segments a second, the tunnel's own included,
 | The same at the peak | More work on small machines | For 26 or more of 57, it was the queue of ledger 13, which completed 680 transfers/s with members of one and two cores, one of them with failed links. Ledger 0's queue had 6 |
 | After 35 vanish | **A cascade** | 23 ledgers lost a minority, but 59 froze, 79 times in all. 162 ledgers had lost a member and needed the locked path. One-core machines went from 5,800 to 7,700 segments a second, and a tenth of all machines had no idle time. Of the other 36 frozen ledgers, 15 had a participant with failed links |
 
+### The 283 violations
+
+**They are transfers that ended late as timed from their submission. None was lost or stayed open.**
+
+- Two shards reported 105 and 178, and each lists only its first 20. All 40 came from ledger 33, and ended 4 to 17 blocks after their submission, by the client's clock. One was a rejected overdraft, and one stayed within the ledger.
+- None of the 40 also failed the check from debit to credit, which uses the entries' heights and exempts no ledger. That check found nothing in the other nine shards. The 243 unlisted violations were not recorded, so neither their ledger nor their kind is proven.
+- No transfer was unresolved, a missing credit would also have violated P5, and ledger 33 ended with nothing pending.
+- **The count understates the miss.** The check does not time from the submission on a ledger that answered `OVERLOADED`, unless a planned fault affected it. Operator 33 was among the 35 killed at 218 s, so its ledger was timed, from the start of the run.
+  Ledgers 10, 15 and 28 were slower. That they were exempt follows from the code; the report does not list the exempt ledgers.
+
+Such a leader [now yields](unreachable-leader.md). The cascade is [reproduced and open](bugs/saturated-member-freezes-ledger.md).
+
 ### Unanimity timeouts
 
 The two phases before the faults had 844 in 105 s. Each is counted under the first condition that held on a named member within half a second.
@@ -130,7 +142,7 @@ We had suspected the lab's own work at each fault, which was at most 3% of a cor
 
 ## What to do next
 
-1. Give a member's relay the capacity of a leader, or move the lead when most requests arrive by escalation.
+1. Measure the [yield of an unreachable leader](unreachable-leader.md) on real machines.
 2. Send fewer packets on small machines, above all on the locked path. They spend twice as much on sending as on computing.
 3. Stop a ledger that is merely slow from freezing, and shorten the 8 blocks for which a dead member keeps it on the locked path.
 4. Find the SDK's 23 ms, size the young generation by the load, and lower the rate at which a ledger needs larger members.

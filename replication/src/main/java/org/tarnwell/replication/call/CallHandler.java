@@ -95,6 +95,9 @@ public final class CallHandler {
   }
 
   public void handleCall(Object client, LedgerCall ledgerCall, Consumer<Answer> reply) {
+    if (ledgerCall.call() instanceof Call.Submit) {
+      queue.countDirectArrival();
+    }
     HashingStage hashing = log.getHashingStage();
     if (hashing.isSuspended() && !canOverlapHashing(ledgerCall.call())) {
       hashing.runEvent(() -> answerLinearizably(client, ledgerCall, reply));

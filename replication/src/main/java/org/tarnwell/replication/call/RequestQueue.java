@@ -64,6 +64,8 @@ public final class RequestQueue {
 
   private int maxQueuedWeight = MAX_QUEUED_CALLS;
   private boolean hasRefused;
+  private long directArrivalCount;
+  private long forwardedArrivalCount;
 
   public RequestQueue(
       NodeContext context,
@@ -81,6 +83,14 @@ public final class RequestQueue {
 
   public RelayedTags getTags() {
     return tags;
+  }
+
+  void countDirectArrival() {
+    directArrivalCount++;
+  }
+
+  public ArrivalCounts getArrivalCounts() {
+    return new ArrivalCounts(directArrivalCount, forwardedArrivalCount);
   }
 
   /** Counts each row of a queued MultiTransfer. */
@@ -170,8 +180,10 @@ public final class RequestQueue {
   }
 
   public void addEscalatedRequests(UpdateBuilder builder) {
+    int entryCount = builder.getEntryCount();
     escalatedParts.takeItems().forEach(request -> addEntry(builder, request));
     escalated.takeItems().forEach(request -> addEntry(builder, request));
+    forwardedArrivalCount += builder.getEntryCount() - entryCount;
   }
 
   /** Adds the oldest requests until their weight reaches limit. Returns that weight. */

@@ -110,6 +110,11 @@ public final class Failover {
       yieldLead(policy.getNextViewOf(complete), "backfilling");
       return;
     }
+    Integer reachable = detector.isWorkOverdue() ? null : policy.pollSuccessorIfUnreachable();
+    if (reachable != null) {
+      yieldLead(policy.getNextViewOf(reachable), "unreachable");
+      return;
+    }
     Integer successor = isStopping ? policy.findSuccessor() : policy.pollSuccessor();
     if (successor != null) {
       yieldLead(policy.getNextViewOf(successor), isStopping ? "stopping" : "slow");

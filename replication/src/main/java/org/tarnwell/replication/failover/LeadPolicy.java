@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.replication.call.ArrivalCounts;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.Deadline;
 import org.tarnwell.replication.context.NodeContext;
@@ -38,6 +40,7 @@ public final class LeadPolicy {
   private final CapacityMeter meter;
   private final RunClock clock;
   private final LoadPolicy load;
+  private final ReachabilityPolicy reachability;
 
   /** Expires when this node, if it is the operator, must lead lest it be deposed for silence. */
   private final Deadline leadDue;
@@ -60,7 +63,8 @@ public final class LeadPolicy {
       LedgerHead log,
       SigningRules rules,
       PeerTable peers,
-      CapacityMeter meter) {
+      CapacityMeter meter,
+      Supplier<ArrivalCounts> arrivals) {
     this.context = context;
     this.log = log;
     this.rules = rules;
@@ -68,6 +72,7 @@ public final class LeadPolicy {
     this.meter = meter;
     clock = peers.getClock();
     load = new LoadPolicy(clock);
+    reachability = new ReachabilityPolicy(clock, arrivals);
     // An earlier process may have been down for most of the silence.
     leadDue = new Deadline(clock, getSilenceMicros() / 3);
     leader = rules.getLeader();
@@ -105,6 +110,7 @@ public final class LeadPolicy {
     }
     if (leader == context.self()) {
       load.onLeadGained();
+      reachability.restartWindow();
     }
   }
 
@@ -238,6 +244,21 @@ public final class LeadPolicy {
         : findSuccessor(id -> getStatus(id).hasHistory() && !hasLedRecently(id));
   }
 
+  /**
+   * Returns a peer to yield to if wallets reach only the members, or null. Called once per poll.
+   * The operator is no candidate, because it asks for the lead when its own backoff has ended.
+   */
+  @Nullable Integer pollSuccessorIfUnreachable() {
+    Integer successor =
+        reachability.pollUnreachable() && !isLeadDue()
+            ? findSuccessor(id -> id != getOperator() && !hasLedRecently(id) && !isImpaired(id))
+            : null;
+    if (successor != null) {
+      reachability.startBackoff();
+    }
+    return successor;
+  }
+
   /** Returns a peer that would serve clearly better than this leader. Called once per poll. */
   @Nullable Integer pollSuccessor() {
     Capacity own = measureCapacity();
@@ -263,6 +284,7 @@ public final class LeadPolicy {
         || (log.getEpochs().getRecord().vacancy() == null
             && log.getHeight() >= log.getProvenHeight()
             && !isImpaired(self)
+            && !reachability.isBackingOff()
             && load.pollReturn(
                 measureCapacity(),
                 status == null ? null : status.capacity(),

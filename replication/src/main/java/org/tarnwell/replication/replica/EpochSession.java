@@ -125,7 +125,7 @@ final class EpochSession {
         new TakeoverCoordinator(
             context, log, rules, peers, writer, witnessWriter, witnessReader, sync.branchFetcher);
     fraud = new FraudReporter(context, log, rules, collector, channels.inboundTags, takeover);
-    leadPolicy = new LeadPolicy(context, log, rules, peers, timers.meter);
+    leadPolicy = new LeadPolicy(context, log, rules, peers, timers.meter, queue::getArrivalCounts);
     viewChanger = new ViewChanger(context, log, rules, peers, sync.synchronizer, writer);
     failover =
         new Failover(

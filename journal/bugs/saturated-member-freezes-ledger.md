@@ -1,0 +1,42 @@
+# One dead member and one saturated member freeze a ledger
+
+**Status:** open
+
+## How it shows
+
+In the [run on 487 machines](../where-the-time-goes.md), 35 operators vanished at 218 s. 23 ledgers had lost a minority, but 59 froze. The members' logs show `STALL` accusations in two groups:
+at 224 to 227 s, one activity timeout after the fault, and scattered from 245 s on. A few machines, such as 183, 237, 304, 341 and 461, accused alone on several ledgers each, which freezes nothing.
+The event does not name its timer, so the cause below is the simulator's. Failed links may explain some of the run's freezes.
+
+The script has 12 operators, quorums of 5, and 10 transfers/s per ledger. An event costs 1 ms, and 3 ms on member 4. Member 3 is killed at 35 s.
+
+| time | what happens |
+| --- | --- |
+| Before 35 s | Member 4 is 100% busy. Its ledgers commit without it, and without the kill nobody accuses |
+| 35 s | Four ledgers have both members, and now need member 4 for their vote threshold of 4 |
+| 41.5 to 41.7 s | Their members accuse from `Replica.onPoll`, that is `FailureDetector.lacksVoteThreshold`: no commit for 6 s, and under 4 recent heartbeats. Three accusations freeze a ledger |
+| Within 4 blocks of the kill | The chain removes member 4 as absent, although it runs |
+
+With 4 ms on member 4, the stall timeout (`isStalled`, one block) accuses first, at 45.1 s. With 5 and 7 ms it is `lacksVoteThreshold` again.
+
+**Wrong guess: saturation on the locked path suffices.** With equal machines, the kill raised the neighbours' load, and cut the commits, but caused no `STALL` accusation:
+
+| ms per event | load before, percent | committed in 8 blocks, of 9,480: no kill; kill |
+| --- | --- | --- |
+| 2.2 | 82 to 90 | 9,447; 6,848 |
+| 2.6 | 86 to 100 | 9,395; 6,618 |
+| 3.5 | 99 to 100 | 9,219; 1,187 |
+
+## Cause
+
+A quorum of 5 commits without its slowest member, so no window limits that member's queue. Its heartbeats and votes wait in that queue. When another member dies, the ledger needs it at once,
+and a member that is seconds behind looks like a second dead one.
+
+## Why it is not fixed
+
+The ledger has really stopped committing, so the timers are right, and they accept no excuse because a dishonest member could give it too. A longer timeout would delay the freeze after two real deaths.
+The fix is to bound a member's lag before it is needed, or to make its messages cheaper. Neither was tried. Nothing is lost.
+
+## Test
+
+`SaturatedQuorumTest.deadMemberBesideASaturatedOneCausesNoFreeze` is marked as expected to fail.

@@ -1,0 +1,33 @@
+# A leader that only its members can reach
+
+## Problem
+
+In the [run on 487 machines](where-the-time-goes.md#the-283-violations), wallets could not reach four leaders. Their members heard them, and escalated requests committed in time, so nobody suspected them.
+Escalation is a defence against censorship, with 64 slots per member. At 240 transfers/s it took 3 s, and at the peak 150 to 220 s.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| More escalation slots | Not tried. Every request would still wait for the escalation delay, and cost each member a call and a signature check. The bound also keeps priority work within one update |
+| Members suspect a leader when they get many escalations | Not tried. They cannot see its direct traffic, so any client could depose a busy leader |
+| The leader compares forwarded requests with direct ones, and yields | Chosen. It needs no new message, and uses the existing yield |
+
+## Design
+
+A wallet calls the leader before it escalates, so a reachable leader receives at least one direct submission per forwarded request. `ReachabilityPolicy` yields after a window of 4 s in which
+the leader proposed at least 16 forwarded requests, and four times as many as it received directly. Refused submissions count as direct, so an overload is no reason.
+
+- **A client can imitate the signal**, on a ledger with little direct traffic, by calling only the members. So a node yields for this reason once in 2 minutes, and the operator does not ask for the lead in that time.
+  That allows one yield per participant in that period, and another in a new epoch. An honest operator leads again when its backoff ends.
+- **The duty to lead overrides the backoff**, as after a yield for load, so the operator is not deposed for silence.
+- **A successor that is unreachable too yields in turn**, never to the operator or to a recent leader.
+
+In `UnreachableLeaderTest`, at 8 payments/s and 40 ms apart, every payment from 10 s after the fault takes under 1 s. Without the yield each waits for the escalation delay of 2 s.
+
+## What remains
+
+- The thresholds are reasoned, and were checked only in the simulator.
+- While the fault lasts, the operator leads again every 2 minutes and in each new epoch, and payments are escalated for 4 to 8 s.
+- A leader keeps the lead if direct submissions are over a quarter of the forwarded ones, or if only reads are escalated. Wallets that cannot reach it then still depend on escalation.
+- A dishonest member that claims much spare capacity can use such a client to gain the lead of a quiet ledger, for 2 minutes at a time. It then has a [dishonest leader's](bugs/j30-false-overload.md) powers.

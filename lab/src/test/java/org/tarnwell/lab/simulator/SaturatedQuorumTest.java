@@ -1,0 +1,56 @@
+package org.tarnwell.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.lab.simulator.runtime.CpuCosts;
+import org.tarnwell.lab.simulator.runtime.Topology;
+import org.tarnwell.lab.simulator.traffic.OpenLoopLoad;
+
+/** One-core machines whose time goes to messages. Ledger 0 has members 1 to 5. */
+class SaturatedQuorumTest {
+  private static final int OPERATOR_COUNT = 12;
+  private static final int DEAD_MEMBER = 3;
+  private static final int SLOW_MEMBER = 4;
+  private static final int TRANSFERS_PER_SECOND = 10;
+
+  /** Returns the events of ledger 0 in the 2 blocks after the first block of load. */
+  private static List<String> recordEventsUnderLoad(boolean killsMember) {
+    Scenario scenario =
+        new Scenario(
+            Topology.createTopology(OPERATOR_COUNT, 5).withEncoding(false).withLinkLatency(20_000),
+            1);
+    scenario.simulation.runBlocks(1);
+    scenario
+        .world
+        .getNodes()
+        .forEach(
+            node ->
+                node.setCpuCosts(
+                    new CpuCosts(node.getId() == SLOW_MEMBER ? 3000 : 1000, 200, 500)));
+    List<Integer> sources = IntStream.range(0, OPERATOR_COUNT).boxed().toList();
+    new OpenLoopLoad(scenario.world, scenario.wallets, sources, ledger -> ledger)
+        .offerTransfers(TRANSFERS_PER_SECOND, 3);
+    scenario.simulation.runBlocks(1);
+    assertThat(scenario.world.getNode(SLOW_MEMBER).getLoadPercent()).isGreaterThan(95);
+
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    if (killsMember) {
+      scenario.faults.killNode(DEAD_MEMBER, Scenario.UNTIL_HEALED);
+    }
+    scenario.simulation.runBlocks(2);
+    return events;
+  }
+
+  @Test
+  void deadMemberBesideASaturatedOneCausesNoFreeze() {
+    assertThat(recordEventsUnderLoad(false)).doesNotContain("accusation", "freeze");
+    List<String> events = recordEventsUnderLoad(true);
+
+    expectFailure(
+        "saturated-member-freezes-ledger", () -> assertThat(events).doesNotContain("freeze"));
+  }
+}
