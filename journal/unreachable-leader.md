@@ -25,9 +25,12 @@ the leader proposed at least 16 forwarded requests, and four times as many as it
 
 In `UnreachableLeaderTest`, at 8 payments/s and 40 ms apart, every payment from 10 s after the fault takes under 1 s. Without the yield each waits for the escalation delay of 2 s.
 
+The first version also counted `MultiTransfer` parts, and failed `floodOfEscalatedPartsDeposesNoHonestOperator`, whose operator must keep the lead.
+Parts no longer count: escalation carries up to 256 rows in each, so they need the yield less.
+
 ## What remains
 
 - The thresholds are reasoned, and were checked only in the simulator.
 - While the fault lasts, the operator leads again every 2 minutes and in each new epoch, and payments are escalated for 4 to 8 s.
-- A leader keeps the lead if direct submissions are over a quarter of the forwarded ones, or if only reads are escalated. Wallets that cannot reach it then still depend on escalation.
+- A leader keeps the lead if direct submissions are over a quarter of the forwarded ones, or if only reads and parts are escalated. Wallets that cannot reach it then still depend on escalation.
 - A dishonest member that claims much spare capacity can use such a client to gain the lead of a quiet ledger, for 2 minutes at a time. It then has a [dishonest leader's](bugs/j30-false-overload.md) powers.

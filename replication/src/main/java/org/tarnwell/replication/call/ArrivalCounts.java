@@ -4,6 +4,6 @@ package org.tarnwell.replication.call;
  * How requests have reached a replica since its start.
  *
  * @param directCount the submissions from clients, including repeats and refused ones
- * @param forwardedCount the requests that it proposed because a member forwarded them
+ * @param forwardedCount the proposed requests that a member forwarded, except MultiTransfers
  */
 public record ArrivalCounts(long directCount, long forwardedCount) {}

@@ -180,8 +180,8 @@ public final class RequestQueue {
   }
 
   public void addEscalatedRequests(UpdateBuilder builder) {
-    int entryCount = builder.getEntryCount();
     escalatedParts.takeItems().forEach(request -> addEntry(builder, request));
+    int entryCount = builder.getEntryCount();
     escalated.takeItems().forEach(request -> addEntry(builder, request));
     forwardedArrivalCount += builder.getEntryCount() - entryCount;
   }
