@@ -135,6 +135,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [typescript-chosen-ids](typescript-chosen-ids.md): Chosen ids without a lookup in TypeScript
 - [typescript-defects](typescript-defects.md): How the TypeScript SDK's and the page's defects were missed
 - [uneven-machines](uneven-machines.md): Measuring on uneven machines
+- [unreachable-leader](unreachable-leader.md): A leader that only its members can reach
 - [unwitnessed-epochs](unwitnessed-epochs.md): Epochs without witnesses
 - [waiting-credits](waiting-credits.md): Credits that wait for headroom or for the clock
 - [wallet-recovery](wallet-recovery.md): Wallet recovery
@@ -149,6 +150,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [feed-flood-refuses-view-keys](bugs/feed-flood-refuses-view-keys.md): A flood of feeds refuses other wallets' new view keys
 - [gap-blocks-rotation-to-existing-key](bugs/gap-blocks-rotation-to-existing-key.md): After a permanent gap, a rotation to an existing key times out
 - [gap-blocks-statement](bugs/gap-blocks-statement.md): After a permanent gap, a statement of a later period can time out
+- [grant-flood-fills-table](bugs/grant-flood-fills-table.md): A flood of grants refuses other wallets' grants and holds
 - [half-converted-store-stalls-recovery](bugs/half-converted-store-stalls-recovery.md): A recovery cannot read a store whose conversion did not finish
 - [history-gap-refuses-derived-ids](bugs/history-gap-refuses-derived-ids.md): A permanent gap refuses payment requests, named batches and key recovery
 - [history-page-livelock](bugs/history-page-livelock.md): On a slow link, duplicate reads keep a page of the history from arriving
@@ -176,11 +178,14 @@ One file per design decision: the problem, the options with their numbers, the f
 - [minority-stalls-every-redraw](bugs/minority-stalls-every-redraw.md): A dishonest minority stalls a ledger for as long as every redraw seats it
 - [operator-in-own-quorum](bugs/operator-in-own-quorum.md): A lottery's winner stays a member of the ledger that it operates
 - [overload-delays-other-ledgers](bugs/overload-delays-other-ledgers.md): An overloaded ledger delays the other ledgers of its machines
+- [payer-uses-guessed-capture-id](bugs/payer-uses-guessed-capture-id.md): A payer can use up a capture's id that it guesses
 - [payments-wait-for-backfilling-majority](bugs/payments-wait-for-backfilling-majority.md): Payments wait while most members fetch the history
 - [raised-failover-timeout-flaps](bugs/raised-failover-timeout-flaps.md): An operator that raises `failover_timeout_ms` keeps losing the lead of its idle ledger
+- [recreated-grant-resets-limit](bugs/recreated-grant-resets-limit.md): A lost grant that is created again after the repair has its whole limit
 - [restarts-beside-dead-member-pause-ledger](bugs/restarts-beside-dead-member-pause-ledger.md): With one member down, a restart of all other participants pauses the ledger for up to 3 blocks
 - [revoked-key-at-partitioned-member](bugs/revoked-key-at-partitioned-member.md): A member that is cut off still accepts a revoked key
 - [rolling-start-freezes-ledger](bugs/rolling-start-freezes-ledger.md): A rolling start during a chain outage can freeze a ledger
+- [saturated-member-freezes-ledger](bugs/saturated-member-freezes-ledger.md): One dead member and one saturated member freeze a ledger
 - [silence-count-lost](bugs/silence-count-lost.md): Newcomers that miss the former members' counts time an operator's silence from zero
 - [successor-import-is-rationed](bugs/successor-import-is-rationed.md): A successor's import stops after 32,768 rows that its predecessor imported
 - [underscore-name-loses-host-header](bugs/underscore-name-loses-host-header.md): For a name with an underscore, Java sends the IP address as `Host`

@@ -52,7 +52,11 @@ and does not block the wallet. It is funded at its creation, and after a recover
 ## Repairs
 
 A repeated debit counts against its grant. A grant without a payee may have lost payments on any held channel. Its payments first waited for the last release. In the first 60 seeds, one failed
-`EscalatedCallsAreDecided`: an unrelated ledger that was stalled blocked them without end. They are now rejected, and only for grants that predate the declaration.
+`EscalatedCallsAreDecided`: an unrelated ledger that was stalled blocked them without end. They are now rejected.
+
+That rule first spared grants that were newer than the declaration. But a lost grant that is created again has the same scope, and could spend its limit before the repair repeated its lost payments.
+It now covers every grant without a payee, so a peer that never answers stops all of them. Refusing creations instead would also stop holds, and make every lost grant miss its repeated debits.
+No rule reads `GrantRow.chainHeight` any more; it can be removed before format 4 is released.
 
 ## Hash locks and splits
 
@@ -92,6 +96,6 @@ a recovery with 256 grants and holds; a grant's key on the REST routes. The [bla
 
 **What remains.**
 
-- Closing the guessed id needs a class of ids that no owner may sign, or a secret in the derivation. Released programs may use any id, and an external signer need not be deterministic.
-- A lost grant without a payee that is created again spends its limit before the repair repeats its lost payments.
-- Grants need not expire, so 33,000 funded wallets can fill a ledger's 262,144 rows for good, for about one fee per row.
+- A payer can [use up a capture's id](bugs/payer-uses-guessed-capture-id.md) that it guesses.
+- A lost grant that is [created again after the repair](bugs/recreated-grant-resets-limit.md) has its whole limit.
+- 33,000 funded wallets can [fill a ledger's table](bugs/grant-flood-fills-table.md) for good.

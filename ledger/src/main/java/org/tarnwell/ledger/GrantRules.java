@@ -72,14 +72,12 @@ final class GrantRules {
 
   /**
    * Returns whether a held channel may still repeat a lost payment of the request's open grant. A
-   * grant with a payee needs only that channel, whose debits wait for the repair anyway.
+   * grant with a payee needs only that channel, whose debits wait for the repair anyway. A grant
+   * that is newer than the hold may be a lost one that was created again, with the same scope.
    */
   static boolean mayHaveLostPayment(LedgerState state, Request request) {
     GrantRow row = Objects.requireNonNull(findRow(state, request, request.id()));
-    return !state.heldChannels.isEmpty()
-        && row.grant().terms().payee() == null
-        && state.heldChannels.listHolds().stream()
-            .anyMatch(hold -> row.chainHeight() < hold.heldAt());
+    return !state.heldChannels.isEmpty() && row.grant().terms().payee() == null;
   }
 
   /** Returns why the terms of grant forbid transfer, or null. */

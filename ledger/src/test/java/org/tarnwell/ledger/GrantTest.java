@@ -1,6 +1,7 @@
 package org.tarnwell.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.HexFormat;
@@ -413,7 +414,8 @@ class GrantTest {
     assertThat(ledger.offerEntry(signAsGrantee(holdId, createTransfer(remotePayee, 1), false)))
         .isEqualTo(Admission.DESTINATION_UNAVAILABLE);
     assertThat(payAsGrantee(grantId, payee, 1)).isEqualTo(Reason.LEDGER_FULL);
-    assertThat(payAsGrantee(createGrant(GrantTerms.createGrant(KEY, 1)), payee, 1)).isNull();
+    UUID payeeGrantId = createGrant(GrantTerms.createGrant(KEY, 1).withPayee(payee));
+    assertThat(payAsGrantee(payeeGrantId, payee, 1)).isNull();
 
     TestRepairs.repairChannel(ledger, peer);
 
@@ -421,5 +423,80 @@ class GrantTest {
     assertThat(payAsGrantee(holdId, remotePayee, 30)).isNull();
     assertThat(getAvailableAmount()).isEqualTo(899 - 3 * FEE);
     assertThat(payAsGrantee(grantId, payee, 1)).isNull();
+  }
+
+  /** Voids a grant with a limit of 100, and its payment of 70 that the peer has credited. */
+  private void loseGrantAndPayment(UUID grantId) {
+    ledger.applyEntries();
+    long baseHeight = ledger.updates.size();
+    assertThat(submitCreation(grantId)).isNull();
+    assertThat(payAsGrantee(grantId, peer.getAddress(0), 70)).isNull();
+    peer.applyEntries(ledger.createDelivery(peer));
+    ledger.rollBackTo(baseHeight);
+    chain.declareBase(ledger.id);
+    ledger.applyEntries();
+    chain.advanceBlocks(4);
+  }
+
+  private Reason submitCreation(UUID grantId) {
+    Action creation = createAction(GrantTerms.createGrant(KEY, 100));
+    return applyEntry(signRequest(wallet.key(), grantId, creation, null));
+  }
+
+  @Test
+  void lostGrantThatIsCreatedAgainDuringTheRepairKeepsItsLimit() {
+    UUID grantId = new UUID(5, 5);
+    loseGrantAndPayment(grantId);
+    assertThat(submitCreation(grantId)).isNull();
+    assertThat(payAsGrantee(grantId, payee, 100)).isEqualTo(Reason.LEDGER_FULL);
+
+    TestRepairs.repairChannel(ledger, peer);
+
+    assertThat(payAsGrantee(grantId, payee, 31)).isEqualTo(Reason.LIMIT_EXCEEDED);
+    assertThat(payAsGrantee(grantId, payee, 30)).isNull();
+  }
+
+  @Test
+  void lostGrantThatIsCreatedAgainAfterTheRepairKeepsItsLimit() {
+    UUID grantId = new UUID(5, 5);
+    loseGrantAndPayment(grantId);
+    TestRepairs.repairChannel(ledger, peer);
+    assertThat(ledger.getBalance(wallet)).isEqualTo(1000 - 70 - FEE);
+
+    submitCreation(grantId);
+    Reason reason = payAsGrantee(grantId, payee, 31);
+
+    expectFailure("recreated-grant-resets-limit", () -> assertThat(reason).isNotNull());
+  }
+
+  @Test
+  void floodOfGrantsRefusesNoOtherWalletsHold() {
+    LedgerState state = ledger.operator.getState();
+    int walletIndex = state.wallets.findIndex(wallet.key());
+    GrantTerms holdTerms = GrantTerms.createHold(KEY, payee, 1, DAY);
+    assertThat(checkCreation(state, walletIndex, holdTerms)).isNull();
+    // The rows of one wallet replace those of 33,000, since only the ledger's row count decides.
+    addRows(state, walletIndex + 1, GrantTerms.createGrant(KEY, 1), GrantRules.MAX_LEDGER_ROWS);
+
+    Reason reason = checkCreation(state, walletIndex, holdTerms);
+
+    expectFailure("grant-flood-fills-table", () -> assertThat(reason).isNull());
+  }
+
+  @Test
+  void payerCannotUseUpTheIdOfACapture() {
+    UUID holdId = new UUID(5, 5);
+    UUID captureId = createId(KEY, holdId);
+    applyEntry(signRequest(wallet.key(), captureId, new Action.Cancel(), null));
+    Action creation = createAction(GrantTerms.createHold(KEY, payee, 100, DAY));
+    assertThat(applyEntry(signRequest(wallet.key(), holdId, creation, null))).isNull();
+    Action payment = createTransfer(payee, 50);
+
+    Admission admission =
+        ledger.offerEntry(signRequest(KEY, captureId, payment, new GrantUse(holdId, false)));
+
+    expectFailure(
+        "payer-uses-guessed-capture-id", () -> assertThat(admission).isEqualTo(Admission.APPLIED));
+    assertThat(payAsGrantee(holdId, payee, 50)).isNull();
   }
 }
