@@ -105,6 +105,11 @@ No theft, lost commit, permanent freeze or honest conviction was found. Four thi
 
 Checking every signature before a vote would also restore the conviction. It was rejected: members vote for committed heads and co-sign ancestors unchecked, and each missed case convicts an honest one.
 
+A review of the second verdict found one honest conviction. A member was frozen in an epoch whose handover the chain lacked, and still voted in the next.
+A false report extended the old selection to an update of the new epoch, which that member alone had confirmed. It skipped the checks as for an endorsement, and voted.
+A selection now ends with its epoch (`selectionOfAnEarlierEpochSkipsNoCheckBeforeAVote`). Reading found none through a view change, a restart, a catch-up or a lost disk.
+An undetected rollback can lose a confirmation and so yield a false verdict; the fault model counts that member as Byzantine.
+
 Two costs remain. A wallet and its leader can make the audit fail for good, with no conviction unless a member checks that signature.
 And a wiped member cannot endorse such an update, so its freeze needs a declaration if the wiped and the dishonest members are a majority.
 

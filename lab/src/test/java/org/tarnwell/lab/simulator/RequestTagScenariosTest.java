@@ -2,12 +2,15 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.byzantine.Behavior;
+import org.tarnwell.lab.simulator.runtime.SimulatedChain;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
@@ -15,8 +18,18 @@ import org.tarnwell.lab.simulator.traffic.TagForger;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.Report;
+import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
@@ -24,6 +37,7 @@ import org.tarnwell.protocol.wallet.RequestTags;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.log.UncheckedSignatures;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.LedgerLog;
 
 /** Operator 0 leads the members 1, 2 and 3, which know the binding of the wallet that pays. */
 final class RequestTagScenariosTest {
@@ -188,6 +202,74 @@ final class RequestTagScenariosTest {
     assertOnlyOperatorIsConvicted(scenario.awaitOutcome());
     assertThat(verdicts).isNotEmpty().allMatch(PeerMessage.Invalid::isProposerOnly);
     scenario.finishScenario();
+  }
+
+  /**
+   * Member 1 is frozen in epoch 1, whose handover the chain lacks. A false report extends that
+   * epoch's selection to an update of epoch 2, which member 1 has confirmed and member 2 has not.
+   */
+  @Test
+  void selectionOfAnEarlierEpochSkipsNoCheckBeforeAVote() {
+    renewEpochAndCrashChain();
+    scenario.corruptNodes(List.of(0, 3));
+    List<PeerMessage.Confirm> confirmations = scenario.recordMessages(PeerMessage.Confirm.class);
+    List<PeerMessage.Attest> attests = scenario.recordMessages(PeerMessage.Attest.class);
+    List<PeerMessage.Invalid> verdicts = scenario.recordMessages(PeerMessage.Invalid.class);
+    scenario.dropMessages(
+        (_, _, message) ->
+            message instanceof PeerMessage.Invalid
+                || message instanceof PeerMessage.Conflict
+                || message instanceof PeerMessage.Reports);
+    Transaction.Equivocation evidence =
+        new Transaction.Equivocation(
+            signProposal(Hash.ZERO), signProposal(Hashing.hashBytes(new byte[1])));
+    scenario.injectMessage(3, 1, new PeerMessage.Conflict(0, evidence));
+    scenario.simulation.runBlocks(0.1);
+
+    UpdateId forged = proposeForgery(() -> forger.sendOwnPayment(wallet, 2, member -> member != 2));
+    assertThat(confirmations).map(PeerMessage.Confirm::update).contains(forged);
+    scenario.injectMessage(3, 1, new PeerMessage.Reports(0, List.of(signFalseReport(forged))));
+    scenario.simulation.runBlocks(0.5);
+
+    assertThat(verdicts).anyMatch(verdict -> !verdict.isProposerOnly());
+    assertThat(attests)
+        .map(PeerMessage.Attest::attestation)
+        .filteredOn(signed -> signed.attestation().update().equals(forged))
+        .map(SignedAttestation::signer)
+        .doesNotContain(1);
+    scenario.finishScenario();
+  }
+
+  private void renewEpochAndCrashChain() {
+    EpochRequest renewal = new EpochRequest(0, 1, 0, EpochRequest.Kind.RENEW);
+    Signature signature = scenario.world.getNode(0).getSigner().signRecord(renewal);
+    SimulatedChain chain = scenario.world.getChain();
+    chain.submitTransaction(0, new Transaction.RequestEpoch(renewal, signature));
+    scenario.simulation.runUntil("a pending epoch", 3, () -> chain.getLedger(0).pendingEpoch() > 0);
+    scenario.simulation.runBlocks(0.1);
+    scenario.faults.crashChain(Scenario.UNTIL_HEALED);
+    scenario.simulation.runUntil("the handover", 4, () -> scenario.getCommittedHead().epoch() == 2);
+  }
+
+  private SignedAttestation signProposal(Hash hash) {
+    Attestation proposal = new Attestation(Attestation.Kind.PROPOSE, new UpdateId(0, 1, 100, hash));
+    return new SignedAttestation(
+        proposal, 0, scenario.world.getNode(0).getSigner().signRecord(proposal));
+  }
+
+  /** Returns member 3's report of epoch 1, which lists the updates after the handover to head. */
+  private SignedReport signFalseReport(UpdateId head) {
+    LedgerLog log = new LedgerLog(scenario.world.getNode(1).getDisk(), 0);
+    QuorumProof handover = Objects.requireNonNull(log.findHandover());
+    List<Hash> hashes = new ArrayList<>();
+    for (long height = handover.header().height() + 1; height < head.height(); height++) {
+      hashes.add(log.getUpdate(height).header().computeId().hash());
+    }
+    hashes.add(head.hash());
+    Report report =
+        new Report(
+            0, 1, 3, handover, hashes, null, Verdict.BLAMELESS, null, List.of(), false, Hash.ZERO);
+    return new SignedReport(report, scenario.world.getNode(3).getSigner().signRecord(report));
   }
 
   /** Random seeds draw this attack too rarely to cover its variants. */

@@ -106,10 +106,14 @@ public final class BranchFetcher {
     }
   }
 
-  /** Returns whether update is in the selection, as far as its hashes are known. */
+  /**
+   * Returns whether update is in the selection, as far as its hashes are known. A false report can
+   * list an update of a later epoch, in which this member still votes and so may skip no check.
+   */
   public boolean isSelected(UpdateId update) {
     return target != null
         && target.isSelection
+        && update.epoch() <= target.epoch
         && update.hash().equals(target.hashes.get(update.height()));
   }
 

@@ -33,9 +33,16 @@ public final class TagForger {
 
   /** The wallet itself tags a payment, validly for the members that isTagged accepts. */
   public SignedRequest sendOwnPayment(Address wallet, IntPredicate isTagged) {
+    return sendOwnPayment(
+        wallet, world.getChain().getCurrentEpoch(wallet.ledger()).epoch(), isTagged);
+  }
+
+  /** The same for epoch, which must have the current epoch's members. */
+  public SignedRequest sendOwnPayment(Address wallet, int epoch, IntPredicate isTagged) {
     SignedRequest request = createUnsignedPayment(wallet);
     model.recordTaggedRequest(request, wallets.getSession().getId().expiry());
-    return sendToOperator(request, wallets.getSession().createTags(request, isTagged));
+    RequestTags tags = wallets.getSession().createTags(request, isTagged);
+    return sendToOperator(request, new RequestTags(tags.session(), epoch, tags.tags()));
   }
 
   /** A thief names the victim's binding, and tags a payment in a session of its own. */
