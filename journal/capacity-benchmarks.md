@@ -54,3 +54,23 @@ therefore below those of a machine that is half idle, and only their ratios coun
 - The ramps saturated at about 56,000, 57,000 and over 64,000/s, with 13 of 16 cores busy at the reported rate.
 - In the ramps' last phases, the store's flusher and the background threads took 20 to 42 µs per transfer, more than in the shorter saturated runs. That is untraced; index merges grow with the run's length.
 - On `03c7b432`, saturated `efficiency` gave 42,125 to 44,067/s against 39,345 to 49,939. [One ledger](hashing-stage.md) has its own entry.
+
+### The mixed workload
+
+`1f1be797` against `0d0bfe35` in saturated `efficiency-mixed`, on 16 cores of the same kind of machine, in three alternating pairs.
+
+| Pair | Commit | Transfers/s | Server and generator µs | Promise check | Host wait, s | p99 of the 2,500/s and 8,000/s phases, ms | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `0d0bfe35` | 23,850 | 519; 98 | passed | 0.35 | 695; 329 | |
+| | `1f1be797` | 39,951 | 292; 67 | passed | 0.21 | 5,546; 1,749 | 1.68 |
+| 2 | `0d0bfe35` | 26,507 | 464; 89 | passed | 0.12 | 409; 204 | |
+| | `1f1be797` | 37,472 | 312; 70 | passed | 0.19 | 6,099; 2,460 | 1.41 |
+| 3 | `0d0bfe35` | 27,316 | 446; 90 | passed | 0.18 | 400; 264 | |
+| | `1f1be797` | 38,278 | 305; 69 | passed | 0.16 | 3,332; 824 | 1.40 |
+
+- **The ratio of the medians is 1.44, which misses the target of 1.5** (39,761/s). Only the pair with the old release's slowest run exceeds it. Host wait was negligible, and no leader changed.
+- **Total CPU stands in the way.** 14.3 to 14.4 of 16 cores were busy. At that utilization the target needs 360 µs per transfer, and the median run took 375.
+- In that run, core threads (`java` in the output) took 96 µs, verifiers 71, the store's flusher 25, peer threads 23, the C2 compiler 18, API threads 18, background threads 17 and hashing 16.
+  In the old release's median run, core threads took 176 and verifiers 181; the flusher (22), peer threads (22) and API threads (16) have not become cheaper.
+  The generator takes 18% of the CPU. These runs have no profiles, and the utilization of single threads was not kept, so a saturated core thread is not ruled out.
+- **The warm-up regressed in every pair.** In the first 4 s, p99 was 3.3 to 6.1 s against 0.4 to 0.7; in the next 8 s, 0.8 to 2.5 s against 0.2 to 0.3. The cause is untraced.
