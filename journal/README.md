@@ -148,6 +148,7 @@ One file per design decision: the problem, the options with their numbers, the f
 
 - [depositions-leave-no-candidate](bugs/depositions-leave-no-candidate.md): After many depositions, one dead node stalls every ledger
 - [feed-flood-refuses-view-keys](bugs/feed-flood-refuses-view-keys.md): A flood of feeds refuses other wallets' new view keys
+- [forwards-gain-lead](bugs/forwards-gain-lead.md): A member gains a quiet ledger's lead by forwarding requests
 - [gap-blocks-rotation-to-existing-key](bugs/gap-blocks-rotation-to-existing-key.md): After a permanent gap, a rotation to an existing key times out
 - [gap-blocks-statement](bugs/gap-blocks-statement.md): After a permanent gap, a statement of a later period can time out
 - [grant-flood-fills-table](bugs/grant-flood-fills-table.md): A flood of grants refuses other wallets' grants and holds

@@ -33,4 +33,10 @@ Parts no longer count: escalation carries up to 256 rows in each, so they need t
 - The thresholds are reasoned, and were checked only in the simulator.
 - While the fault lasts, the operator leads again every 2 minutes and in each new epoch, and payments are escalated for 4 to 8 s.
 - A leader keeps the lead if direct submissions are over a quarter of the forwarded ones, or if only reads and parts are escalated. Wallets that cannot reach it then still depend on escalation.
-- A dishonest member that claims much spare capacity can use such a client to gain the lead of a quiet ledger, for 2 minutes at a time. It then has a [dishonest leader's](bugs/j30-false-overload.md) powers.
+- A dishonest member can [gain the lead of a quiet ledger](bugs/forwards-gain-lead.md) with its own forwards, and again after each backoff.
+
+## Independent review
+
+The yield cost no operator its ledger. The duty to lead ends the backoff after two thirds of `silence_blocks`, and members accuse an operator that they hear only after twice `silence_blocks` without its lead.
+Simulated forwards for 5 minutes caused no accusation with `silence_blocks` of 1, 2, 6 and 30, at blocks of 10 s and of 1 s. The successor followed the protocol in these runs.
+`backoffLongerThanTheSilenceLimitCausesNoDeposition` tests the three small values at 10 s.

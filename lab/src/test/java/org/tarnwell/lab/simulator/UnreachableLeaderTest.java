@@ -1,11 +1,16 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.protocol.api.Call;
@@ -15,9 +20,10 @@ import org.tarnwell.protocol.wallet.Action;
 /** Wallets cannot reach a leader whose members can. Operator 0 has members 1 to 5. */
 class UnreachableLeaderTest {
   private static final int PAYMENTS_PER_BLOCK = 80;
+  private static final Topology TOPOLOGY =
+      Topology.createTopology(8, 5).withEncoding(false).withLinkLatency(20_000);
 
-  private final Scenario scenario =
-      new Scenario(Topology.createTopology(8, 5).withEncoding(false).withLinkLatency(20_000), 1);
+  private final Scenario scenario = new Scenario(TOPOLOGY, 1);
   private final List<String> events = scenario.recordEvents(ledger -> ledger == 0);
 
   private void blockWalletAccess(Integer... nodes) {
@@ -28,7 +34,7 @@ class UnreachableLeaderTest {
         Scenario.UNTIL_HEALED);
   }
 
-  private void repeatDuringBlocks(int blockCount, Runnable action) {
+  private static void repeatDuringBlocks(Scenario scenario, int blockCount, Runnable action) {
     for (int index = 0; index < blockCount * PAYMENTS_PER_BLOCK; index++) {
       action.run();
       scenario.simulation.runBlocks(1.0 / PAYMENTS_PER_BLOCK);
@@ -38,6 +44,7 @@ class UnreachableLeaderTest {
   private List<SimulatedRequest> sendPayments(int blockCount) {
     List<SimulatedRequest> payments = new ArrayList<>();
     repeatDuringBlocks(
+        scenario,
         blockCount,
         () ->
             payments.add(
@@ -53,13 +60,17 @@ class UnreachableLeaderTest {
     }
   }
 
-  private void escalateToFollowers() {
+  private static void escalateToFollowers(Scenario scenario) {
+    escalateToFollowers(scenario, scenario.listMembers());
+  }
+
+  private static void escalateToFollowers(Scenario scenario, List<Integer> members) {
     Action transfer = new Action.Transfer(scenario.wallets.getAddress(0, 1), 1, 10, "");
     Call call =
         new Call.Submit(
             scenario.wallets.signRequest(scenario.wallets.getAddress(0, 2), transfer, 5));
     int leader = scenario.getReplica(0).leader();
-    scenario.listMembers().stream()
+    members.stream()
         .filter(member -> member != leader)
         .forEach(
             member ->
@@ -92,9 +103,10 @@ class UnreachableLeaderTest {
   void escalatingClientCausesNoYieldBesideDirectPayments() {
     scenario.simulation.runBlocks(1);
     repeatDuringBlocks(
+        scenario,
         2,
         () -> {
-          escalateToFollowers();
+          escalateToFollowers(scenario);
           scenario.payLocally();
         });
     assertThat(events).doesNotContain("yield", "leader_change");
@@ -104,12 +116,46 @@ class UnreachableLeaderTest {
   @Test
   void escalatingClientCausesBoundedViewChangesAndNoDeposition() {
     int blockCount = 72;
-    repeatDuringBlocks(blockCount, this::escalateToFollowers);
+    repeatDuringBlocks(scenario, blockCount, () -> escalateToFollowers(scenario));
 
     assertThat(Collections.frequency(events, "yield")).isBetween(1, 6 * blockCount / 12);
     assertThat(events).doesNotContain("accusation");
     assertThat(scenario.getEpoch().operator()).isZero();
     assertThat(scenario.world.getChain().getLedger(0).vacancy()).isNull();
     scenario.finishScenario();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 6})
+  void backoffLongerThanTheSilenceLimitCausesNoDeposition(int silenceBlocks) {
+    Scenario shortSilence = new Scenario(TOPOLOGY.withSilenceBlocks(silenceBlocks), 1);
+    List<String> ledgerEvents = shortSilence.recordEvents(ledger -> ledger == 0);
+    repeatDuringBlocks(shortSilence, 30, () -> escalateToFollowers(shortSilence));
+
+    assertThat(ledgerEvents).contains("yield").doesNotContain("accusation");
+    assertThat(shortSilence.getEpoch().operator()).isZero();
+    assertThat(shortSilence.world.getChain().getLedger(0).vacancy()).isNull();
+    shortSilence.finishScenario();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberGainsNoLeadThroughForwardedRequests(boolean escalatesToAllMembers) {
+    int member = 3;
+    scenario.world.getNode(member).setCoreCount(64);
+    scenario.simulation.runBlocks(2);
+    assertThat(scenario.getReplica(0).leader()).isZero();
+
+    Set<Integer> leaders = new HashSet<>();
+    repeatDuringBlocks(
+        scenario,
+        2,
+        () -> {
+          escalateToFollowers(
+              scenario, escalatesToAllMembers ? scenario.listMembers() : List.of(member));
+          leaders.add(scenario.getReplica(0).leader());
+        });
+
+    expectFailure("forwards-gain-lead", () -> assertThat(leaders).doesNotContain(member));
   }
 }
