@@ -97,5 +97,4 @@ a recovery with 256 grants and holds; a grant's key on the REST routes. The [bla
 **What remains.**
 
 - A payer can [use up a capture's id](bugs/payer-uses-guessed-capture-id.md) that it guesses.
-- A lost grant that is [created again after the repair](bugs/recreated-grant-resets-limit.md) has its whole limit.
 - 33,000 funded wallets can [fill a ledger's table](bugs/grant-flood-fills-table.md) for good.

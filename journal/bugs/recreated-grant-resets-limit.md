@@ -1,6 +1,6 @@
 # A lost grant that is created again after the repair has its whole limit
 
-**Status:** open
+**Status:** fixed
 
 ## How it shows
 
@@ -9,11 +9,14 @@ The owner then repeats the creation with the same id. With a limit of 100 and a 
 
 A grant that is created again before its debits are repeated counts them, and cannot spend first.
 
-## Why it is not fixed
+## The fix
 
 A repeated credit has the scope in its id, but neither the grant's id nor its terms. So the repair can neither restore the grant nor consume the id of its creation.
-A fix needs a new table of repeated amounts per wallet and scope, in the state root and the snapshot, which a creation reads. Any version 13 id of an owner would add a row, so it also needs a bound.
+Counting the debits would need a new table of amounts per wallet and scope, in the state root and the snapshot.
+
+Refusing the creation needs only a set. `LostGrants` keeps the scope of each repeated debit that finds no grant, as a row of the paid requests' table that never expires, so the encoding is unchanged.
+The owner gets `not_permitted`, and a grant under a new id is a new instruction. A scope is not recorded while that table is full, which takes 4,194,304 paid requests from at least 513 ledgers.
 
 ## Test
 
-`GrantTest.lostGrantThatIsCreatedAgainAfterTheRepairKeepsItsLimit` of the `ledger` module is marked as expected to fail.
+`GrantTest.lostGrantThatIsCreatedAgainAfterTheRepairKeepsItsLimit` of the `ledger` module, which was an expected failure before the fix.

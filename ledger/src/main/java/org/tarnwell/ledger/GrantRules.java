@@ -120,6 +120,9 @@ final class GrantRules {
     if (state.grants.containsScope(walletIndex, grant.computeScope())) {
       return Reason.ALREADY_OPEN;
     }
+    if (LostGrants.containsScope(state, walletIndex, grant.computeScope())) {
+      return Reason.NOT_PERMITTED;
+    }
     List<GrantRow> rows = state.grants.listRows(walletIndex);
     int ledgerCount = state.grants.getRowCount();
     int maxCount = ledgerCount < MAX_LEDGER_ROWS / 2 ? MAX_WALLET_GRANTS : MIN_WALLET_GRANTS;

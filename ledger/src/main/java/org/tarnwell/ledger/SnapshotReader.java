@@ -163,8 +163,9 @@ public final class SnapshotReader {
   private void readPaidRows(SnapshotChunk.PaidRows paid) {
     long timeSeconds = state.timeMillis / 1000;
     if (paid.hour() < PaidRequests.computeHour(timeSeconds)
-        || paid.hour()
-            > PaidRequests.computeHour(timeSeconds + Limits.MAX_REQUEST_LIFETIME_SECONDS)) {
+        || (paid.hour() != LostGrants.HOUR
+            && paid.hour()
+                > PaidRequests.computeHour(timeSeconds + Limits.MAX_REQUEST_LIFETIME_SECONDS))) {
       throw new MalformedException(
           "snapshot has hour=" + paid.hour() + " at timeMillis=" + state.timeMillis);
     }

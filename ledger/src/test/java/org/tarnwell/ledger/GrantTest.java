@@ -463,10 +463,11 @@ class GrantTest {
     TestRepairs.repairChannel(ledger, peer);
     assertThat(ledger.getBalance(wallet)).isEqualTo(1000 - 70 - FEE);
 
-    submitCreation(grantId);
-    Reason reason = payAsGrantee(grantId, payee, 31);
-
-    expectFailure("recreated-grant-resets-limit", () -> assertThat(reason).isNotNull());
+    assertThat(submitCreation(grantId)).isEqualTo(Reason.NOT_PERMITTED);
+    assertThat(payAsGrantee(grantId, payee, 31)).isNotNull();
+    UUID otherId = new UUID(6, 6);
+    assertThat(submitCreation(otherId)).isNull();
+    assertThat(payAsGrantee(otherId, payee, 31)).isNull();
   }
 
   @Test
