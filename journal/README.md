@@ -182,7 +182,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [payer-uses-guessed-capture-id](bugs/payer-uses-guessed-capture-id.md): A payer can use up a capture's id that it guesses
 - [payments-wait-for-backfilling-majority](bugs/payments-wait-for-backfilling-majority.md): Payments wait while most members fetch the history
 - [raised-failover-timeout-flaps](bugs/raised-failover-timeout-flaps.md): An operator that raises `failover_timeout_ms` keeps losing the lead of its idle ledger
-- [recreated-grant-resets-limit](bugs/recreated-grant-resets-limit.md): A lost grant that is created again after the repair has its whole limit
 - [restarts-beside-dead-member-pause-ledger](bugs/restarts-beside-dead-member-pause-ledger.md): With one member down, a restart of all other participants pauses the ledger for up to 3 blocks
 - [revoked-key-at-partitioned-member](bugs/revoked-key-at-partitioned-member.md): A member that is cut off still accepts a revoked key
 - [rolling-start-freezes-ledger](bugs/rolling-start-freezes-ledger.md): A rolling start during a chain outage can freeze a ledger
@@ -435,6 +434,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [recovery-fills-disk](bugs/recovery-fills-disk.md): The recovery from a damaged store cannot finish on a disk that is over half full
 - [recovery-never-reaches-third-address](bugs/recovery-never-reaches-third-address.md): The chain's recovery never reached a node behind two silent addresses
 - [recovery-reinstalls-stolen-key](bugs/recovery-reinstalls-stolen-key.md): A recovery reinstalled a stolen key after a rotation back to the first key
+- [recreated-grant-resets-limit](bugs/recreated-grant-resets-limit.md): A lost grant that is created again after the repair has its whole limit
 - [redemption-needs-chain-route](bugs/redemption-needs-chain-route.md): An operator that reaches only its peers forfeits its stake
 - [redraw-counts-stall-twice](bugs/redraw-counts-stall-twice.md): A stall that redrew the quorum could count towards the next redraw
 - [redraw-seats-dead-majority](bugs/redraw-seats-dead-majority.md): A freeze could resume with a majority that is down
