@@ -99,7 +99,7 @@ class BackupIntegrityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {".sst", ".archive", "CURRENT"})
+  @ValueSource(strings = {".sst", ".archive", ".bulk", "CURRENT"})
   void refusesToBackUpADamagedStore(String suffix) throws IOException {
     TestStores.createStore(chain.resolve("data/store"), 19);
     damageLargestFile(chain.resolve("data/store"), suffix);

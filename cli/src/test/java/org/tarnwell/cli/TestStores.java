@@ -2,6 +2,7 @@ package org.tarnwell.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.tarnwell.replication.storage.Table;
 import org.tarnwell.server.config.ResourceLimits;
@@ -15,7 +16,7 @@ final class TestStores {
 
   private TestStores() {}
 
-  /** Each batch fills a log segment. With over 16, the store has archive and table files. */
+  /** Each batch fills a log segment. With over 16, the store has archive, bulk and table files. */
   static void createStore(Path directory, int batchCount) throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     try (CoreLoop loop = new CoreLoop();
@@ -24,7 +25,8 @@ final class TestStores {
         byte[] value = new byte[270_000];
         random.nextBytes(value);
         store.putValue(Table.BODY.createKey(0, index), value);
-        store.putValue(Table.INDEX_PAGE.createKey(0, index), value);
+        store.putValue(Table.INDEX_PAGE.createKey(0, index), Arrays.copyOf(value, 4000));
+        store.putValue(Table.LOG_STATE.createKey(index + 1), value);
         store.syncBlocking();
       }
     }
