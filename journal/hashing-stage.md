@@ -90,3 +90,14 @@ Reading found no state that the hashing thread writes and an overlapping call re
 | Every update offloaded, and split from 24 items on; two runs | 17,755 and 11,572 | No violation |
 | The same, 8 servers on 2 cores at three times their capacity, with blocks of 3 s | 60,629 | About 23,000 missed P2's deadline, amid stall freezes; no other violation. It was not compared with an earlier commit |
 | The simulator, with offloading in every seed | 120 seeds | No failure |
+
+## A later, worse measurement
+
+Three alternating pairs of `one-ledger` with the default phases, on a contended host. All promise checks passed.
+
+| Commit | Transfers/s | Server µs | Seconds that the cores waited for their host |
+| --- | --- | --- | --- |
+| `23ce3eb6` | 58,498; 60,308; 65,312 | 236; 239; 232 | 174; 80; 106 |
+| `0d0bfe35` | 18,895; 18,788; 17,412 | 472; 430; 413 | 155; 113; 33 |
+
+That is 3.2 times, below the required 4. These runs do not separate the host from the changes since `9318ae04`, such as the admission's limit and the check of packed records.
