@@ -428,6 +428,8 @@ final class StorageEngine implements AutoCloseable {
 
   /** Estimates the size of each ledger that has a log, without the archive files of format 3. */
   Map<Integer, Long> estimateLedgerBytes() {
+    // A flush moves rows from segments to database, so the opposite order would count them nowhere.
+    List<LogSegment> unflushedSegments = List.copyOf(segments);
     Map<Integer, Long> archiveBytes = database.getArchiveBytes();
     Map<Integer, Long> sizes = new TreeMap<>();
     visitRows(
@@ -439,15 +441,15 @@ final class StorageEngine implements AutoCloseable {
               ledger,
               archiveBytes.getOrDefault(ledger, 0L)
                   + database.estimateRowBytes(ledger)
-                  + countUnflushedBytes(ledger));
+                  + countUnflushedBytes(unflushedSegments, ledger));
           return true;
         });
     return sizes;
   }
 
-  private long countUnflushedBytes(int ledger) {
+  private static long countUnflushedBytes(List<LogSegment> unflushedSegments, int ledger) {
     long byteCount = 0;
-    for (LogSegment segment : segments) {
+    for (LogSegment segment : unflushedSegments) {
       for (Table table : Table.LEDGER_TABLES) {
         for (LogSegment.Extent extent :
             segment.extents.subMap(table.createKey(ledger), table.createKey(ledger + 1)).values()) {
