@@ -5,7 +5,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.tarnwell</groupId>
   <artifactId>tarnwell</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A payment network of small ledgers with staked operators and co-signing quorums</description>
 

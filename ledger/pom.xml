@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.tarnwell</groupId>
     <artifactId>tarnwell</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>tarnwell-ledger</artifactId>
   <description>The ledger state machine</description>

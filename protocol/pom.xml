@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.tarnwell</groupId>
     <artifactId>tarnwell</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>tarnwell-protocol</artifactId>
   <description>Records, canonical encoding, hashing and signatures</description>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.tarnwell</groupId>
     <artifactId>tarnwell</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>tarnwell-settlement</artifactId>
   <description>The settlement chain state machine</description>
