@@ -26,8 +26,13 @@ The accounts of a local cluster and of the simulator hold 100 stakes, of which 7
 - A reserve for the stakes alone lets the opener take the rest of the account afterwards, through the ledgers' liquidity.
 - A succession without a stake and without top-ups needs a new rule of the chain, and leaves a ledger that nothing backs.
 
+## A second trigger: everybody else has resigned
+
+Seed 31000922 of `16d4a8f2` has six operators. In the end only three hold seats. Two of them have resigned, so they pass, and the third is the deposed operator, whom the chain does not rank.
+It had redeemed its stake and took over two other ledgers, but cannot take back its own. A fix needs a new rule of the chain, which would return a ledger to the operator that a majority deposed; it was not built.
+
 ## Test
 
-`TransactionSubmitterTest.everyDeposedOperatorHasASuccessor` is marked as expected to fail. `wellFundedMembersFillEveryVacancy` and the two `exceedsEightLedgers` tests fail without the partial fix.
+`TransactionSubmitterTest.everyDeposedOperatorHasASuccessor` and `vacancyEndsAlthoughEveryOtherOperatorHasResigned` are marked as expected to fail. `wellFundedMembersFillEveryVacancy` and the two `exceedsEightLedgers` tests fail without the partial fix.
 The simulator's checkers no longer excuse this state, so a seed that reaches it fails. Seed 19 no longer does.
 A one-off script that killed 30 of 34 simulated operators in turn violated `VacanciesEnd` with accounts of 100 stakes, and filled every vacancy with 1,000.

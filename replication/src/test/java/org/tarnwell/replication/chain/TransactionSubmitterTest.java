@@ -15,6 +15,7 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.Succession;
 import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.replication.storage.Table;
 
 class TransactionSubmitterTest {
@@ -142,6 +143,17 @@ class TransactionSubmitterTest {
     assertThat(successionCount).isGreaterThanOrEqualTo(21);
 
     expectFailure("vacancy-without-candidate", () -> assertThat(successionCount).isEqualTo(22));
+  }
+
+  @Test
+  void vacancyEndsAlthoughEveryOtherOperatorHasResigned() {
+    IntStream.range(1, 6).forEach(ledger -> fixture.requestEpoch(ledger, EpochRequest.Kind.RESIGN));
+    fixture.submitAccusations(0, 0, Accusation.Kind.SILENCE);
+    fixture.runSubmitters(1, _ -> false, _ -> true);
+    fixture.runSubmitters(30, _ -> true, id -> id != 0);
+    Vacancy vacancy = Objects.requireNonNull(fixture.view.findLedger(0)).vacancy();
+
+    expectFailure("vacancy-without-candidate", () -> assertThat(vacancy).isNull());
   }
 
   /** Operator 0 resigns under 0.3.0, which writes no row for that. Nobody can take its seats. */
