@@ -147,11 +147,13 @@ class TransactionSubmitterTest {
 
   @Test
   void vacancyEndsAlthoughEveryOtherOperatorHasResigned() {
-    IntStream.range(1, 6).forEach(ledger -> fixture.requestEpoch(ledger, EpochRequest.Kind.RESIGN));
-    fixture.submitAccusations(0, 0, Accusation.Kind.SILENCE);
-    fixture.runSubmitters(1, _ -> false, _ -> true);
-    fixture.runSubmitters(30, _ -> true, id -> id != 0);
-    Vacancy vacancy = Objects.requireNonNull(fixture.view.findLedger(0)).vacancy();
+    ChainFixture network =
+        new ChainFixture(6, ledger -> IntStream.range(0, 6).filter(id -> id != ledger));
+    IntStream.range(1, 6).forEach(ledger -> network.requestEpoch(ledger, EpochRequest.Kind.RESIGN));
+    network.submitAccusations(0, 0, Accusation.Kind.SILENCE);
+    network.runSubmitters(1, _ -> false, _ -> true);
+    network.runSubmitters(30, _ -> true, id -> id != 0);
+    Vacancy vacancy = Objects.requireNonNull(network.view.findLedger(0)).vacancy();
 
     expectFailure("vacancy-without-candidate", () -> assertThat(vacancy).isNull());
   }
