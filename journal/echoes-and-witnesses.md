@@ -12,7 +12,7 @@ The commit rule caused that in two ways.
 
 ## Options
 
-The model is an exhaustive one of the design, for one epoch of 3, 5 or 7 members. It is not in this repository.
+The model is an exhaustive one of the design, for one epoch of 3, 5 or 7 members. It is `tools/check_freeze_rule.py`.
 
 | Option | Outcome |
 | --- | --- |
