@@ -8,9 +8,16 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Where the processes of a cluster listen. Every address is host:port. */
-public record ClusterAddresses(String chain, List<NodeAddresses> nodes) {
+/**
+ * Where the processes of a cluster listen. Every address is host:port.
+ *
+ * @param pinnedMibPerCore if not null, each node is started with an affinity for cores of its own,
+ *     and with this much memory for each, so it is tuned as if it had a host to itself
+ */
+public record ClusterAddresses(
+    String chain, List<NodeAddresses> nodes, @Nullable Integer pinnedMibPerCore) {
   static final String LOOPBACK_HOST = "127.0.0.1";
   private static final int PORTS_PER_NODE = 3;
 
@@ -52,10 +59,18 @@ public record ClusterAddresses(String chain, List<NodeAddresses> nodes) {
               host + ":" + ports.next(),
               LOOPBACK_HOST + ":" + ports.next()));
     }
-    return new ClusterAddresses(chain, nodes);
+    return new ClusterAddresses(chain, nodes, null);
   }
 
+  public ClusterAddresses pinNodes(int mibPerCore) {
+    return new ClusterAddresses(chain, nodes, mibPerCore);
+  }
+
+  /** Counts only the nodes that share cores. */
   int getMaxNodesPerHost() {
+    if (pinnedMibPerCore != null) {
+      return 1;
+    }
     return Collections.max(
         nodes.stream()
             .map(node -> node.peer().substring(0, node.peer().lastIndexOf(':')))

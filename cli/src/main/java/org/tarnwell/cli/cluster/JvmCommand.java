@@ -74,7 +74,11 @@ final class JvmCommand {
     if (cache != null && Files.exists(Path.of(cache))) {
       flags.add("-XX:AOTCache=" + cache);
     }
-    if (addresses.getMaxNodesPerHost() == 1) {
+    Integer mibPerCore = addresses.pinnedMibPerCore();
+    if (mibPerCore != null) {
+      int coreCount = Runtime.getRuntime().availableProcessors();
+      flags.addAll(NodeJvmOptions.listOptions(coreCount, (long) coreCount * mibPerCore));
+    } else if (addresses.getMaxNodesPerHost() == 1) {
       flags.addAll(NodeJvmOptions.listOptions());
     } else {
       flags.addAll(

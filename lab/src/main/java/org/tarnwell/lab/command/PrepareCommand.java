@@ -26,6 +26,8 @@ import picocli.CommandLine.Parameters;
     name = "prepare",
     description = "Write the directory that is copied to every machine before a distributed run.")
 public final class PrepareCommand implements Callable<Integer> {
+  private static final int MIN_MIB_PER_CORE = 512;
+
   @Parameters(paramLabel = "FILE", description = "The workload.")
   private Path file;
 
@@ -48,6 +50,13 @@ public final class PrepareCommand implements Callable<Integer> {
       description =
           "The --hosts are in descending order of capacity, and get the operators in descending order of expected load.")
   private boolean byLoad;
+
+  @Option(
+      names = "--pinned-mib-per-core",
+      paramLabel = "MIB",
+      description =
+          "Operators that share a host each get a host command that is pinned to cores of its own, and this much memory per core.")
+  private @Nullable Integer pinnedMibPerCore;
 
   @Option(
       names = "--first-port",
@@ -74,6 +83,11 @@ public final class PrepareCommand implements Callable<Integer> {
     if (byLoad && hostsFile == null) {
       throw new IllegalArgumentException("--by-load requires --hosts");
     }
+    if (pinnedMibPerCore != null && (hostsFile == null || pinnedMibPerCore < MIN_MIB_PER_CORE)) {
+      throw new IllegalArgumentException(
+          "--pinned-mib-per-core=%d requires --hosts and a value of at least %d"
+              .formatted(pinnedMibPerCore, MIN_MIB_PER_CORE));
+    }
     NetworkPlan plan = machines.createPlan(workload);
     Placement placement = null;
     if (hostsFile != null) {
@@ -97,8 +111,17 @@ public final class PrepareCommand implements Callable<Integer> {
               OperatorLoads.estimateCores(workload, plan.quorums()),
               plan.machineCores(),
               byLoad);
+      if (pinnedMibPerCore != null) {
+        placement = placement.separateQuorums(plan.quorums());
+        System.err.println(
+            placement.countColocatedQuorums(plan.quorums())
+                + " ledgers have two participants on one host");
+      }
     }
     ClusterAddresses addresses = placement == null ? null : placement.assignPorts(firstPort);
+    if (addresses != null && pinnedMibPerCore != null) {
+      addresses = addresses.pinNodes(pinnedMibPerCore);
+    }
     SharedFiles.createFiles(
             workload, plan, sharedDirectory, addresses, LabNodeMain.createLaunchOptions(jvmFlags))
         .deleteGenesisUpdates();

@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tarnwell.cli.cluster.ClusterAddresses;
 
 /** Which host runs which process of a distributed run. rows follow the hosts file. */
@@ -16,7 +18,11 @@ public record Placement(List<Row> rows, String chainHost) {
   public static final String TABLE_FILE = "placement.tsv";
 
   /** One operator, its expected CPU use, and the cores that the plan gives it, or 0. */
-  public record Row(String host, int operator, double expectedCores, int machineCores) {}
+  public record Row(String host, int operator, double expectedCores, int machineCores) {
+    private Row replaceHost(String newHost) {
+      return new Row(newHost, operator, expectedCores, machineCores);
+    }
+  }
 
   /**
    * Assigns the operators to hosts, whose last element is the chain's.
@@ -47,6 +53,70 @@ public record Placement(List<Row> rows, String chainHost) {
                         getMachineCores.applyAsInt(operators.get(index))))
             .toList(),
         hosts.getLast());
+  }
+
+  /**
+   * Swaps operators of equal machineCores between hosts while that reduces the ledgers with two
+   * participants on one host, whose messages would have no network delay.
+   *
+   * @param quorums each ledger's members; ledger i has operator i
+   */
+  public Placement separateQuorums(List<List<Integer>> quorums) {
+    List<Row> result = new ArrayList<>(rows);
+    Placement placement = new Placement(result, chainHost);
+    int colocatedCount = placement.countColocatedQuorums(quorums);
+    for (int index = 0; index < result.size() && colocatedCount > 0; index++) {
+      if (!placement.sharesHostWithPeer(result.get(index), quorums)) {
+        continue;
+      }
+      // The nearest rows have the most similar load.
+      for (int step = 1; step < result.size(); step++) {
+        int other = (index + step) % result.size();
+        if (result.get(index).machineCores() == result.get(other).machineCores()) {
+          swapOperators(result, index, other);
+          int newCount = placement.countColocatedQuorums(quorums);
+          if (newCount < colocatedCount) {
+            colocatedCount = newCount;
+            break;
+          }
+          swapOperators(result, index, other);
+        }
+      }
+    }
+    return placement;
+  }
+
+  /** Returns the number of ledgers that have two participants on one host. */
+  public int countColocatedQuorums(List<List<Integer>> quorums) {
+    String[] hosts = new String[rows.size()];
+    rows.forEach(row -> hosts[row.operator()] = row.host());
+    return (int)
+        IntStream.range(0, quorums.size())
+            .mapToObj(ledger -> listParticipants(quorums, ledger))
+            .filter(ids -> ids.stream().map(id -> hosts[id]).distinct().count() < ids.size())
+            .count();
+  }
+
+  private boolean sharesHostWithPeer(Row row, List<List<Integer>> quorums) {
+    List<Integer> neighbors =
+        rows.stream()
+            .filter(other -> other.host().equals(row.host()) && !other.equals(row))
+            .map(Row::operator)
+            .toList();
+    return IntStream.range(0, quorums.size())
+        .mapToObj(ledger -> listParticipants(quorums, ledger))
+        .anyMatch(ids -> ids.contains(row.operator()) && !Collections.disjoint(ids, neighbors));
+  }
+
+  private static List<Integer> listParticipants(List<List<Integer>> quorums, int ledger) {
+    return Stream.concat(Stream.of(ledger), quorums.get(ledger).stream()).toList();
+  }
+
+  private static void swapOperators(List<Row> rows, int first, int second) {
+    String firstHost = rows.get(first).host();
+    Row moved = rows.get(first).replaceHost(rows.get(second).host());
+    rows.set(first, rows.get(second).replaceHost(firstHost));
+    rows.set(second, moved);
   }
 
   public ClusterAddresses assignPorts(int firstPort) {

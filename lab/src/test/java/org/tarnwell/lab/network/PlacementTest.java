@@ -40,6 +40,22 @@ class PlacementTest {
   }
 
   @Test
+  void separatesParticipantsOfOneLedgerWithoutChangingMachineSizes() {
+    List<String> hosts = List.of("large", "a", "a", "b", "b", "c", "c", "chain");
+    List<List<Integer>> quorums =
+        List.of(List.of(1), List.of(2), List.of(3), List.of(4), List.of(5), List.of(6), List.of(0));
+    Placement placement =
+        Placement.assignOperators(hosts, new double[7], List.of(8, 1, 1, 1, 1, 1, 1), false);
+    assertThat(placement.countColocatedQuorums(quorums)).isEqualTo(3);
+    List<String> separated = listOperatorHosts(placement.separateQuorums(quorums));
+    assertThat(separated).containsExactlyInAnyOrderElementsOf(hosts.subList(0, 7));
+    assertThat(separated.getFirst()).isEqualTo("large");
+    for (int ledger = 0; ledger < quorums.size(); ledger++) {
+      assertThat(separated.get(ledger)).isNotEqualTo(separated.get(quorums.get(ledger).getFirst()));
+    }
+  }
+
+  @Test
   void keepsIndexOrderWithoutByLoad() {
     assertThat(listOperatorHosts(Placement.assignOperators(HOSTS, CORES, List.of(), false)))
         .containsExactly("large", "medium", "small");
