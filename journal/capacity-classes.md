@@ -63,6 +63,28 @@ With 48 large machines, a replacement on one of the two busiest ledgers lands on
 The figures assume that the coalition has overloaded only honest operators, and as many as the rule skips. The chosen rule is therefore not neutral in that worst case.
 Ledgers of class 0 skip nobody. A ledger may take a quarter of a class, which leaves room for the seats that no rule sees, and the status commands name a node that exceeds its class.
 
+## What a core carries
+The first default was 4,000 entries a second per core, so one core got ledgers of up to 1,000. In the [run on 487 machines](where-the-time-goes.md), ledger 13 had 860 and six one-core members,
+and its median rose to 2.9 s. These are the machines without failed links at 55,000 transfers/s, by the entries of all their ledgers:
+
+| cores | entries/s | machines | busy, in percent of a core, with the tunnel | steal |
+| --- | --- | --- | --- | --- |
+| 1 | 250 to 400 | 79 | 66 | 6 |
+| 1 | 400 to 600 | 175 | 70 | 8 |
+| 1 | 600 to 1,200 | 96 | 71 | 10 |
+| 2 | 400 to 600 | 24 | 91 | 10 |
+| 2 | 1,200 to 3,000 | 11 | 95 | 6 |
+| 8, ledger 0's leader | about 20,000 | 1 | 460 | 4 |
+
+**The slope was right, and the intercept was missing.** An entry costs a member about 100 µs and a leader 200, but about 0.7 cores go to updates, connections and steal at any rate. So one core could never
+carry 4,000. A class is now 4,000 for each core beyond 0.75, and one core gets ledgers of up to 250. The two-core machines were half idle, and their limit falls less, from 2,000 to 1,250.
+
+**The rate alone did not stop ledger 13.** Seven other ledgers of 500 to 1,000 entries/s had one-core members, and medians of 410 ms (at most 557), against 360 for busier ledgers on two cores.
+Ledger 13 also had an unreachable member, which forced the locked path, and a member that lost 23% to steal and had no idle time. The new limit buys slack for that case.
+
+The number of classes, the least pool and the draws are unchanged, and the odds above already assume that a coalition can raise any ledger to any class. Two things change. The flood that buys
+a ledger's first redraw takes 75,000 entries in place of 300,000. And more ledgers draw among the larger machines only, so the assumption of few dishonest operators in each class covers more of them.
+
 ## The whole chain under attack
 `CoalitionTest` runs 200 operators for 1,000 blocks, five times. With three classes, the coalition also raises the load of every ledger where it holds two seats, and of others at random.
 

@@ -11,13 +11,19 @@ import org.tarnwell.protocol.chain.Load;
  *
  * @param countsByCores the number of machines with each number of cores
  * @param coreCapacity what one core adds to a machine's capacity
+ * @param reservedCores what a node uses at any entry rate, for its ledgers' updates and its peers
  */
 public record Machines(
-    NavigableMap<Integer, Integer> countsByCores, Load coreCapacity, int minPoolSize) {
+    NavigableMap<Integer, Integer> countsByCores,
+    Load coreCapacity,
+    double reservedCores,
+    int minPoolSize) {
   public static final int MAX_CORES = 1024;
 
   /** See journal/capacity-classes.md. */
   public static final Load DEFAULT_CORE_CAPACITY = new Load(4000, 100_000_000);
+
+  public static final double DEFAULT_RESERVED_CORES = 0.75;
 
   /** Throws a {@link WorkloadException} that names key unless each operator has one machine. */
   void checkCounts(String key, int operatorCount) {
@@ -39,7 +45,9 @@ public record Machines(
         countsByCores.keySet().stream()
             .map(
                 cores ->
-                    new Load(cores * coreCapacity.entryRate(), cores * coreCapacity.entryCount()))
+                    new Load(
+                        (long) Math.ceil((cores - reservedCores) * coreCapacity.entryRate()),
+                        cores * coreCapacity.entryCount()))
             .toList(),
         minPoolSize,
         CapacityPolicy.DEFAULT_WINDOW_BLOCKS);

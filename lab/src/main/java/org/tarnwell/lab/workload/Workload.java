@@ -94,6 +94,7 @@ public record Workload(
         new Machines(
             new TreeMap<>(countsByCores),
             machines == null ? Machines.DEFAULT_CORE_CAPACITY : machines.coreCapacity(),
+            machines == null ? Machines.DEFAULT_RESERVED_CORES : machines.reservedCores(),
             machines == null ? CapacityPolicy.DEFAULT_MIN_POOL_SIZE : machines.minPoolSize());
     changed.checkCounts("--machines", network.operators());
     return new Workload(name, seed, network, offlineWallets, phases, faults, changed);

@@ -90,6 +90,7 @@ public final class WorkloadParser {
             new Load(
                 section.getLong("entry_rate_per_core", 1, maxValue, defaults.entryRate()),
                 section.getLong("entry_count_per_core", 1, maxValue, defaults.entryCount())),
+            section.getNumber("reserved_cores", 0, 0.99, Machines.DEFAULT_RESERVED_CORES),
             (int)
                 section.getLong(
                     "min_pool_size", 2, MAX_OPERATORS, CapacityPolicy.DEFAULT_MIN_POOL_SIZE));

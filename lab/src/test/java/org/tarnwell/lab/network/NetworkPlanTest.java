@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,6 +19,7 @@ import org.tarnwell.lab.load.PeakLoads;
 import org.tarnwell.lab.workload.Workload;
 import org.tarnwell.lab.workload.WorkloadException;
 import org.tarnwell.lab.workload.WorkloadParser;
+import org.tarnwell.protocol.chain.CapacityPolicy;
 import org.tarnwell.protocol.chain.LedgerLoad;
 import org.tarnwell.protocol.chain.Load;
 
@@ -60,7 +63,7 @@ class NetworkPlanTest {
     assertThat(Collections.frequency(plan.machineCores(), 2)).isEqualTo(10);
     CapacitySpec capacity = requireNonNull(plan.capacity());
     assertThat(capacity.ledgerLoads())
-        .filteredOn(stated -> capacity.policy().computeRequiredClass(stated.load()) > 0)
+        .filteredOn(stated -> capacity.policy().computeRequiredClass(stated.load()) == 2)
         .extracting(LedgerLoad::ledger)
         .containsExactly(40, 50);
     for (int ledger = 0; ledger < 100; ledger++) {
@@ -68,6 +71,26 @@ class NetworkPlanTest {
           .hasSize(5)
           .doesNotHaveDuplicates()
           .doesNotContain(ledger);
+    }
+  }
+
+  @Test
+  void seatsNoNationalLedgerAbove250EntriesPerSecondOnOneCore() throws IOException {
+    Workload workload = WorkloadParser.readFile(Path.of("../workloads/national.json"));
+    List<Load> loads = PeakLoads.estimateLoads(workload);
+    NetworkPlan plan = NetworkPlan.createPlan(workload, () -> loads);
+    CapacityPolicy policy = requireNonNull(plan.capacity()).policy();
+    assertThat(policy.classes())
+        .extracting(Load::entryRate)
+        .containsExactly(1000L, 5000L, 13_000L, 29_000L);
+    assertThat(policy.minPoolSize()).isEqualTo(32);
+    assertThat(policy.computeRequiredClass(loads.get(13))).isEqualTo(1);
+    for (int ledger = 0; ledger < loads.size(); ledger++) {
+      long rate = loads.get(ledger).entryRate();
+      int minCores = rate > 3250 ? 8 : rate > 1250 ? 4 : rate > 250 ? 2 : 1;
+      assertThat(plan.machineCores().get(ledger)).isGreaterThanOrEqualTo(minCores);
+      assertThat(plan.quorums().get(ledger))
+          .allMatch(member -> plan.machineCores().get(member) >= minCores);
     }
   }
 
