@@ -11,7 +11,7 @@ import {
   SimilarRowError,
   TimeoutError,
 } from "./errors.js";
-import { computeBatchUuid, computePartId } from "./ids.js";
+import { computeBatchUuid, computePartId, formatStoredBatchId } from "./ids.js";
 import type { NetworkClient } from "./network-client.js";
 import type { RequestResult } from "./outcome-reader.js";
 import { MAX_ATOMIC_ROWS, PartSender, type SendContext } from "./part-sender.js";
@@ -172,7 +172,9 @@ export class BatchPayer {
     const { context, options } = this;
     this.#isApproved = true;
     for (const [rowIndex, result] of this.#results) this.#reportResult(rowIndex, result);
-    await new PartSender(context, this.#plan, reader, options, this.batch.isAtomic).sendParts();
+    const { id, isAtomic } = this.batch;
+    const batchId = formatStoredBatchId(id);
+    await new PartSender(context, this.#plan, reader, options, batchId, isAtomic).sendParts();
     return this.#plan.rows.map((_, rowIndex) => this.#results.get(rowIndex) as RequestResult);
   }
 

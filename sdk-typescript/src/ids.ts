@@ -5,6 +5,7 @@ import { v4, v7 } from "uuid";
 import { FormatError } from "./errors.js";
 
 const UUID_PATTERN = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
+const MAX_BATCH_ID_BYTES = 128;
 const BATCH_NAMESPACE = "00000000-0000-8000-8000-000000000000";
 const RECOVERY_NAMESPACE = "ffffffff-ffff-8000-8000-000000000000";
 /** Runtimes agree on how these characters affect the lowercase form of a capital sigma. */
@@ -84,6 +85,12 @@ export function computeBatchUuid(batchId: string): string {
     );
   }
   return uuid;
+}
+
+/** Returns what a statement shows for a valid batchId: its text, or if too long, its UUID. */
+export function formatStoredBatchId(batchId: string): string {
+  const text = batchId.trim();
+  return utf8ToBytes(text).length <= MAX_BATCH_ID_BYTES ? text : computeBatchUuid(batchId);
 }
 
 /** Whether the id starts as the id of every row of the batch does. */

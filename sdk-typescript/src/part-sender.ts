@@ -35,6 +35,8 @@ export class PartSender {
     private readonly plan: BatchPlan,
     private readonly reader: BatchReader,
     private readonly options: CallOptions,
+    /** See formatStoredBatchId. */
+    private readonly batchId: string,
     /** Whether all open rows go into one atomic part. */
     private readonly isAtomic = false,
   ) {}
@@ -105,13 +107,13 @@ export class PartSender {
     for (const { id } of paymentRows)
       if (needsMarker(id))
         await sender.commitAction(computeMarkerId(id), { kind: "cancel" }, [], signal);
-    const { isAtomic } = this;
+    const { isAtomic, batchId } = this;
     const rows = isAtomic
       ? paymentRows
       : [...paymentRows, this.reader.claims.createClaimRow(wallet.address, this.#nonce)];
     const outcome = await sender.commitAction(
       computePartId(this.plan.batchUuid, this.reader.partCount),
-      { kind: "multi_transfer", rows, maxFee: fee, nonce: this.#nonce, isAtomic },
+      { kind: "multi_transfer", rows, maxFee: fee, nonce: this.#nonce, isAtomic, batchId },
       endingCodes,
       signal,
     );

@@ -53,7 +53,7 @@ export interface Answer_ProvenGrant {
 }
 export interface Answer_ProvenTotals {
   certificate: QuorumProof_Certificate;
-  credits?: CreditTotal_Proof;
+  running?: RunningTotals_Proof;
 }
 export interface Answer_SignedStatement {
   statement: Statement;
@@ -94,6 +94,7 @@ export type Call =
   | ({ kind: "get_incoming" } & Call_GetIncoming)
   | ({ kind: "check_open" } & Call_CheckOpen)
   | ({ kind: "get_totals" } & Call_GetTotals)
+  | ({ kind: "get_row_outcomes" } & Call_GetRowOutcomes)
   | ({ kind: "get_grant" } & Call_GetGrant)
   | ({ kind: "get_feed_head" } & Call_GetFeedHead)
   | ({ kind: "get_feed_page" } & Call_GetFeedPage)
@@ -139,6 +140,10 @@ export interface Call_GetIncoming {
 export interface Call_GetOutcome {
   wallet: string;
   id: string;
+}
+export interface Call_GetRowOutcomes {
+  wallet: string;
+  rowId: string;
 }
 export interface Call_GetTotals {
 }
@@ -929,13 +934,6 @@ export type ChannelMessage_Payload =
 export interface ChannelMessage_Refund {
   creditSequence: bigint;
 }
-export interface CreditTotal {
-  amount: bigint;
-}
-export interface CreditTotal_Proof {
-  total: CreditTotal;
-  path: MerklePath;
-}
 export type Entry =
   | ({ kind: "submission" } & Entry_Submission)
   | ({ kind: "delivery" } & Entry_Delivery)
@@ -1131,6 +1129,18 @@ export interface ResultProof {
   path: MerklePath;
   header: HeaderProof;
 }
+export interface RunningTotals {
+  creditedAmount: bigint;
+  earnings: RunningTotals_Earnings[];
+}
+export interface RunningTotals_Earnings {
+  operator: number;
+  amount: bigint;
+}
+export interface RunningTotals_Proof {
+  totals: RunningTotals;
+  path: MerklePath;
+}
 export interface SignedAttestation {
   attestation: Attestation;
   signer: number;
@@ -1229,6 +1239,7 @@ export interface Action_MultiTransfer {
   maxFee: bigint;
   nonce: string;
   isAtomic: boolean;
+  batchId?: string;
 }
 export interface Action_Open {
 }
@@ -1384,6 +1395,7 @@ export interface Schema {
   "Call.GetHead": Call_GetHead;
   "Call.GetIncoming": Call_GetIncoming;
   "Call.GetOutcome": Call_GetOutcome;
+  "Call.GetRowOutcomes": Call_GetRowOutcomes;
   "Call.GetTotals": Call_GetTotals;
   "Call.GetUpdates": Call_GetUpdates;
   "Call.Read": Call_Read;
@@ -1531,8 +1543,6 @@ export interface Schema {
   "ChannelMessage.Credit": ChannelMessage_Credit;
   "ChannelMessage.Payload": ChannelMessage_Payload;
   "ChannelMessage.Refund": ChannelMessage_Refund;
-  "CreditTotal": CreditTotal;
-  "CreditTotal.Proof": CreditTotal_Proof;
   "Entry": Entry;
   "Entry.Acknowledge": Entry_Acknowledge;
   "Entry.Allocation": Entry_Allocation;
@@ -1570,6 +1580,9 @@ export interface Schema {
   "Result.RowOutcomes": Result_RowOutcomes;
   "Result.WalletEntry": Result_WalletEntry;
   "ResultProof": ResultProof;
+  "RunningTotals": RunningTotals;
+  "RunningTotals.Earnings": RunningTotals_Earnings;
+  "RunningTotals.Proof": RunningTotals_Proof;
   "SignedAttestation": SignedAttestation;
   "Thresholds": Thresholds;
   "Totals": Totals;
@@ -1618,7 +1631,7 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "CreditTotal" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.GrantOutcome" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "UpdateBody" | "UpdateEvidence" | "Grant" | "GrantIds.ScopeInput" | "GrantIds.SuffixInput" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.GrantOutcome" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "RunningTotals" | "UpdateBody" | "UpdateEvidence" | "Grant" | "GrantIds.ScopeInput" | "GrantIds.SuffixInput" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
 
 export type Definition =
   | {
@@ -1642,14 +1655,14 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Answer.Outcome": {"fields":[["proof","proof","ResultProof"],["credit","credit","ResultProof?"]]},
   "Answer.Problem": {"fields":[["code","code","ProblemCode"],["detail","detail","string"],["operatorUrl","operator_url","string?"]]},
   "Answer.ProvenGrant": {"fields":[["grant","grant","Grant"],["grantPath","grant_path","MerklePath"],["grantsPath","grants_path","MerklePath"],["header","header","HeaderProof"],["noncePath","nonce_path","MerklePath"]]},
-  "Answer.ProvenTotals": {"fields":[["certificate","certificate","QuorumProof.Certificate"],["credits","credits","CreditTotal.Proof?"]]},
+  "Answer.ProvenTotals": {"fields":[["certificate","certificate","QuorumProof.Certificate"],["running","running","RunningTotals.Proof?"]]},
   "Answer.SignedStatement": {"fields":[["statement","statement","Statement"],["signature","signature","NodeSignature"]]},
   "Answer.UpdatePage": {"fields":[["updates","updates","Update[]"]]},
   "Answer.WalletPage": {"fields":[["state","state","WalletState"],["statePath","state_path","MerklePath"],["header","header","HeaderProof"],["noncePath","nonce_path","MerklePath?"],["entries","entries","Result.WalletEntry[]"],["anchor","anchor","ResultProof?"]]},
   "Batch": {"fields":[["calls","calls","LedgerCall[]"]]},
   "Batch.Item": {"fields":[["index","index","int"],["answer","answer","Answer"]]},
   "BlockPage": {"fields":[["tipHeight","tip_height","long"],["blocks","blocks","SignedBlock[]"]]},
-  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"],[12,"get_totals","Call.GetTotals"],[20,"get_grant","Call.GetGrant"],[30,"get_feed_head","Call.GetFeedHead"],[31,"get_feed_page","Call.GetFeedPage"],[60,"get_agreement_key","Call.GetAgreementKey"]]},
+  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"],[12,"get_totals","Call.GetTotals"],[13,"get_row_outcomes","Call.GetRowOutcomes"],[20,"get_grant","Call.GetGrant"],[30,"get_feed_head","Call.GetFeedHead"],[31,"get_feed_page","Call.GetFeedPage"],[60,"get_agreement_key","Call.GetAgreementKey"]]},
   "Call.CheckOpen": {"fields":[["wallet","wallet","public_key"]]},
   "Call.GetAbsence": {"fields":[["wallet","wallet","public_key"],["ids","ids","uuid[]"]]},
   "Call.GetAgreementKey": {"fields":[]},
@@ -1661,6 +1674,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Call.GetHead": {"fields":[]},
   "Call.GetIncoming": {"fields":[["wallet","wallet","public_key"],["id","id","uuid"],["type","type","EntryType"],["counterparty","counterparty","Address?"]]},
   "Call.GetOutcome": {"fields":[["wallet","wallet","public_key"],["id","id","uuid"]]},
+  "Call.GetRowOutcomes": {"fields":[["wallet","wallet","public_key"],["rowId","row_id","uuid"]]},
   "Call.GetTotals": {"fields":[]},
   "Call.GetUpdates": {"fields":[["fromHeight","from_height","long"]]},
   "Call.Read": {"fields":[["wallet","wallet","public_key"],["nonce","nonce","uuid?"],["after","after","long"],["limit","limit","int"],["withGrants","with_grants","boolean"]],"plainFieldCount":4,"formats":[1,1,1,1,4]},
@@ -1808,8 +1822,6 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"],["chainHeight","chain_height","long"],["terms","terms","RequestTerms?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2,3]},
   "ChannelMessage.Payload": {"variants":[[1,"credit","ChannelMessage.Credit"],[2,"refund","ChannelMessage.Refund"],[3,"acknowledgement","ChannelMessage.Acknowledgement"]]},
   "ChannelMessage.Refund": {"fields":[["creditSequence","credit_sequence","long"]]},
-  "CreditTotal": {"domain":96,"fields":[["amount","amount","long"]]},
-  "CreditTotal.Proof": {"fields":[["total","total","CreditTotal"],["path","path","MerklePath"]]},
   "Entry": {"variants":[[1,"submission","Entry.Submission"],[2,"delivery","Entry.Delivery"],[3,"acknowledge","Entry.Acknowledge"],[4,"allocation","Entry.Allocation"],[5,"pruned_delivery","Entry.PrunedDelivery"],[6,"channel_repair","Entry.ChannelRepair"]]},
   "Entry.Acknowledge": {"fields":[["source","source","int"]]},
   "Entry.Allocation": {"fields":[["wallets","wallets","Entry.OpeningBalance[]"],["salt","salt","hash?"]],"plainFieldCount":1,"formats":[1,3]},
@@ -1847,6 +1859,9 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Result.RowOutcomes": {"domain":92,"fields":[["request","request","Request"],["rows","rows","Result.RowOutcome[]"]]},
   "Result.WalletEntry": {"domain":3,"fields":[["wallet","wallet","public_key"],["sequence","sequence","long"],["previous","previous","hash"],["chainHeight","chain_height","long"],["type","type","EntryType"],["amount","amount","long"],["fee","fee","long"],["balance","balance","long"],["id","id","uuid"],["counterparty","counterparty","Address?"],["channelSequence","channel_sequence","long"],["memo","memo","string"],["timeMillis","time_millis","long"],["salt","salt","uuid?"]],"plainFieldCount":12,"formats":[1,1,1,1,1,1,1,1,1,1,1,1,2,2]},
   "ResultProof": {"fields":[["result","result","Result"],["path","path","MerklePath"],["header","header","HeaderProof"]]},
+  "RunningTotals": {"domain":96,"fields":[["creditedAmount","credited_amount","long"],["earnings","earnings","RunningTotals.Earnings[]"]]},
+  "RunningTotals.Earnings": {"fields":[["operator","operator","int"],["amount","amount","long"]]},
+  "RunningTotals.Proof": {"fields":[["totals","totals","RunningTotals"],["path","path","MerklePath"]]},
   "SignedAttestation": {"fields":[["attestation","attestation","Attestation"],["signer","signer","int"],["signature","signature","signature"]]},
   "Thresholds": {"fields":[["memberCount","member_count","int"],["majority","majority","int"],["voteThreshold","vote_threshold","int"],["agreementThreshold","agreement_threshold","int"]]},
   "Totals": {"fields":[["balances","balances","long"],["pendingOutbound","pending_outbound","long"],["reserves","reserves","long"],["netPosition","net_position","long"],["paidToPool","paid_to_pool","long"],["drawnFromPool","drawn_from_pool","long"],["withdrawn","withdrawn","long"]]},
@@ -1865,7 +1880,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Action.Enroll": {"fields":[["customer","customer","public_key"],["amount","amount","long"]]},
   "Action.GrantChange": {"variants":[[12,"create_grant","Action.CreateGrant"],[13,"end_grant","Action.EndGrant"]]},
   "Action.KeyChange": {"variants":[[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"],[30,"add_ledger_view_key","Action.AddLedgerViewKey"]]},
-  "Action.MultiTransfer": {"fields":[["rows","rows","Action.Row[]"],["maxFee","max_fee","long"],["nonce","nonce","uuid"],["isAtomic","is_atomic","boolean"]]},
+  "Action.MultiTransfer": {"fields":[["rows","rows","Action.Row[]"],["maxFee","max_fee","long"],["nonce","nonce","uuid"],["isAtomic","is_atomic","boolean"],["batchId","batch_id","string?"]],"plainFieldCount":4,"formats":[1,1,1,1,4]},
   "Action.Open": {"fields":[]},
   "Action.ReleaseLiquidity": {"fields":[["amount","amount","long"]]},
   "Action.RemoveViewKey": {"fields":[["key","key","public_key"]]},

@@ -1,10 +1,12 @@
 package org.tarnwell.client;
 
+import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.tarnwell.protocol.Limits;
 
 /** Maps the id that a user gives a batch to the parent of its request ids. */
 public final class BatchIds {
@@ -69,6 +71,14 @@ public final class BatchIds {
       }
     }
     return uuid;
+  }
+
+  /** Returns what a statement shows for a valid batchId: its text, or if too long, its UUID. */
+  static String formatStoredId(String batchId) {
+    String text = OUTER_SPACES.matcher(batchId).replaceAll("");
+    return text.getBytes(StandardCharsets.UTF_8).length <= Limits.MAX_MEMO_BYTES
+        ? text
+        : deriveBatchUuid(batchId).toString();
   }
 
   private static void refuseAmbiguousCharacter(Matcher character, UUID uuid) {

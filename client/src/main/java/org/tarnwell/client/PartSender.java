@@ -32,6 +32,7 @@ final class PartSender {
    *
    * @param checkFee throws if a transfer's fee exceeds the wallet's limit
    * @param isAtomic whether all open rows go into one atomic part
+   * @param batchId see {@link BatchIds#formatStoredId}
    */
   record Payer(
       WalletReader wallet,
@@ -39,7 +40,8 @@ final class PartSender {
       RequestSender sender,
       long fee,
       Consumer<Action.Transfer> checkFee,
-      boolean isAtomic) {}
+      boolean isAtomic,
+      String batchId) {}
 
   /** Bounds the memory of their proofs. */
   private static final int MAX_PENDING_FAILURES = 8192;
@@ -173,7 +175,8 @@ final class PartSender {
     if (!payer.isAtomic) {
       claimedRows.add(reader.getClaims().createClaimRow(wallet.address(), nonce));
     }
-    Action part = new Action.MultiTransfer(claimedRows, payer.fee, nonce, payer.isAtomic);
+    Action part =
+        new Action.MultiTransfer(claimedRows, payer.fee, nonce, payer.isAtomic, payer.batchId);
     while (true) {
       long expiry =
           Scheduler.awaitResult(client.chooseExpiry(wallet.address().ledger(), deadlineNs));

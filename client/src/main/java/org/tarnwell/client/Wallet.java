@@ -331,7 +331,14 @@ public final class Wallet {
           long fee = Scheduler.awaitResult(getFee());
           requireValidRows(rows, fee);
           PartSender.Payer payer =
-              new PartSender.Payer(reader, signer, sender, fee, this::checkFee, hasAtomicBatches);
+              new PartSender.Payer(
+                  reader,
+                  signer,
+                  sender,
+                  fee,
+                  this::checkFee,
+                  hasAtomicBatches,
+                  BatchIds.formatStoredId(batchId));
           return operation.runOperation(
               new BatchSender(client, payer, uuid, rows, keepsProofs, onResult));
         });

@@ -21,10 +21,10 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.ChannelCursor;
 import org.tarnwell.protocol.update.ChannelMessage;
-import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.FeedState;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.RunningTotals;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
@@ -38,10 +38,10 @@ import org.tarnwell.protocol.wallet.WalletState;
  */
 public final class Ledger {
   /** Exceeds the updates by which a head can be ahead of its newest certificate. */
-  private static final int KEPT_CREDIT_PROOFS = 2 * Limits.MAX_UNCERTIFIED_UPDATES + 1;
+  private static final int KEPT_TOTALS_PROOFS = 2 * Limits.MAX_UNCERTIFIED_UPDATES + 1;
 
   private final LedgerState state;
-  private final NavigableMap<Long, CreditTotal.Proof> creditProofs = new TreeMap<>();
+  private final NavigableMap<Long, RunningTotals.Proof> totalsProofs = new TreeMap<>();
   private @Nullable Header head;
   private UpdateId headId;
 
@@ -256,8 +256,8 @@ public final class Ledger {
   }
 
   /** Returns the proof for a recent header of format 4, or null. */
-  public CreditTotal.@Nullable Proof findCreditProof(Header header) {
-    CreditTotal.Proof proof = creditProofs.get(header.height());
+  public RunningTotals.@Nullable Proof findTotalsProof(Header header) {
+    RunningTotals.Proof proof = totalsProofs.get(header.height());
     return proof != null && proof.isValidFor(header) ? proof : null;
   }
 
@@ -505,8 +505,8 @@ public final class Ledger {
   /** hasComputedRoot is whether the state is unchanged since its root was computed. */
   void setHead(Header header, boolean hasComputedRoot) {
     if (hasComputedRoot && state.hasFormatFourRules()) {
-      creditProofs.put(header.height(), state.createCreditProof());
-      creditProofs.headMap(header.height() - KEPT_CREDIT_PROOFS).clear();
+      totalsProofs.put(header.height(), state.createTotalsProof());
+      totalsProofs.headMap(header.height() - KEPT_TOTALS_PROOFS).clear();
     }
     head = header;
     headId = header.computeId();

@@ -1,5 +1,6 @@
 package org.tarnwell.ledger;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +11,8 @@ import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Since;
-import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.GrantTree;
+import org.tarnwell.protocol.update.RunningTotals;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Request;
@@ -24,7 +25,7 @@ final class LedgerState {
 
   /**
    * The right child of the state root, together with the {@link GrantTree} and the {@link
-   * CreditTotal} in format 4. The left child is the root of the wallet tree.
+   * RunningTotals} in format 4. The left child is the root of the wallet tree.
    */
   @Domain(30)
   record Summary(
@@ -63,8 +64,11 @@ final class LedgerState {
   /** No hash depends on them. */
   Workers workers = Workers.INLINE;
 
-  /** See {@link CreditTotal}. */
+  /** See {@link RunningTotals}. */
   long creditedAmount;
+
+  /** See {@link RunningTotals}. It is immutable, so proofs and snapshots share it. */
+  List<RunningTotals.Earnings> earnings = List.of();
 
   /** The newest upgradeFormat of any update's body; 0 in formats 1 and 2. */
   int upgradeFormat;
@@ -168,6 +172,22 @@ final class LedgerState {
     replayWindow.addFingerprint(fingerprint, chainHeight + ReplayWindow.RETENTION_BLOCKS);
   }
 
+  void addEarnings(int operator, long amount) {
+    List<RunningTotals.Earnings> rows = new ArrayList<>(earnings);
+    int index = 0;
+    while (index < rows.size() && rows.get(index).operator() != operator) {
+      index++;
+    }
+    long earlierAmount = index < rows.size() ? rows.remove(index).amount() : 0;
+    long sum = earlierAmount + Math.min(amount, Long.MAX_VALUE - earlierAmount);
+    rows.add(index, new RunningTotals.Earnings(operator, sum));
+    earnings = List.copyOf(rows);
+  }
+
+  RunningTotals getRunningTotals() {
+    return new RunningTotals(creditedAmount, earnings);
+  }
+
   Hash computeRoot() {
     summaryLeaf =
         Hashing.hashRecord(
@@ -193,16 +213,15 @@ final class LedgerState {
     summaryHash = feedRoot == null ? summaryLeaf : Hashing.combineHashes(summaryLeaf, feedRoot);
     rightChild =
         hasFormatFourRules()
-            ? Hashing.combineHashes(
-                hashSummaryAndGrants(), Hashing.hashRecord(new CreditTotal(creditedAmount)))
+            ? Hashing.combineHashes(hashSummaryAndGrants(), Hashing.hashRecord(getRunningTotals()))
             : summaryHash;
     return Hashing.combineHashes(wallets.computeRoot(), rightChild);
   }
 
   /** The state must be of format 4, and unchanged since {@link #computeRoot}. */
-  CreditTotal.Proof createCreditProof() {
-    return new CreditTotal.Proof(
-        new CreditTotal(creditedAmount),
+  RunningTotals.Proof createTotalsProof() {
+    return new RunningTotals.Proof(
+        getRunningTotals(),
         new MerklePath(0b11, List.of(hashSummaryAndGrants(), wallets.computeRoot())));
   }
 
@@ -210,7 +229,7 @@ final class LedgerState {
   GrantProof createGrantProof(int walletIndex) {
     List<Hash> siblings = grants.listSiblings(walletIndex);
     siblings.add(summaryHash);
-    siblings.add(Hashing.hashRecord(new CreditTotal(creditedAmount)));
+    siblings.add(Hashing.hashRecord(getRunningTotals()));
     siblings.add(wallets.computeRoot());
     return new GrantProof(
         grants.listRows(walletIndex).stream().map(GrantRow::grant).toList(),
@@ -235,7 +254,7 @@ final class LedgerState {
     int index = leafIndex | 0b1001 << siblings.size();
     siblings.add(summaryLeaf);
     siblings.add(grants.computeRoot());
-    siblings.add(Hashing.hashRecord(new CreditTotal(creditedAmount)));
+    siblings.add(Hashing.hashRecord(getRunningTotals()));
     siblings.add(wallets.computeRoot());
     return new MerklePath(index, siblings);
   }

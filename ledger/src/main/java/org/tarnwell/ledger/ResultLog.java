@@ -2,6 +2,7 @@ package org.tarnwell.ledger;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.RowSalts;
 
 /**
  * Collects one update's results. Balances change at once, but hashing waits for the end of the
@@ -55,6 +57,9 @@ final class ResultLog {
 
   /** The wallet of each unlinked posting. */
   private int[] walletIndexes = new int[8];
+
+  /** The indexes of the results that are debits of a MultiTransfer's rows. */
+  private final BitSet rowDebits = new BitSet(0);
 
   private Result[] redactedResults = {};
 
@@ -99,6 +104,21 @@ final class ResultLog {
   void appendResult(Result result) {
     results.add(result);
     linkHashes.add(null);
+    if (result instanceof Result.RowOutcomes outcomes) {
+      markRowDebits(outcomes);
+    }
+  }
+
+  /** The rows directly precede their outcomes, and no entry is linked during a request. */
+  private void markRowDebits(Result.RowOutcomes outcomes) {
+    long debitCount = outcomes.rows().stream().filter(row -> row.reason() == null).count();
+    for (int position = unlinkedPostings.size() - 1; debitCount > 0; position--) {
+      Posting posting = unlinkedPostings.get(position);
+      if (posting.type() == EntryType.DEBIT) {
+        rowDebits.set(posting.resultIndex());
+        debitCount--;
+      }
+    }
   }
 
   void postEntry(
@@ -213,6 +233,7 @@ final class ResultLog {
     UUID bits = Hashing.computeFingerprint(new SaltInput(salt, resultIndex));
     // A new field would mark the format too, but clients of format 2 could not decode it.
     long mask = state.hasFormatThreeRules() ? -1L >>> Integer.SIZE : -1L;
-    return new UUID(bits.getMostSignificantBits() & mask, bits.getLeastSignificantBits());
+    UUID entrySalt = new UUID(bits.getMostSignificantBits() & mask, bits.getLeastSignificantBits());
+    return rowDebits.get(resultIndex) ? RowSalts.markSalt(entrySalt) : entrySalt;
   }
 }

@@ -6,6 +6,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.FeedState;
+import org.tarnwell.protocol.update.RunningTotals;
 import org.tarnwell.protocol.wallet.WalletState;
 
 /** A part of a snapshot. A snapshot is one sequence of items, split at any point. */
@@ -49,7 +50,7 @@ record SnapshotChunk(int version, List<Item> items) {
 
   /** Present exactly in format 4. */
   @Tag(10)
-  record FormatFourState(IdHorizon.Times idTimes, long creditedAmount) implements Item {}
+  record FormatFourState(IdHorizon.Times idTimes, RunningTotals totals) implements Item {}
 
   /** Follows the {@link Wallet} that it names. */
   @Tag(11)

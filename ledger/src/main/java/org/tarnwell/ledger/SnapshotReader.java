@@ -89,7 +89,8 @@ public final class SnapshotReader {
       case SnapshotChunk.FormatFourState formatFour -> {
         requireFormatFour();
         state.idHorizon.setTimes(formatFour.idTimes());
-        state.creditedAmount = formatFour.creditedAmount();
+        state.creditedAmount = formatFour.totals().creditedAmount();
+        state.earnings = List.copyOf(formatFour.totals().earnings());
       }
       case SnapshotChunk.FutureId(IdHorizon.FutureId futureId) -> {
         requireFormatFour();

@@ -52,7 +52,8 @@ public final class SnapshotWriter {
     if (state.hasFormatFourRules()) {
       addSource(
           Stream.of(
-              new SnapshotChunk.FormatFourState(state.idHorizon.getTimes(), state.creditedAmount)));
+              new SnapshotChunk.FormatFourState(
+                  state.idHorizon.getTimes(), state.getRunningTotals())));
       addSource(state.idHorizon.listFutureIds().stream().map(SnapshotChunk.FutureId::new));
       addSource(state.heldChannels.listHolds().stream().map(SnapshotChunk.Hold::new));
       addSource(state.advances.listAdvances().stream().map(SnapshotChunk.Advance::new));
@@ -137,7 +138,10 @@ public final class SnapshotWriter {
       case SnapshotChunk.LedgerViewKeys keys ->
           ROW_BYTES + keys.value().keys().size() * PublicKey.LENGTH;
       case SnapshotChunk.FormatFourState formatFour ->
-          ROW_BYTES + formatFour.idTimes().buckets().size() * 2 * Long.BYTES;
+          ROW_BYTES
+              + (formatFour.idTimes().buckets().size() + formatFour.totals().earnings().size())
+                  * 2
+                  * Long.BYTES;
       case SnapshotChunk.Hold(HeldChannels.Hold hold) ->
           CHANNEL_ITEM_BYTES + (hold.sent().size() + hold.received().size()) * CHECKPOINT_BYTES;
       case SnapshotChunk.StoredGrant(GrantRow row) ->

@@ -33,6 +33,7 @@ final class UpdateContext {
 
   final RequestRules rules;
   final AdvanceExecutor advances;
+  private final int operatorId;
   private final int operatorIndex;
 
   private final long openingBalances;
@@ -45,6 +46,7 @@ final class UpdateContext {
     this.chain = chain;
     LedgerRecord ledger = Objects.requireNonNull(chain.findLedger(state.ledgerId), "ledger record");
     fees = ledger.getFees();
+    operatorId = epoch.operator();
     operatorIndex = state.wallets.openIfAbsent(epoch.getAccountKey());
     revokeFormerLedgerViewKeys(epoch.getAccountKey());
     rules = new RequestRules(state, chain, ledger, epoch);
@@ -120,6 +122,9 @@ final class UpdateContext {
   void closeUpdate(boolean scansChannels) {
     if (earnedFees > 0) {
       log.postEntry(operatorIndex, EntryType.FEE, earnedFees, 0, ResultLog.NO_ID, null, 0, "");
+      if (state.hasFormatFourRules()) {
+        state.addEarnings(operatorId, earnedFees);
+      }
       advances.collectRepayments();
     }
     if (scansChannels) {

@@ -10,6 +10,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.RunningTotals;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Grant;
@@ -60,6 +61,31 @@ class FeeChangeTest {
     Header head = ledger.operator.getHead();
     ledger.rollBackTo(head.height());
     assertThat(ledger.operator.getHead()).isEqualTo(head);
+  }
+
+  @Test
+  void earningsAreTheFeesThatEachOperatorHasReceived() {
+    Address formerWallet = ledger.getOperatorAddress();
+    int formerId = chain.findEpoch(0, chain.getCurrentEpoch(0)).operator();
+    ledger.applyEntries(createTransfer(ledger.getAddress(1)));
+    announceIncrease();
+    chain.advanceBlocks(2);
+    ledger.applyEntries(
+        createTransfer(ledger.getAddress(1)),
+        createTransfer(peer.getAddress(0)),
+        createTransfer(peer.getAddress(9)));
+    ledger.restoreMember();
+    chain.startEpoch(0);
+    int successorId = chain.findEpoch(0, chain.getCurrentEpoch(0)).operator();
+    peer.applyEntries(ledger.createDelivery(peer));
+    ledger.applyEntries(peer.createDelivery(ledger));
+
+    assertThat(ledger.getBalance(formerWallet)).isEqualTo(FEE + NEW_FEE);
+    assertThat(ledger.getBalance(ledger.getOperatorAddress())).isEqualTo(NEW_FEE);
+    assertThat(ledger.member.findTotalsProof(ledger.member.getHead()).totals().earnings())
+        .containsExactly(
+            new RunningTotals.Earnings(formerId, FEE + NEW_FEE),
+            new RunningTotals.Earnings(successorId, NEW_FEE));
   }
 
   @Test

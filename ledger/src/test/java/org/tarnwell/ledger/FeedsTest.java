@@ -93,7 +93,7 @@ final class FeedsTest {
       assertThat(ledger.member.getFeedPath(key).computeRoot(Hashing.hashRecord(state)))
           .isEqualTo(ledger.member.getHead().stateRoot());
     }
-    assertThat(ledger.member.findCreditProof(ledger.member.getHead())).isNotNull();
+    assertThat(ledger.member.findTotalsProof(ledger.member.getHead())).isNotNull();
   }
 
   /** Derives from the histories alone the entries from each addition through its revocation. */

@@ -23,6 +23,7 @@ import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RowSalts;
 import org.tarnwell.protocol.wallet.WalletKeys;
 
 final class MultiTransferTest {
@@ -94,6 +95,11 @@ final class MultiTransferTest {
 
     assertThat(describeResults(results)).isEqualTo(describeResults(expected));
     assertThat(ledger.operator.getTotals()).isEqualTo(other.operator.getTotals());
+    for (Result result : results) {
+      if (result instanceof Result.WalletEntry entry) {
+        assertThat(RowSalts.mayBeRow(entry)).isEqualTo(entry.type() == EntryType.DEBIT);
+      }
+    }
     List<Result.RowOutcome> expectedOutcomes = new ArrayList<>();
     for (Result result : expected) {
       if (result instanceof Result.Rejection rejection) {

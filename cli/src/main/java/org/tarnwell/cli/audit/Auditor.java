@@ -30,9 +30,9 @@ import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Verifier;
-import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof;
+import org.tarnwell.protocol.update.RunningTotals;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.verification.QuorumChecks;
 
@@ -54,11 +54,11 @@ public final class Auditor {
   private record NodeHead(
       OperatorRecord node,
       QuorumProof.@Nullable Certificate certificate,
-      CreditTotal.@Nullable Proof credits) {
+      RunningTotals.@Nullable Proof credits) {
     Reading createReading() {
       Header header = Objects.requireNonNull(certificate).header();
       return new Reading(
-          header, credits != null && credits.isValidFor(header) ? credits.total() : null);
+          header, credits != null && credits.isValidFor(header) ? credits.totals() : null);
     }
   }
 
@@ -293,7 +293,7 @@ public final class Auditor {
       return switch (source.callNode(node, ledger, call)) {
         case Answer.Head head -> new NodeHead(node, head.certificate(), null);
         case Answer.ProvenTotals totals ->
-            new NodeHead(node, totals.certificate(), totals.credits());
+            new NodeHead(node, totals.certificate(), totals.running());
         default -> new NodeHead(node, null, null);
       };
     } catch (IOException _) {

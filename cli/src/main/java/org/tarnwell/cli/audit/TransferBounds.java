@@ -4,8 +4,8 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.audit.AuditReport.Check;
-import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.RunningTotals;
 import org.tarnwell.protocol.update.Totals;
 
 /**
@@ -15,7 +15,7 @@ import org.tarnwell.protocol.update.Totals;
  */
 final class TransferBounds {
   /** One ledger's head. credits is null if no node has proven it. */
-  record Reading(Header header, @Nullable CreditTotal credits) {}
+  record Reading(Header header, @Nullable RunningTotals credits) {}
 
   private TransferBounds() {}
 
@@ -49,7 +49,7 @@ final class TransferBounds {
           later.header().height(),
           "no node proved the ledger's total of credits");
     }
-    return later.credits().amount() - earlier.credits().amount();
+    return later.credits().creditedAmount() - earlier.credits().creditedAmount();
   }
 
   /** Returns the credits that a ledger received, less those that it sent and saw acknowledged. */

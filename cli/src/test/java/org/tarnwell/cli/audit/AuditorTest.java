@@ -30,7 +30,6 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.update.ChannelMessage;
-import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
@@ -38,6 +37,7 @@ import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.RepairStep;
 import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.update.RunningTotals;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.wallet.Action;
@@ -524,8 +524,9 @@ final class AuditorTest {
                     (Answer.ProvenTotals) network.callNode(node, ledger, call);
                 return new Answer.ProvenTotals(
                     real.certificate(),
-                    new CreditTotal.Proof(
-                        new CreditTotal(forgedAmount.addAndGet(1000)), real.credits().path()));
+                    new RunningTotals.Proof(
+                        new RunningTotals(forgedAmount.addAndGet(1000), List.of()),
+                        real.running().path()));
               }
             });
 

@@ -337,7 +337,7 @@ final class MemoryNetwork implements AuditSource {
     if (call instanceof Call.GetTotals) {
       QuorumProof.Certificate certificate = certifyHead(ledger);
       return new Answer.ProvenTotals(
-          certificate, ledgers.get(ledger).findCreditProof(certificate.header()));
+          certificate, ledgers.get(ledger).findTotalsProof(certificate.header()));
     }
     return call instanceof Call.GetUpdates query
         ? new Answer.UpdatePage(

@@ -6,13 +6,13 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Tag;
-import org.tarnwell.protocol.update.CreditTotal;
 import org.tarnwell.protocol.update.FeedState;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.update.RunningTotals;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.wallet.Grant;
 import org.tarnwell.protocol.wallet.WalletState;
@@ -73,10 +73,10 @@ public sealed interface Answer {
   /**
    * The newest certificate, whose header has the ledger's totals.
    *
-   * @param credits absent before format 4, and for a moment after the node's start
+   * @param running absent before format 4, and for a moment after the node's start
    */
   @Tag(7)
-  record ProvenTotals(QuorumProof.Certificate certificate, CreditTotal.@Nullable Proof credits)
+  record ProvenTotals(QuorumProof.Certificate certificate, RunningTotals.@Nullable Proof running)
       implements Answer {}
 
   /**

@@ -153,6 +153,13 @@ public sealed interface Call {
   record GetTotals() implements Call {}
 
   /**
+   * Answered with the {@link Answer.Outcome} of the MultiTransfer that debited rowId, or with
+   * NOT_FOUND, which proves nothing.
+   */
+  @Tag(13)
+  record GetRowOutcomes(PublicKey wallet, UUID rowId) implements Call {}
+
+  /**
    * Answered to the key of an open grant with a {@link Answer.ProvenGrant}, and otherwise with
    * NOT_FOUND, which proves nothing.
    *

@@ -133,6 +133,18 @@ public final class OutcomeChecks {
     return payment;
   }
 
+  /** Verifies that proof is the saved RowOutcomes with wallet's rowId, and returns its request. */
+  public static Request verifyRowOutcomes(
+      ProofVerifier proofs, Address wallet, UUID rowId, ResultProof proof) {
+    if (!(proof.result() instanceof Result.RowOutcomes outcomes)
+        || outcomes.request().listRows().stream().noneMatch(row -> row.id().equals(rowId))) {
+      throw new VerificationException("result is not the outcome of a row with id=" + rowId);
+    }
+    requireEqual("request.wallet", wallet, outcomes.request().wallet());
+    proofs.verifyResult(wallet.ledger(), proof);
+    return outcomes.request();
+  }
+
   /** Verifies that receipt proves the debit and the credit of one transfer. */
   public static void verifyReceipt(ProofVerifier proofs, Receipt receipt) {
     requireEqual("receipt.version", Receipt.VERSION, receipt.version());
@@ -193,7 +205,8 @@ public final class OutcomeChecks {
           new Action.Transfer(
               transfer.recipient(), transfer.amount(), 0, transfer.memo(), transfer.terms());
       case Action.MultiTransfer multi ->
-          new Action.MultiTransfer(multi.rows(), 0, multi.nonce(), multi.isAtomic());
+          new Action.MultiTransfer(
+              multi.rows(), 0, multi.nonce(), multi.isAtomic(), multi.batchId());
       case Action.CreateGrant creation -> new Action.CreateGrant(creation.terms(), 0);
       default -> action;
     };

@@ -44,7 +44,7 @@ public sealed interface Action {
     public Transfer {
       requirePositiveAmount(amount);
       requireValidMaxFee(maxFee);
-      requireValidMemo(memo);
+      requireValidText("memo", memo);
     }
 
     @Override
@@ -147,11 +147,21 @@ public sealed interface Action {
    * @param maxFee per row
    * @param nonce random; tells apart the requests that concurrent clients sign under one id
    * @param isAtomic whether the rejection of one row rejects the whole request
+   * @param batchId the id that the user gave the batch, for statements; null if that is the
+   *     request's id. It has the limit of a memo.
    */
   @Tag(11)
-  record MultiTransfer(List<Row> rows, long maxFee, UUID nonce, boolean isAtomic)
+  record MultiTransfer(
+      List<Row> rows, long maxFee, UUID nonce, boolean isAtomic, @Since(4) @Nullable String batchId)
       implements Action {
+    public MultiTransfer(List<Row> rows, long maxFee, UUID nonce, boolean isAtomic) {
+      this(rows, maxFee, nonce, isAtomic, null);
+    }
+
     public MultiTransfer {
+      if (batchId != null) {
+        requireValidText("batchId", batchId);
+      }
       if (rows.isEmpty() || rows.size() > Limits.MAX_TRANSFER_ROWS) {
         throw new IllegalArgumentException(
             "rows has " + rows.size() + " items, expected 1.." + Limits.MAX_TRANSFER_ROWS);
@@ -195,7 +205,7 @@ public sealed interface Action {
   record Row(UUID id, Address recipient, long amount, String memo) {
     public Row {
       requirePositiveAmount(amount);
-      requireValidMemo(memo);
+      requireValidText("memo", memo);
     }
   }
 
@@ -205,11 +215,11 @@ public sealed interface Action {
     }
   }
 
-  private static void requireValidMemo(String memo) {
-    int memoBytes = memo.getBytes(StandardCharsets.UTF_8).length;
-    if (memoBytes > Limits.MAX_MEMO_BYTES) {
+  private static void requireValidText(String name, String text) {
+    int byteCount = text.getBytes(StandardCharsets.UTF_8).length;
+    if (byteCount > Limits.MAX_MEMO_BYTES) {
       throw new IllegalArgumentException(
-          "memo has " + memoBytes + " bytes; the limit is " + Limits.MAX_MEMO_BYTES);
+          name + " has " + byteCount + " bytes; the limit is " + Limits.MAX_MEMO_BYTES);
     }
   }
 

@@ -18,6 +18,7 @@ import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.storage.HistoryIndex;
 import org.tarnwell.replication.storage.HistoryIndex.CreditKey;
 import org.tarnwell.replication.storage.HistoryIndex.RequestKey;
+import org.tarnwell.replication.storage.Location;
 
 /** Serves every call of a ledger but a submission. */
 final class QueryHandler {
@@ -74,7 +75,7 @@ final class QueryHandler {
               ? null
               : new Answer.ProvenTotals(
                   certificate,
-                  ledger == null ? null : ledger.findCreditProof(certificate.header()));
+                  ledger == null ? null : ledger.findTotalsProof(certificate.header()));
       case Call.GetOutcome get ->
           pendingCalls.findOutcome(index.findRequest(new RequestKey(get.wallet(), get.id())));
       case Call.GetCredit get ->
@@ -85,6 +86,7 @@ final class QueryHandler {
               : pendingCalls.findOutcome(
                   index.findCredit(new CreditKey(get.source(), get.channelSequence())));
       case Call.GetIncoming get -> pendingCalls.findOutcome(index.findIncoming(get));
+      case Call.GetRowOutcomes get -> pendingCalls.findOutcome(findRowOutcomes(get));
       case Call.GetAbsence get -> statements.getAbsence(get);
       case Call.GetCommit get -> statements.getCommit(get);
       case Call.GetFeedPage get -> pendingCalls.getFeeds().findPage(get);
@@ -110,6 +112,11 @@ final class QueryHandler {
         }
       }
       case Call.GetIncoming get -> reply.accept(getIncoming(get));
+      case Call.GetRowOutcomes get ->
+          reply.accept(
+              findRowOutcomes(get) != null
+                  ? NO_CERTIFICATE
+                  : createNotFound("this node holds no debited row with id=" + get.rowId()));
       case Call.GetFeedPage get -> pendingCalls.getFeeds().awaitPage(get, reply);
       case Call.GetFeedHead get -> {
         pendingCalls.getFeeds().awaitHead(get, reply);
@@ -144,6 +151,10 @@ final class QueryHandler {
     return log.getStorage().getIndex().findIncoming(get) != null
         ? CallGate.createUnavailable("this node holds no certificate yet for id=" + get.id())
         : createNotFound("this node holds no committed " + get.type() + " with id=" + get.id());
+  }
+
+  private @Nullable Location findRowOutcomes(Call.GetRowOutcomes get) {
+    return log.getStorage().getIndex().findRowOutcomes(new RequestKey(get.wallet(), get.rowId()));
   }
 
   private void getCredit(Ledger ledger, Call.GetCredit get, Consumer<Answer> reply) {

@@ -67,6 +67,7 @@ public final class ReadAuthorizer {
       case Call.GetOutcome get -> readWallet(client, call, verifier, get.wallet(), reply);
       case Call.GetAbsence get -> readWallet(client, call, verifier, get.wallet(), reply);
       case Call.GetIncoming get -> readWallet(client, call, verifier, get.wallet(), reply);
+      case Call.GetRowOutcomes get -> readWallet(client, call, verifier, get.wallet(), reply);
       case Call.GetFeedHead get -> readFeed(client, call, verifier, get.key(), reply);
       case Call.GetFeedPage get -> readFeed(client, call, verifier, get.key(), reply);
       case Call.GetCredit _ -> readCredit(client, call, reply);

@@ -7,6 +7,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.FeedState;
@@ -15,6 +16,7 @@ import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
+import org.tarnwell.protocol.wallet.RowSalts;
 
 /**
  * Finds a ledger's results by wallet, request id or channel message. Keys hold hashes, and a
@@ -176,6 +178,28 @@ public final class HistoryIndex {
         createIdKey(request.id(), request.wallet(), Role.REQUEST),
         _ -> true,
         result -> request.equals(RequestKey.findForResult(result)));
+  }
+
+  /** Returns the RowOutcomes of the request that debited the row. It follows all rows' results. */
+  public @Nullable Location findRowOutcomes(RequestKey row) {
+    Location debit = findRequest(row);
+    if (debit == null
+        || !(resultStore.findResult(debit) instanceof Result.WalletEntry entry)
+        || !RowSalts.mayBeRow(entry)) {
+      return null;
+    }
+    for (int offset = 1; offset <= 2 * Limits.MAX_TRANSFER_ROWS; offset++) {
+      Location location = new Location(debit.height(), debit.index() + offset);
+      Result result = resultStore.findResult(location);
+      if (result == null) {
+        requireResults.accept(location.height());
+        return null;
+      }
+      if (result instanceof Result.RowOutcomes outcomes) {
+        return RequestKey.listKeys(outcomes.request()).contains(row) ? location : null;
+      }
+    }
+    return null;
   }
 
   /** Returns the earliest entry that matches call. */
