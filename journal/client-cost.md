@@ -9,6 +9,27 @@ submission to travel with. Submissions are spaced by a fortieth of it. An idle n
 One duplex stream per client and node would also merge the answers of an update into one packet. It was not built: HTTP is about 4% of a one-core
 node's process, and with 400 nodes a client sends most of them only a few calls a second, which nothing can merge.
 
+## Unreachable nodes delayed the batches to all others
+
+In [the national run](where-the-time-goes.md), the SDK's batching took 27 ms of a typical transfer. We suspected connection setup, but the traces show a spacing:
+for ledgers 0 to 9 the delay was about uniform between 5 and 60 ms, for ledgers above 150 its median was 3 ms, and in the warm-up all medians were 1 to 6 ms.
+The spacing grew with the fifth power of the batches in flight to *all* nodes, and 60 ms means about 2,800. Healthy traffic explains half of that.
+A batch to one of the 34 machines without links stayed in flight for its timeout of 15 s. The run did not record the count, so that part rests on the model below.
+
+`BatchPacer` now applies that shortage from 1,536 batches only to a node without a timely answer in the last 750 ms, and to the others from 3,072. The hard limit rose from 3,072 to 4,608.
+The table is the model in `BatchPacerTest`, run for 40 s: one client, 500 nodes of Zipf popularity, and every call a submission.
+
+| Calls/s | Latency, ms | Unreachable nodes | Mean delay, ms: before | After | Most batches in flight: before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8,000 | 200 | 0 | 0.8 | 0.8 | 1,373 | 1,373 |
+| 8,000 | 200 | 35 | **22.9** | 1.1 | 3,149 | 3,983 |
+| 15,000 | 300 | 0 | 6.7 | 2.0 | 2,719 | 3,434 |
+| 15,000 | 300 | 35 | 38.7 | 3.2 | 3,161 | 4,304 |
+| 8,000 | 5,000 | 0 | 1,604 | 584 | 3,662 | 5,040 |
+
+Keeping the hard limit at 3,072 for unresponsive nodes gave 0.8 and 2.1 ms in the rows with unreachable nodes. It was rejected: healthy traffic alone can exceed that count,
+and a node whose link has returned would then get nothing until its four old batches had timed out.
+
 ## The generator's JVM
 
 `efficiency.json` on three 8-core virtual machines, one run each, with the generator on the same cores.

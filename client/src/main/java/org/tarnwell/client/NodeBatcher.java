@@ -22,42 +22,13 @@ import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.encoding.MalformedException;
 
 /**
- * Combines calls to one node into batch requests. An idle node gets a call at once. Otherwise
- * batches are spaced in proportion to the number in flight, so that the number of connections grows
- * with the square root of the node's latency and not with the call rate. The spacing also grows
- * with the batches in flight to all nodes, which bounds a client of hundreds of slow nodes to a few
- * thousand connections. It stays within 30 units until connections run short. Reads and calls for
- * credits wait longer for a submission to travel with (journal/client-cost.md).
+ * Combines calls to one node into batch requests, at the times that its {@link BatchPacer} allows.
+ * Reads and calls for credits wait longer for a submission to travel with (journal/client-cost.md).
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class NodeBatcher {
-  private static final int MAX_IN_FLIGHT_BATCHES = 512;
   private static final int MAX_QUEUED_CALLS = 64 * Limits.MAX_BATCH_CALLS;
   private static final int MAX_ITEM_BYTES = 4 << 20;
-
-  /** Past this many batches in flight to all nodes, the spacing grows with their square. */
-  private static final int SHARED_BATCH_THRESHOLD = 160;
-
-  /** Past this many batches to all nodes, a node gets only its reserved batches. */
-  private static final int MAX_SHARED_BATCHES = 3072;
-
-  private static final int RESERVED_BATCHES = 4;
-
-  /**
-   * The longest spacing, in units of batchSpacing, up to the next two counts of batches in flight.
-   */
-  private static final int MAX_SPACING_UNITS = 30;
-
-  private static final int BUSY_BATCHES = 96;
-  private static final int BUSY_SHARED_BATCHES = 1536;
-
-  /** A credit commits at least this fraction (1/n) of a call's latency after its call arrives. */
-  private static final int DEFERRABLE_LATENCY_DIVISOR = 6;
-
-  /** Submissions are spaced by this fraction (1/n), so that a slow node gets fewer packets. */
-  private static final int URGENT_LATENCY_DIVISOR = 40;
-
-  private static final long MAX_COUNTED_LATENCY_NS = 600_000_000;
 
   /** A third of the time for which the JDK caches a name's addresses. */
   private static final long URL_CHECK_INTERVAL_NS = 10_000_000_000L;
@@ -70,16 +41,13 @@ final class NodeBatcher {
   private final Scheduler scheduler;
   private final Duration exchangeTimeout;
   private final long spacingNs;
-  private final AtomicInteger sharedInFlightCount;
 
   /** Half of the smallest body that the node or its proxy has refused as too large. */
   private final AtomicInteger maxBodyBytes = new AtomicInteger(Integer.MAX_VALUE);
 
   // Guarded by this.
   private final Deque<Attempt> queue = new ArrayDeque<>();
-  private int inFlightCount;
-  private long lastSendNs = System.nanoTime();
-  private long latencyNs;
+  private final BatchPacer pacer;
   private boolean hasUrgentCall;
   private boolean flushScheduled;
   private long flushNs;
@@ -104,7 +72,6 @@ final class NodeBatcher {
       Scheduler scheduler,
       Timing timing,
       AtomicInteger sharedInFlightCount) {
-    this.sharedInFlightCount = sharedInFlightCount;
     this.nodeUrl = nodeUrl;
     this.urlPolicy = urlPolicy;
     this.isUrlChecked = urlPolicy.isChainHost(nodeUrl);
@@ -115,6 +82,7 @@ final class NodeBatcher {
     this.scheduler = scheduler;
     this.exchangeTimeout = timing.getExchangeTimeout();
     this.spacingNs = options.batchSpacing().toNanos();
+    this.pacer = new BatchPacer(spacingNs, sharedInFlightCount);
   }
 
   static URI resolveUri(String baseUrl, String path) {
@@ -146,10 +114,7 @@ final class NodeBatcher {
 
   /** Returns the calls to send now, or none after arranging a later flush. */
   private synchronized List<Attempt> takeBatch() {
-    if (queue.isEmpty() || inFlightCount >= MAX_IN_FLIGHT_BATCHES) {
-      return List.of();
-    }
-    if (inFlightCount >= RESERVED_BATCHES && sharedInFlightCount.get() >= MAX_SHARED_BATCHES) {
+    if (queue.isEmpty() || !pacer.hasCapacity()) {
       return List.of();
     }
     long nowNs = System.nanoTime();
@@ -162,7 +127,7 @@ final class NodeBatcher {
     if (!isUrlChecked) {
       return List.of();
     }
-    long dueNs = lastSendNs + computeSpacingNs();
+    long dueNs = pacer.computeDueNs(hasUrgentCall, nowNs);
     if (dueNs - nowNs > 0 && queue.size() < Limits.MAX_BATCH_CALLS) {
       if (!flushScheduled || flushNs - dueNs > (dueNs - nowNs) / 2 + spacingNs) {
         flushScheduled = true;
@@ -180,35 +145,9 @@ final class NodeBatcher {
     }
     hasUrgentCall &= !queue.isEmpty();
     if (!batch.isEmpty()) {
-      inFlightCount++;
-      sharedInFlightCount.incrementAndGet();
-      lastSendNs = nowNs;
+      pacer.recordSend(nowNs);
     }
     return batch;
-  }
-
-  private synchronized long computeSpacingNs() {
-    return inFlightCount == 0 || spacingNs == 0
-        ? 0
-        : Math.max(
-            (long) (spacingNs * countSpacingUnits(inFlightCount, sharedInFlightCount.get())),
-            latencyNs / (hasUrgentCall ? URGENT_LATENCY_DIVISOR : DEFERRABLE_LATENCY_DIVISOR));
-  }
-
-  private synchronized void recordLatency(long sampleNs) {
-    latencyNs += (Math.min(sampleNs, MAX_COUNTED_LATENCY_NS) - latencyNs) / 16;
-  }
-
-  private static double countSpacingUnits(int nodeBatchCount, int sharedBatchCount) {
-    double sharedLoad = Math.max(1, (double) sharedBatchCount / SHARED_BATCH_THRESHOLD);
-    double shortage =
-        Math.max(
-            1,
-            Math.max(
-                (double) nodeBatchCount / BUSY_BATCHES,
-                (double) sharedBatchCount / BUSY_SHARED_BATCHES));
-    double maxUnits = shortage == 1 ? MAX_SPACING_UNITS : MAX_SPACING_UNITS * Math.pow(shortage, 5);
-    return Math.min(nodeBatchCount * sharedLoad * sharedLoad, maxUnits);
   }
 
   /** Only the first check delays calls. */
@@ -261,8 +200,7 @@ final class NodeBatcher {
 
   private void sendHalves(List<Attempt> batch) {
     synchronized (this) {
-      inFlightCount++;
-      sharedInFlightCount.incrementAndGet();
+      pacer.recordSend(System.nanoTime());
     }
     sendBatch(batch.subList(0, batch.size() / 2));
     sendBatch(batch.subList(batch.size() / 2, batch.size()));
@@ -333,7 +271,9 @@ final class NodeBatcher {
       }
       LedgerCall call = attempts.get(index).call;
       if (answered.isEmpty() && !call.escalate() && !call.call().isWatch()) {
-        recordLatency(System.nanoTime() - sendNs);
+        synchronized (NodeBatcher.this) {
+          pacer.recordAnswer(sendNs, System.nanoTime());
+        }
       }
       answered.set(index);
       deliverAnswer(attempts.get(index), item.answer());
@@ -346,8 +286,7 @@ final class NodeBatcher {
 
     private void endBatch(Answer.Problem problem) {
       synchronized (NodeBatcher.this) {
-        inFlightCount--;
-        sharedInFlightCount.decrementAndGet();
+        pacer.recordEnd();
       }
       for (int index = answered.nextClearBit(0);
           index < attempts.size();
