@@ -21,7 +21,8 @@ the leader proposed at least 16 forwarded requests, and four times as many as it
 - **A client can imitate the signal**, on a ledger with little direct traffic, by calling only the members. So a node yields for this reason once in 2 minutes, and the operator does not ask for the lead in that time.
   That allows one yield per participant in that period, and another in a new epoch. An honest operator leads again when its backoff ends.
 - **The duty to lead overrides the backoff**, as after a yield for load, so the operator is not deposed for silence.
-- **A successor that is unreachable too yields in turn**, never to the operator or to a recent leader.
+- **A majority of the members must have forwarded, and the successor is the one of them that led least recently.** A forward shows that wallets reach that member. Claimed capacity does not count.
+- **A node that wallets called as a follower does not yield for 2 minutes**, since they reach it. So an imitated signal cannot pass the lead on until a dishonest member has it.
 
 In `UnreachableLeaderTest`, at 8 payments/s and 40 ms apart, every payment from 10 s after the fault takes under 1 s. Without the yield each waits for the escalation delay of 2 s.
 
@@ -33,7 +34,8 @@ Parts no longer count: escalation carries up to 256 rows in each, so they need t
 - The thresholds are reasoned, and were checked only in the simulator.
 - While the fault lasts, the operator leads again every 2 minutes and in each new epoch, and payments are escalated for 4 to 8 s.
 - A leader keeps the lead if direct submissions are over a quarter of the forwarded ones, or if only reads and parts are escalated. Wallets that cannot reach it then still depend on escalation.
-- A dishonest member can [gain the lead of a quiet ledger](bugs/forwards-gain-lead.md) with its own forwards, and again after each backoff.
+- A dishonest member can [gain the lead of a quiet ledger](bugs/forwards-gain-lead.md) in its turn, by escalating to a majority.
+- There is no yield if wallets reach only a minority of the members. A successor that becomes unreachable keeps the lead for up to 2 minutes.
 
 ## Independent review
 

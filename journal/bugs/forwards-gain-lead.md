@@ -1,25 +1,31 @@
 # A member gains a quiet ledger's lead by forwarding requests
 
-**Status:** open
+**Status:** fixed for a member's own forwards and for claimed capacity. Its turn among the reachable members remains, and is argued below to be unavoidable. That argument awaits an independent review.
 
-## How it shows
+## How it showed
 
-A leader [yields](../unreachable-leader.md) when nearly all of its requests arrive forwarded, and picks the member that claims the most spare cores. One member can produce that signal alone,
-with 16 valid requests in 4 s and at least four times the direct submissions. It then has a dishonest leader's powers: [false overload](j30-false-overload.md), and [split heads](j32-leader-splits-heads.md).
-Before this rule, a claim of capacity counted only when the leader had a lasting queue, was far away, lacked history, stopped or failed.
+A leader [yielded](../unreachable-leader.md) when nearly all of its requests arrived forwarded, and picked the member that claimed the most spare cores. One member could produce that signal alone,
+with 16 valid requests in 4 s. It then had a dishonest leader's powers: [false overload](j30-false-overload.md), and [split heads](j32-leader-splits-heads.md). In the simulator it led for 76% of 5 minutes.
 
-The operator returns after 2 minutes, and the member can repeat the forwards at once. In the simulator, with 8 forwards/s, it led for 76% of 5 minutes. The operator kept its ledger, and nobody accused it.
+## Fix
 
-## Why it is not fixed
+Each of these had been rejected alone, and they work only together:
 
-| option | verdict |
+| rule | what it stops |
 | --- | --- |
-| Require forwards from a majority of the members | A client can escalate to every member, which costs it no more fees |
-| Ignore claimed capacity | Each honest successor gets the same signal and yields in turn, until the dishonest member leads |
-| A shorter backoff | The member repeats the signal, and an operator that is really unreachable takes the lead back more often |
+| A majority of the members must have forwarded | A member's own forwards |
+| The successor is the forwarder that led least recently | A claim of capacity, and the same member after each backoff |
+| A node that wallets called as a follower does not yield for 2 minutes | Honest successors that pass the lead on |
 
-None was built. The leader lacks evidence that a wallet tried to reach it. Members that probe its client address would supply some, but not for a fault that affects only the wallets' routes.
+## What remains
 
-## Test
+A dishonest member can act as a wallet, and escalate to a majority that includes it. It then leads for one backoff in three, with a quorum of 5. Two such members lead for two in three, and one member of 3 for one in two.
 
-`UnreachableLeaderTest.memberGainsNoLeadThroughForwardedRequests` is marked as expected to fail, for forwards from one member and from all.
+Take a run in which wallets reach only members 3, 4 and 5, and one in which a client calls only those. Every honest node receives the same messages in both, also if the members probe the leader.
+The first run needs a yield to one of the three, and no node knows which of them is dishonest. So any rule that yields gives some dishonest member the lead, and taking turns minimizes the worst share.
+Only a design without the yield avoids it, in which members relay unlimited requests and clients escalate without delay. Released clients do not.
+
+## Tests
+
+`UnreachableLeaderTest.memberGainsNoLeadThroughForwardedRequests` was an expected failure, for forwards from one member and from all.
+`memberThatChoosesTheForwardersLeadsOnlyInItsTurn` requires a share of at most a third. Its check that the member never leads is expected to fail.

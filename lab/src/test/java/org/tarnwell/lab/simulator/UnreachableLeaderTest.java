@@ -91,11 +91,22 @@ class UnreachableLeaderTest {
   }
 
   @Test
-  void unreachableSuccessorYieldsToo() {
+  void yieldSkipsUnreachableMembers() {
     blockWalletAccess(0, 1, 2);
+    sendPayments(1);
+    assertPaymentsNeedNoEscalation(4);
+    assertThat(events).containsOnlyOnce("yield");
+    scenario.finishScenario();
+  }
+
+  @Test
+  void unreachableSuccessorYieldsToo() {
+    scenario.faults.killNode(0, Scenario.UNTIL_HEALED);
+    blockWalletAccess(1, 2);
+    assertThat(scenario.getReplica(3).leader()).isOne();
     sendPayments(3);
     assertPaymentsNeedNoEscalation(2);
-    assertThat(Collections.frequency(events, "yield")).isGreaterThan(1);
+    assertThat(events).contains("yield");
     scenario.finishScenario();
   }
 
@@ -156,6 +167,26 @@ class UnreachableLeaderTest {
           leaders.add(scenario.getReplica(0).leader());
         });
 
+    assertThat(leaders).doesNotContain(member);
+  }
+
+  /** Member 3 sends its requests to itself and to two honest members that follow it in order. */
+  @Test
+  void memberThatChoosesTheForwardersLeadsOnlyInItsTurn() {
+    int member = 3;
+    int blockCount = 72;
+    scenario.world.getNode(member).setCoreCount(64);
+    scenario.simulation.runBlocks(2);
+    List<Integer> leaders = new ArrayList<>();
+    repeatDuringBlocks(
+        scenario,
+        blockCount,
+        () -> {
+          escalateToFollowers(scenario, List.of(member, 4, 5));
+          leaders.add(scenario.getReplica(0).leader());
+        });
+
+    assertThat(Collections.frequency(leaders, member)).isLessThanOrEqualTo(leaders.size() / 3);
     expectFailure("forwards-gain-lead", () -> assertThat(leaders).doesNotContain(member));
   }
 }

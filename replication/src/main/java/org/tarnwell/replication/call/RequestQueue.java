@@ -66,6 +66,8 @@ public final class RequestQueue {
   private boolean hasRefused;
   private long directArrivalCount;
   private long forwardedArrivalCount;
+  private final Map<Integer, Long> forwardCountsByMember = new HashMap<>();
+  private long followerArrivalMicros = Long.MIN_VALUE;
 
   public RequestQueue(
       NodeContext context,
@@ -87,10 +89,17 @@ public final class RequestQueue {
 
   void countDirectArrival() {
     directArrivalCount++;
+    if (!leadership.isLeading()) {
+      followerArrivalMicros = context.getTimeMicros();
+    }
   }
 
   public ArrivalCounts getArrivalCounts() {
-    return new ArrivalCounts(directArrivalCount, forwardedArrivalCount);
+    return new ArrivalCounts(
+        directArrivalCount,
+        forwardedArrivalCount,
+        Map.copyOf(forwardCountsByMember),
+        followerArrivalMicros);
   }
 
   /** Counts each row of a queued MultiTransfer. */
@@ -149,6 +158,9 @@ public final class RequestQueue {
     int count = forward.requests().size() + forward.nonces().size();
     if (forwardedCounts.merge(member, count, Integer::sum) > 4 * Escalations.MAX_OPEN) {
       return;
+    }
+    if (!forward.requests().isEmpty()) {
+      forwardCountsByMember.merge(member, 1L, Long::sum);
     }
     for (SignedRequest signed : forward.requests()) {
       boolean isPart = signed.request().action() instanceof Action.MultiTransfer;

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -246,13 +247,29 @@ public final class LeadPolicy {
 
   /**
    * Returns a peer to yield to if wallets reach only the members, or null. Called once per poll.
-   * The operator is no candidate, because it asks for the lead when its own backoff has ended.
+   * The operator is no candidate, because it asks for the lead when its own backoff has ended. A
+   * minority cannot cause the yield, and members succeed in turn, whatever capacity they claim.
    */
   @Nullable Integer pollSuccessorIfUnreachable() {
+    Set<Integer> reachable = reachability.pollReachableMembers(context.getTimeMicros());
+    if (reachable.isEmpty() || isLeadDue()) {
+      return null;
+    }
+    List<Integer> members =
+        rules.listParticipants().stream()
+            .filter(id -> id != getOperator() && reachable.contains(id))
+            .toList();
+    if (members.size() <= rules.getRecord().members().size() / 2) {
+      return null;
+    }
     Integer successor =
-        reachability.pollUnreachable() && !isLeadDue()
-            ? findSuccessor(id -> id != getOperator() && !hasLedRecently(id) && !isImpaired(id))
-            : null;
+        members.stream()
+            .filter(id -> isCandidate(id) && !hasLedRecently(id) && !isImpaired(id))
+            .min(
+                Comparator.<Integer>comparingLong(
+                        id -> ledUntilMicros.getOrDefault(id, Long.MIN_VALUE))
+                    .thenComparingInt(this::getNextViewOf))
+            .orElse(null);
     if (successor != null) {
       reachability.startBackoff();
     }

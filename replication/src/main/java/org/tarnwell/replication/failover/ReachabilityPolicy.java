@@ -1,6 +1,9 @@
 package org.tarnwell.replication.failover;
 
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.tarnwell.replication.call.ArrivalCounts;
 import org.tarnwell.replication.context.Deadline;
 import org.tarnwell.replication.context.RunClock;
@@ -41,17 +44,31 @@ final class ReachabilityPolicy {
     windowStartCounts = arrivals.get();
   }
 
-  /** Returns whether a window has just ended in which this leader was unreachable. */
-  boolean pollUnreachable() {
+  /**
+   * Returns the members that wallets reached in a window that has just ended, if they did not reach
+   * this leader. Otherwise the set is empty. A leader that wallets called as a follower has
+   * evidence that they can reach it, so an imitated signal cannot pass the lead from node to node.
+   */
+  Set<Integer> pollReachableMembers(long nowMicros) {
     if (!window.isExpired()) {
-      return false;
+      return Set.of();
     }
-    ArrivalCounts counts = arrivals.get();
-    long directCount = counts.directCount() - windowStartCounts.directCount();
-    long forwardedCount = counts.forwardedCount() - windowStartCounts.forwardedCount();
+    ArrivalCounts start = windowStartCounts;
     restartWindow();
-    return !isBackingOff()
-        && forwardedCount >= Math.max(MIN_FORWARDED_COUNT, MIN_FORWARDED_RATIO * directCount);
+    ArrivalCounts end = windowStartCounts;
+    long directCount = end.directCount() - start.directCount();
+    long forwardedCount = end.forwardedCount() - start.forwardedCount();
+    if (isBackingOff()
+        || end.followerArrivalMicros() > nowMicros - BACKOFF_MICROS
+        || forwardedCount < Math.max(MIN_FORWARDED_COUNT, MIN_FORWARDED_RATIO * directCount)) {
+      return Set.of();
+    }
+    return end.forwardCountsByMember().entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue() > start.forwardCountsByMember().getOrDefault(entry.getKey(), 0L))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   void startBackoff() {
