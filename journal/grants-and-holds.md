@@ -56,7 +56,6 @@ A repeated debit counts against its grant. A grant without a payee may have lost
 
 That rule first spared grants that were newer than the declaration. But a lost grant that is created again has the same scope, and could spend its limit before the repair repeated its lost payments.
 It now covers every grant without a payee, so a peer that never answers stops all of them. Refusing creations instead would also stop holds, and make every lost grant miss its repeated debits.
-No rule reads `GrantRow.chainHeight` any more; it can be removed before format 4 is released.
 
 ## Hash locks and splits
 

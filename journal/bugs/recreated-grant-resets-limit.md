@@ -14,9 +14,12 @@ A grant that is created again before its debits are repeated counts them, and ca
 A repeated credit has the scope in its id, but neither the grant's id nor its terms. So the repair can neither restore the grant nor consume the id of its creation.
 Counting the debits would need a new table of amounts per wallet and scope, in the state root and the snapshot.
 
-Refusing the creation needs only a set. `LostGrants` keeps the scope of each repeated debit that finds no grant, as a row of the paid requests' table that never expires, so the encoding is unchanged.
-The owner gets `not_permitted`, and a grant under a new id is a new instruction. A scope is not recorded while that table is full, which takes 4,194,304 paid requests from at least 513 ledgers.
+Refusing the creation needs only a set. `LedgerState.lostScopes` keeps the scope of each repeated debit that finds no grant.
+The owner gets `not_permitted`, and a grant under a new id is a new instruction.
+
+The scopes were first rows of the paid requests' table, and were not recorded while that was full. A flood could thus reset a limit, or let a hold be captured twice. They now have their own set,
+without a limit: only the repair of a declared base adds to it.
 
 ## Test
 
-`GrantTest.lostGrantThatIsCreatedAgainAfterTheRepairKeepsItsLimit` of the `ledger` module, which was an expected failure before the fix.
+`GrantTest.lostGrantThatIsCreatedAgainAfterTheRepairKeepsItsLimit` of the `ledger` module, which was an expected failure before the fix, and `lostGrantIsNotCreatedAgainAlthoughThePaidRequestsAreFull`.

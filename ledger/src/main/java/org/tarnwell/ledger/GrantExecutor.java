@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.UUID;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Grant;
+import org.tarnwell.protocol.wallet.GrantIds;
 import org.tarnwell.protocol.wallet.GrantTerms;
 import org.tarnwell.protocol.wallet.Request;
 
@@ -18,8 +19,7 @@ final class GrantExecutor {
       case Action.CreateGrant(GrantTerms terms, _) -> {
         Grant grant = GrantRules.createGrant(request, terms, fee, state.timeMillis);
         state.grants.putRow(
-            walletIndex,
-            new GrantRow(grant, state.chainHeight, grant.reservedFees(), false, List.of()));
+            walletIndex, new GrantRow(grant, grant.reservedFees(), false, List.of()));
       }
       case Action.EndGrant(UUID grantId) ->
           state.grants.removeRow(
@@ -37,6 +37,16 @@ final class GrantExecutor {
     GrantRow row = state.grants.findRow(walletIndex, id);
     if (row != null) {
       state.grants.putRow(walletIndex, row.addDebit(amount, fee, peer, sequence, state.timeMillis));
+    }
+  }
+
+  /**
+   * Remembers the scope of a repeated debit whose grant is void. No row counts that debit, so the
+   * grant must not be created again. Only a repair adds scopes, so they need no limit.
+   */
+  static void recordLostScope(LedgerState state, int walletIndex, UUID id) {
+    if (GrantIds.mayBeInScope(id) && state.grants.findRow(walletIndex, id) == null) {
+      state.lostScopes.addMark(walletIndex, id.getMostSignificantBits());
     }
   }
 
@@ -59,9 +69,7 @@ final class GrantExecutor {
         state.grants.removeRow(walletIndex, row.grant().computeScope());
       } else if (isRecovery) {
         state.grants.putRow(
-            walletIndex,
-            new GrantRow(
-                row.grant(), row.chainHeight(), row.feeReserve(), true, row.firstDebits()));
+            walletIndex, new GrantRow(row.grant(), row.feeReserve(), true, row.firstDebits()));
       }
     }
   }

@@ -8,18 +8,13 @@ import org.tarnwell.protocol.wallet.Grant;
 /**
  * A grant, and what only the ledger needs to know of it.
  *
- * @param chainHeight that of the creation
  * @param feeReserve what a hold reserved for fees at its creation
  * @param predatesRecovery whether the recovery key has replaced the signing key since the creation
  * @param firstDebits for each other ledger that the grant has paid in its current period
  */
 @Domain(174)
 record GrantRow(
-    Grant grant,
-    long chainHeight,
-    long feeReserve,
-    boolean predatesRecovery,
-    List<FirstDebit> firstDebits) {
+    Grant grant, long feeReserve, boolean predatesRecovery, List<FirstDebit> firstDebits) {
   /** The grant's debits to peer from this channel sequence on belong to its current period. */
   record FirstDebit(int peer, long sequence) {}
 
@@ -35,11 +30,7 @@ record GrantRow(
     long reservedFees =
         amount >= current.getRemainingAmount() ? 0 : Math.max(0, current.reservedFees() - fee);
     return new GrantRow(
-        addSpending(current, amount, fee, reservedFees),
-        chainHeight,
-        feeReserve,
-        predatesRecovery,
-        debits);
+        addSpending(current, amount, fee, reservedFees), feeReserve, predatesRecovery, debits);
   }
 
   /** The refund of an earlier period's debit must not raise what the current period can spend. */
@@ -52,11 +43,7 @@ record GrantRow(
     long reservedFees =
         Math.min(grant.reservedFees() + fee, Math.max(0, feeReserve - (grant.spentFees() - fee)));
     return new GrantRow(
-        addSpending(grant, -amount, -fee, reservedFees),
-        chainHeight,
-        feeReserve,
-        predatesRecovery,
-        firstDebits);
+        addSpending(grant, -amount, -fee, reservedFees), feeReserve, predatesRecovery, firstDebits);
   }
 
   private static Grant addSpending(Grant grant, long amount, long fee, long reservedFees) {

@@ -120,7 +120,7 @@ final class GrantRules {
     if (state.grants.containsScope(walletIndex, grant.computeScope())) {
       return Reason.ALREADY_OPEN;
     }
-    if (LostGrants.containsScope(state, walletIndex, grant.computeScope())) {
+    if (state.lostScopes.containsMark(walletIndex, grant.computeScope())) {
       return Reason.NOT_PERMITTED;
     }
     List<GrantRow> rows = state.grants.listRows(walletIndex);

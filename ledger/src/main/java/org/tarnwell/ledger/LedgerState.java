@@ -45,7 +45,8 @@ final class LedgerState {
       @Since(3) @Nullable Hash paidRequestsDigest,
       @Since(4) @Nullable Hash idHorizonDigest,
       @Since(4) @Nullable Hash heldChannelsDigest,
-      @Since(4) @Nullable Hash advancesDigest) {}
+      @Since(4) @Nullable Hash advancesDigest,
+      @Since(4) @Nullable Hash lostScopesDigest) {}
 
   final int ledgerId;
   final WalletTable wallets = new WalletTable();
@@ -59,6 +60,10 @@ final class LedgerState {
   final Advances advances = new Advances();
   final Feeds feeds = new Feeds();
   final GrantTable grants = new GrantTable();
+
+  /** See {@link GrantExecutor#recordLostScope}. */
+  final WalletMarks lostScopes = new WalletMarks();
+
   long chainHeight;
 
   /** No hash depends on them. */
@@ -208,7 +213,8 @@ final class LedgerState {
                 paidRequests.computeDigest(),
                 hasFormatFourRules() ? idHorizon.computeDigest() : null,
                 heldChannels.computeDigest(),
-                advances.computeDigest()));
+                advances.computeDigest(),
+                lostScopes.findDigest()));
     Hash feedRoot = feeds.computeRoot();
     summaryHash = feedRoot == null ? summaryLeaf : Hashing.combineHashes(summaryLeaf, feedRoot);
     rightChild =

@@ -58,7 +58,9 @@ final class PaidRequests {
     }
   }
 
-  private final int capacity;
+  /** Tests lower it. */
+  int capacity;
+
   private final NavigableMap<Long, Bucket> buckets = new TreeMap<>();
   private final Map<Integer, Integer> sourceCounts = new HashMap<>();
   private int rowCount;

@@ -91,7 +91,7 @@ final class RepairExecutor {
     state.consumeRepeatedId(credit.sender(), credit.id());
     GrantExecutor.recordDebit(
         state, payerIndex, credit.id(), credit.amount(), fee, channel.peer, message.sequence());
-    LostGrants.recordRepeatedDebit(state, payerIndex, credit.id(), channel.peer);
+    GrantExecutor.recordLostScope(state, payerIndex, credit.id());
     context.log.postEntry(
         payerIndex,
         EntryType.DEBIT,

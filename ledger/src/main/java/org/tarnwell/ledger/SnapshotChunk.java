@@ -70,6 +70,9 @@ record SnapshotChunk(int version, List<Item> items) {
   @Tag(20)
   record StoredGrant(GrantRow row) implements Item {}
 
+  @Tag(21)
+  record LostScope(WalletMarks.Mark mark) implements Item {}
+
   @Tag(30)
   record Feed(FeedState state) implements Item {}
 

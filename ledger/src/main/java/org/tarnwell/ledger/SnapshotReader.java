@@ -113,6 +113,7 @@ public final class SnapshotReader {
         state.feeds.setLedgerViewKeys(keys.value());
       }
       case SnapshotChunk.StoredGrant(GrantRow row) -> readGrant(row);
+      case SnapshotChunk.LostScope lost -> readMark(state.lostScopes, lost.mark());
       case SnapshotChunk.PaidRows paid -> readPaidRows(paid);
       case SnapshotChunk.Debt debt -> state.accounting.setDebt(debt.provider(), debt.amount());
       case SnapshotChunk.Wallet wallet -> readWallet(wallet);
@@ -161,12 +162,19 @@ public final class SnapshotReader {
     state.grants.putRow(walletIndex, row);
   }
 
+  private void readMark(WalletMarks marks, WalletMarks.Mark mark) {
+    requireFormatFour();
+    if (mark.walletIndex() >= state.wallets.getWalletCount()
+        || !marks.addMark(mark.walletIndex(), mark.value())) {
+      throw new MalformedException("snapshot has a repeated or ownerless mark=" + mark);
+    }
+  }
+
   private void readPaidRows(SnapshotChunk.PaidRows paid) {
     long timeSeconds = state.timeMillis / 1000;
     if (paid.hour() < PaidRequests.computeHour(timeSeconds)
-        || (paid.hour() != LostGrants.HOUR
-            && paid.hour()
-                > PaidRequests.computeHour(timeSeconds + Limits.MAX_REQUEST_LIFETIME_SECONDS))) {
+        || paid.hour()
+            > PaidRequests.computeHour(timeSeconds + Limits.MAX_REQUEST_LIFETIME_SECONDS)) {
       throw new MalformedException(
           "snapshot has hour=" + paid.hour() + " at timeMillis=" + state.timeMillis);
     }

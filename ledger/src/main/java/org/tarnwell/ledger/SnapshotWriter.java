@@ -62,6 +62,7 @@ public final class SnapshotWriter {
           Stream.ofNullable(state.feeds.findLedgerViewKeys())
               .map(SnapshotChunk.LedgerViewKeys::new));
       addSource(state.grants.listAllRows().stream().map(SnapshotChunk.StoredGrant::new));
+      addSource(state.lostScopes.listMarks().stream().map(SnapshotChunk.LostScope::new));
       if (state.advances.getDeficit() != 0) {
         addSource(Stream.of(new SnapshotChunk.Deficit(state.advances.getDeficit())));
       }
@@ -133,6 +134,7 @@ public final class SnapshotWriter {
           SnapshotChunk.Advance _,
           SnapshotChunk.Deficit _,
           SnapshotChunk.Feed _,
+          SnapshotChunk.LostScope _,
           SnapshotChunk.UpgradeFormat _ ->
           ROW_BYTES;
       case SnapshotChunk.LedgerViewKeys keys ->

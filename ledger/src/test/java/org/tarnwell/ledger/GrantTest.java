@@ -471,6 +471,18 @@ class GrantTest {
   }
 
   @Test
+  void lostGrantIsNotCreatedAgainAlthoughThePaidRequestsAreFull() {
+    UUID grantId = new UUID(5, 5);
+    loseGrantAndPayment(grantId);
+    ledger.operator.getState().paidRequests.capacity = 0;
+    ledger.member.getState().paidRequests.capacity = 0;
+    TestRepairs.repairChannel(ledger, peer);
+    ledger.restoreMember();
+
+    assertThat(submitCreation(grantId)).isEqualTo(Reason.NOT_PERMITTED);
+  }
+
+  @Test
   void floodOfGrantsRefusesNoOtherWalletsHold() {
     LedgerState state = ledger.operator.getState();
     int walletIndex = state.wallets.findIndex(wallet.key());

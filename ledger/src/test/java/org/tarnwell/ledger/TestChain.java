@@ -178,6 +178,16 @@ final class TestChain implements ChainReader {
       int ledger, int epoch, EpochRecord.State state, long registeredAt, long stoppedAt) {
     PublicKey key = createKey("operator " + ledger + " " + epoch);
     return new EpochRecord(
-        ledger, epoch, epoch - 1, key, List.of(), state, registeredAt, stoppedAt, Hash.ZERO, null, null);
+        ledger,
+        epoch,
+        epoch - 1,
+        key,
+        List.of(),
+        state,
+        registeredAt,
+        stoppedAt,
+        Hash.ZERO,
+        null,
+        null);
   }
 }
