@@ -96,4 +96,4 @@ a recovery with 256 grants and holds; a grant's key on the REST routes. The [bla
 **What remains.**
 
 - A payer can [use up a capture's id](bugs/payer-uses-guessed-capture-id.md) that it guesses.
-- 33,000 funded wallets can [fill a ledger's table](bugs/grant-flood-fills-table.md) for good.
+- A [flood](bugs/grant-flood-fills-table.md) can limit every wallet to 4 open grants and holds.

@@ -24,9 +24,9 @@ final class GrantRules {
   /** With those holds. A thief can therefore not use up the grants of a recovered wallet. */
   static final int MAX_WALLET_ROWS = 2 * MAX_WALLET_GRANTS;
 
-  static final int MAX_LEDGER_ROWS = 1 << 18;
+  static final int SHARED_ROWS = 1 << 17;
 
-  /** Replaces MAX_WALLET_GRANTS once half of MAX_LEDGER_ROWS is used. */
+  /** Replaces MAX_WALLET_GRANTS once SHARED_ROWS are used. No other wallet can lower it. */
   static final int MIN_WALLET_GRANTS = 4;
 
   private GrantRules() {}
@@ -124,10 +124,8 @@ final class GrantRules {
       return Reason.NOT_PERMITTED;
     }
     List<GrantRow> rows = state.grants.listRows(walletIndex);
-    int ledgerCount = state.grants.getRowCount();
-    int maxCount = ledgerCount < MAX_LEDGER_ROWS / 2 ? MAX_WALLET_GRANTS : MIN_WALLET_GRANTS;
-    return ledgerCount < MAX_LEDGER_ROWS
-            && rows.size() < 2 * maxCount
+    int maxCount = state.grants.getRowCount() < SHARED_ROWS ? MAX_WALLET_GRANTS : MIN_WALLET_GRANTS;
+    return rows.size() < 2 * maxCount
             && rows.stream().filter(row -> !row.predatesRecovery()).count() < maxCount
         ? null
         : Reason.TOO_MANY_GRANTS;

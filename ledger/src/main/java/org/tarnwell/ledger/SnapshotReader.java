@@ -155,7 +155,9 @@ public final class SnapshotReader {
     if (walletIndex == WalletTable.ABSENT
         || state.grants.containsScope(walletIndex, row.grant().computeScope())
         || state.grants.listRows(walletIndex).size() == GrantRules.MAX_WALLET_ROWS
-        || state.grants.getRowCount() == GrantRules.MAX_LEDGER_ROWS) {
+        || state.grants.getRowCount()
+            >= GrantRules.SHARED_ROWS
+                + 2L * GrantRules.MIN_WALLET_GRANTS * state.wallets.getWalletCount()) {
       throw new MalformedException(
           "snapshot has a repeated, excess or ownerless grant id=" + row.grant().id());
     }

@@ -250,11 +250,11 @@ class GrantTest {
   }
 
   @Test
-  void ledgerSharesItsLastRowsAmongWalletsWhateverTheirRecoveries() {
+  void walletHasOnlyItsOwnRowsPastTheSharedOnesWhateverItsRecoveries() {
     LedgerState state = ledger.operator.getState();
     int walletIndex = state.wallets.findIndex(wallet.key());
     GrantTerms terms = GrantTerms.createHold(KEY, payee, 1, DAY);
-    addRows(state, walletIndex + 1, terms, GrantRules.MAX_LEDGER_ROWS / 2);
+    addRows(state, walletIndex + 1, terms, GrantRules.SHARED_ROWS);
     for (int roundCount = 0; roundCount < 2; roundCount++) {
       addRows(state, walletIndex, terms, GrantRules.MIN_WALLET_GRANTS - 1);
       assertThat(checkCreation(state, walletIndex, terms)).isNull();
@@ -263,12 +263,6 @@ class GrantTest {
       GrantExecutor.onSigningKeySet(state, walletIndex, true);
     }
     assertThat(checkCreation(state, walletIndex, terms)).isEqualTo(Reason.TOO_MANY_GRANTS);
-
-    int freeCount = GrantRules.MAX_LEDGER_ROWS - state.grants.getRowCount();
-    addRows(state, walletIndex + 1, terms, freeCount - 1);
-    assertThat(checkCreation(state, walletIndex + 2, terms)).isNull();
-    addRows(state, walletIndex + 1, terms, 1);
-    assertThat(checkCreation(state, walletIndex + 2, terms)).isEqualTo(Reason.TOO_MANY_GRANTS);
   }
 
   private Request createCreation(GrantTerms terms) {
@@ -489,11 +483,9 @@ class GrantTest {
     GrantTerms holdTerms = GrantTerms.createHold(KEY, payee, 1, DAY);
     assertThat(checkCreation(state, walletIndex, holdTerms)).isNull();
     // The rows of one wallet replace those of 33,000, since only the ledger's row count decides.
-    addRows(state, walletIndex + 1, GrantTerms.createGrant(KEY, 1), GrantRules.MAX_LEDGER_ROWS);
+    addRows(state, walletIndex + 1, GrantTerms.createGrant(KEY, 1), 2 * GrantRules.SHARED_ROWS);
 
-    Reason reason = checkCreation(state, walletIndex, holdTerms);
-
-    expectFailure("grant-flood-fills-table", () -> assertThat(reason).isNull());
+    assertThat(checkCreation(state, walletIndex, holdTerms)).isNull();
   }
 
   @Test
