@@ -1,4 +1,5 @@
 // Applies each id at most once (docs/client.md, "Paying").
+import { v4 } from "uuid";
 import { parseAddress } from "./address.js";
 import { ConflictError, hasProblemCode } from "./errors.js";
 import { normalizeRecord } from "./json.js";
@@ -14,16 +15,27 @@ import type {
   Request,
   SignedRequest,
 } from "./schema.generated.js";
-import { runWithTimeout } from "./timeouts.js";
-import { checkContent } from "./verification.js";
+import { addAbortCallback, runWithTimeout } from "./timeouts.js";
+import { checkContent, hasRequestNonce } from "./verification.js";
 
 const EXPIRY_BLOCKS = 30n;
 /** The members remember an id for at least this long after it is saved. */
 export const MAX_EXPIRY_BLOCKS = 60n;
+/** A frozen ledger answers no submission, so a repeat's outcome is also looked up after this time. */
+const LOOKUP_DELAY_MS = 500;
 
 function listRecipients(action: Action): string[] {
   if (action.kind === "multi_transfer") return action.rows.map((row) => row.recipient);
   return action.kind === "transfer" ? [action.recipient] : [];
+}
+
+async function isSuccessful(check: Promise<void> | undefined): Promise<boolean> {
+  try {
+    await check;
+    return true;
+  } catch {
+    return false;
+  }
 }
 
 export interface Submission {
@@ -35,7 +47,7 @@ export interface Submission {
   isFinal?: boolean;
   /** Called only if the id is unused, before the request leaves. If it throws, nothing is sent. */
   onSigned?(signed: SignedRequest): unknown;
-  /** Called before the signature, once the id is proven unused. If it throws, nothing is signed. */
+  /** Checks what only an unused id must satisfy, before the signature. It must have no effect. */
   onUnused?(): Promise<void>;
   /** Whether the caller decides only after signing to send the request. onSigned implies it. */
   mayStayUnsent?: boolean;
@@ -67,10 +79,12 @@ export class RequestSender {
   /**
    * Returns the id's saved outcome, or else a new signature for it. An earlier signature that is
    * saved after this check is still remembered when the new one expires, so only one can apply.
+   * With allowsNonce, the request may have a nonce instead of that check, and its id may be used.
    */
   async signIfUnused(
     { id, action, isNewId, isFinal, mayStayUnsent, onSigned, onUnused }: Submission,
     signal: AbortSignal,
+    allowsNonce = false,
   ): Promise<SignedRequest | Answer_Outcome> {
     const { lagDetector } = this.client;
     const estimateExpiry = () => this.#estimateExpiry(signal);
@@ -82,7 +96,11 @@ export class RequestSender {
     let expiry = await lagDetector.limitExpiry(this.#ledger, await estimateExpiry(), signal);
     const ledgerHeight = lagDetector.getLedgerHeight(this.#ledger);
     const isOfflineSignature = mayStayUnsent && ledgerHeight === 0n;
-    if (ledgerHeight < expiry - MAX_EXPIRY_BLOCKS && !isOfflineSignature) {
+    const isAdmitted = ledgerHeight >= expiry - MAX_EXPIRY_BLOCKS;
+    // After a failed check, the lookup decides between its error and a repeat.
+    if (allowsNonce && isAdmitted && (await isSuccessful(onUnused?.())))
+      return this.#signer.signRequest({ ...fields, expiry, nonce: v4() });
+    if (!isAdmitted && !isOfflineSignature) {
       const waitForLedger = (signal: AbortSignal) =>
         lagDetector.waitForAdmittedExpiry(this.#ledger, estimateExpiry, signal);
       // If the lookup ends first, the id has an outcome, or the members have reached that height.
@@ -122,18 +140,21 @@ export class RequestSender {
 
   /** Throws only if nothing was sent under the id by this call, or on a conflict. */
   async submitOnce(submission: Submission, signal: AbortSignal): Promise<RequestResult> {
-    const { id, action } = submission;
+    const { id, action, isNewId, onSigned } = submission;
+    // The members refuse the repeat of an id. onSigned must get no request for a used one.
+    const allowsNonce = !isNewId && !onSigned && id[14] === "7";
     let signedOrSaved: SignedRequest | Answer_Outcome;
     try {
-      signedOrSaved = await this.signIfUnused(submission, signal);
+      signedOrSaved = await this.signIfUnused(submission, signal, allowsNonce);
     } catch (cause) {
       // An earlier call may have sent the id.
-      if (!submission.isNewId && signal.aborted) return { id, status: "unknown", cause };
+      if (!isNewId && signal.aborted) return { id, status: "unknown", cause };
       throw cause;
     }
     if ("proof" in signedOrSaved) return this.resumeRequest({ id, action }, signedOrSaved, signal);
-    await submission.onSigned?.(signedOrSaved);
-    return this.#sendUntilFinal(signedOrSaved, signal, submission.endingCodes);
+    await onSigned?.(signedOrSaved);
+    const { nonce } = signedOrSaved.request;
+    return this.#sendUntilFinal(signedOrSaved, signal, submission.endingCodes, nonce);
   }
 
   /** Signs the action until the id has an outcome, and returns that, whatever its content. */
@@ -174,15 +195,21 @@ export class RequestSender {
     return { ...(await this.outcomes.confirmAttempt(requestId, result, signal)), id };
   }
 
-  /** After the first byte is sent, a timeout or an abort leaves the result open and is no error. */
+  /**
+   * After the first byte is sent, a timeout or an abort leaves the result open and is no error.
+   * An outcome without ownNonce, if that is given, is a repeat.
+   */
   async #sendUntilFinal(
     signed: SignedRequest,
     signal: AbortSignal,
     endingCodes: ProblemCode[] = [],
+    ownNonce?: string,
   ): Promise<RequestResult> {
     const { id, action } = signed.request;
     try {
       let outcome = await this.#submitUntilExpired(signed, signal, endingCodes);
+      if (outcome && ownNonce && !hasRequestNonce(outcome.proof, ownNonce))
+        return await this.resumeRequest(signed.request, outcome, signal);
       if (!outcome && (!this.#canCancel || action.kind === "open"))
         return { id, status: "expired" };
       // A saved cancellation makes expired final, also for a repeat from another machine.
@@ -204,7 +231,7 @@ export class RequestSender {
     parent: AbortSignal,
     endingCodes: ProblemCode[],
   ): Promise<Answer_Outcome | undefined> {
-    const { id, expiry, action } = signed.request;
+    const { id, expiry, action, nonce } = signed.request;
     const { chain, dispatcher, lagDetector } = this.client;
     const isCounterparty = (ledger: number) =>
       listRecipients(action).some((recipient) => parseAddress(recipient).ledger === ledger);
@@ -215,6 +242,14 @@ export class RequestSender {
     const specification = this.outcomes.specifyOutcomeCall({ kind: "submit", request: signed }, id);
     return runWithTimeout(Number.POSITIVE_INFINITY, parent, (signal) => {
       return new Promise((resolve, reject) => {
+        if (nonce) {
+          const lookUpOutcome = async () => {
+            const outcome = await this.outcomes.findOutcome(id, 0n, signal).catch(() => undefined);
+            if (outcome) resolve(outcome);
+          };
+          const timer = setTimeout(lookUpOutcome, LOOKUP_DELAY_MS);
+          addAbortCallback(signal, () => clearTimeout(timer));
+        }
         let isCheckStarted = false;
         const startExpiryCheck = () => {
           if (!isCheckStarted) waitForExpiry(signal).then(resolve, reject);

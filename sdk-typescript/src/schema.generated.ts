@@ -1055,6 +1055,7 @@ export type Result =
   | ({ kind: "request_payment" } & Result_RequestPayment)
   | ({ kind: "row_outcomes" } & Result_RowOutcomes)
   | ({ kind: "grant_outcome" } & Result_GrantOutcome)
+  | ({ kind: "request_nonce" } & Result_RequestNonce)
   | ({ kind: "feed_segment" } & Result_FeedSegment);
 export interface Result_ChannelHead {
   destination: number;
@@ -1093,6 +1094,9 @@ export interface Result_Refusal {
 export interface Result_Rejection {
   request: Request;
   reason: Reason;
+}
+export interface Result_RequestNonce {
+  nonce: string;
 }
 export interface Result_RequestPayment {
   wallet: string;
@@ -1314,6 +1318,7 @@ export interface Request {
   expiry: bigint;
   action: Action;
   grant?: GrantUse;
+  nonce?: string;
 }
 export interface RequestBatch {
   root: string;
@@ -1575,6 +1580,7 @@ export interface Schema {
   "Result.RedactedEntry": Result_RedactedEntry;
   "Result.Refusal": Result_Refusal;
   "Result.Rejection": Result_Rejection;
+  "Result.RequestNonce": Result_RequestNonce;
   "Result.RequestPayment": Result_RequestPayment;
   "Result.RowOutcome": Result_RowOutcome;
   "Result.RowOutcomes": Result_RowOutcomes;
@@ -1631,7 +1637,7 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.GrantOutcome" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "RunningTotals" | "UpdateBody" | "UpdateEvidence" | "Grant" | "GrantIds.ScopeInput" | "GrantIds.SuffixInput" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.GrantOutcome" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestNonce" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "RunningTotals" | "UpdateBody" | "UpdateEvidence" | "Grant" | "GrantIds.ScopeInput" | "GrantIds.SuffixInput" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
 
 export type Definition =
   | {
@@ -1846,7 +1852,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "RepairStep.Checkpoint": {"fields":[["isSent","is_sent","boolean"],["head","head","hash"],["messageHashes","message_hashes","hash[]"]]},
   "RepairStep.Cursor": {"fields":[["cursor","cursor","ChannelCursor"],["signatures","signatures","NodeSignature[]"],["voidHead","void_head","ResultProof?"],["laterMessages","later_messages","hash[]"]]},
   "RepairStep.Messages": {"fields":[["sent","sent","ChannelMessage[]"],["received","received","ChannelMessage[]"]]},
-  "Result": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[2,"rejection","Result.Rejection"],[3,"refusal","Result.Refusal"],[4,"channel_head","Result.ChannelHead"],[5,"redacted_entry","Result.RedactedEntry"],[6,"request_payment","Result.RequestPayment"],[7,"row_outcomes","Result.RowOutcomes"],[8,"grant_outcome","Result.GrantOutcome"],[20,"feed_segment","Result.FeedSegment"]]},
+  "Result": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[2,"rejection","Result.Rejection"],[3,"refusal","Result.Refusal"],[4,"channel_head","Result.ChannelHead"],[5,"redacted_entry","Result.RedactedEntry"],[6,"request_payment","Result.RequestPayment"],[7,"row_outcomes","Result.RowOutcomes"],[8,"grant_outcome","Result.GrantOutcome"],[9,"request_nonce","Result.RequestNonce"],[20,"feed_segment","Result.FeedSegment"]]},
   "Result.ChannelHead": {"domain":6,"fields":[["destination","destination","int"],["sequence","sequence","long"],["head","head","hash"]]},
   "Result.FeedSegment": {"domain":183,"fields":[["state","state","FeedState"],["previous","previous","hash"],["resultIndexes","result_indexes","int[]"]]},
   "Result.GrantOutcome": {"domain":173,"fields":[["request","request","Request"]]},
@@ -1854,6 +1860,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Result.RedactedEntry": {"domain":60,"fields":[["wallet","wallet","public_key"],["chainHeight","chain_height","long"],["timeMillis","time_millis","long"],["type","type","EntryType"],["amount","amount","long"],["fee","fee","long"],["id","id","uuid"],["counterparty","counterparty","Address?"],["channelSequence","channel_sequence","long"],["memo","memo","string"],["commitment","commitment","hash"]]},
   "Result.Refusal": {"domain":5,"fields":[["source","source","int"],["channelSequence","channel_sequence","long"],["reason","reason","Reason"]]},
   "Result.Rejection": {"domain":4,"fields":[["request","request","Request"],["reason","reason","Reason"]]},
+  "Result.RequestNonce": {"domain":97,"fields":[["nonce","nonce","uuid"]]},
   "Result.RequestPayment": {"domain":71,"fields":[["wallet","wallet","public_key"],["requestId","request_id","uuid"],["payer","payer","Address"],["paymentId","payment_id","uuid"]]},
   "Result.RowOutcome": {"fields":[["reason","reason","Reason?"],["channelSequence","channel_sequence","long"]]},
   "Result.RowOutcomes": {"domain":92,"fields":[["request","request","Request"],["rows","rows","Result.RowOutcome[]"]]},
@@ -1896,7 +1903,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "GrantTerms": {"fields":[["key","key","public_key"],["limit","limit","long"],["periodSeconds","period_seconds","long"],["maxAmount","max_amount","long"],["payee","payee","Address?"],["lifetimeSeconds","lifetime_seconds","long"],["isHold","is_hold","boolean"],["hashLock","hash_lock","hash?"]]},
   "GrantUse": {"fields":[["grantId","grant_id","uuid"],["isFinal","is_final","boolean"]]},
   "Reason": {"constants":["insufficient_funds","fee_too_high","unknown_wallet","unknown_recipient","unknown_ledger","no_headroom","amount_overflow","already_open","not_permitted","ledger_full","expired","request_expired","already_paid","expiry_too_far","no_grant","limit_exceeded","too_many_grants"]},
-  "Request": {"domain":1,"fields":[["wallet","wallet","Address"],["id","id","uuid"],["expiry","expiry","long"],["action","action","Action"],["grant","grant","GrantUse?"]],"plainFieldCount":4,"formats":[1,1,1,1,4]},
+  "Request": {"domain":1,"fields":[["wallet","wallet","Address"],["id","id","uuid"],["expiry","expiry","long"],["action","action","Action"],["grant","grant","GrantUse?"],["nonce","nonce","uuid?"]],"plainFieldCount":4,"formats":[1,1,1,1,4,4]},
   "RequestBatch": {"domain":62,"fields":[["root","root","hash"]]},
   "RequestKey": {"domain":32,"fields":[["wallet","wallet","public_key"],["id","id","uuid"]]},
   "RequestTags": {"fields":[["session","session","TagSession"],["epoch","epoch","int"],["tags","tags","bytes"]]},

@@ -149,6 +149,11 @@ export function checkContent(request: RequestContent, { proof: { result } }: Ans
     );
 }
 
+/** Whether the request with this nonce has made the verified outcome (docs/ledger.md, "Nonces"). */
+export function hasRequestNonce({ path }: ResultProof, nonce: string): boolean {
+  return path.siblings[0] === hashRecord("Result.RequestNonce", { nonce });
+}
+
 export function getDebit({ result }: ResultProof): Posting & { counterparty: string } {
   requireProof(
     isPosting(result) && result.type === "debit" && result.counterparty !== undefined,

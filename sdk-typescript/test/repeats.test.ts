@@ -325,6 +325,53 @@ test("a new payment is no repeat, although the leader saves it and answers as to
   assert.ok(submissionCount > 0);
 });
 
+test("a chosen id is submitted before any lookup, and one of its concurrent calls is no repeat", async () => {
+  const { key } = await createFundedWallet(0);
+  const callKinds: string[] = [];
+  const recordingClient = cluster.createClient({
+    fetch(url, init) {
+      callKinds.push(...(`${init?.body}`.match(/"(submit|get_absence|get_outcome)"/g) ?? []));
+      return fetch(url, init);
+    },
+  });
+  const wallets = [recordingClient, client, client].map((each) => new Wallet(each, key));
+  await wallets[0]?.getBalance();
+  for (const [amount, status] of [
+    [1n, "completed"],
+    [5000n, "rejected"],
+  ] as const) {
+    callKinds.length = 0;
+    const payment = { id: createRequestId(), to: treasury.address, amount };
+    const results = await Promise.all(wallets.map((wallet) => wallet.sendPayment(payment)));
+    assert.equal(callKinds[0], '"submit"');
+    assert.deepEqual(results.map(formatResult).sort(), [
+      status,
+      `${status} repeat`,
+      `${status} repeat`,
+    ]);
+  }
+});
+
+test("the repeat of any client's payment has its outcome while no node answers a submission", async () => {
+  const { wallet: owner, key } = await createFundedWallet(0);
+  const frozenClient = cluster.createClient({
+    fetch: (url, init) =>
+      `${init?.body}`.includes('"submit"')
+        ? Promise.reject(new TypeError("the ledger cannot commit"))
+        : fetch(url, init),
+  });
+  const wallet = new Wallet(frozenClient, key);
+  await wallet.getBalance();
+  for (const chosenId of [createRequestId(), undefined]) {
+    const fields = { to: treasury.address, amount: 1n };
+    const { id } = await owner.sendPayment({ ...fields, id: chosenId });
+    for (const caller of [wallet, owner]) {
+      assert.equal(formatResult(await caller.sendPayment({ ...fields, id })), "completed repeat");
+      await assert.rejects(caller.sendPayment({ ...fields, id, amount: 2n }), ConflictError);
+    }
+  }
+});
+
 test("a batch row whose id has the form of a request's has a status", async () => {
   const { wallet } = await createFundedWallet(0);
   let index = 0;

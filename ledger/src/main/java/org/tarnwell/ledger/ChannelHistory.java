@@ -155,7 +155,7 @@ public record ChannelHistory(
 
   private static List<ChannelMessage.Credit> listCredits(
       Request request, int peer, Outcomes outcomes) {
-    if (outcomes.rejectedRequests.contains(request)) {
+    if (outcomes.rejectedRequests.contains(request.removeNonce())) {
       return List.of();
     }
     if (request.action() instanceof Action.Transfer transfer

@@ -33,7 +33,7 @@ final class RequestExecutor {
   }
 
   void executeRequest(SignedRequest signed, UUID fingerprint) {
-    Request request = signed.request();
+    Request request = signed.request().removeNonce();
     Reason reason = context.rules.findRejection(signed);
     if (reason != null || state.quotas.isUnpaidChange(request)) {
       state.quotas.chargeResults(signed, request.getWeight());
@@ -41,6 +41,10 @@ final class RequestExecutor {
       chargeRows(signed);
     }
     state.consumeId(request, fingerprint);
+    UUID nonce = signed.request().nonce();
+    if (nonce != null) {
+      appendNonce(nonce);
+    }
     if (reason != null) {
       log.appendResult(new Result.Rejection(request, reason));
       return;
@@ -72,6 +76,14 @@ final class RequestExecutor {
       }
       case Action.Cancel _ -> throw new IllegalStateException("a cancellation must be rejected");
     }
+  }
+
+  /** The next result must be the request's outcome. */
+  private void appendNonce(UUID nonce) {
+    if (log.getResultCount() % 2 != 0) {
+      log.appendResult(new Result.RequestNonce(ResultLog.NO_ID));
+    }
+    log.appendResult(new Result.RequestNonce(nonce));
   }
 
   private void chargeGrant(

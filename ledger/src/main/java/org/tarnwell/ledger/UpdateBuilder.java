@@ -330,6 +330,7 @@ public final class UpdateBuilder {
 
   private static boolean needsFormatFour(Request request) {
     return request.grant() != null
+        || request.nonce() != null
         || request.action() instanceof Action.MultiTransfer
         || request.action() instanceof Action.GrantChange;
   }

@@ -228,6 +228,14 @@ public sealed interface Result {
   record GrantOutcome(Request request) implements Result {}
 
   /**
+   * A request's nonce, at an even index and directly before its outcome. So its hash is the first
+   * sibling in the outcome's path. A zero nonce before it fills an odd index.
+   */
+  @Tag(9)
+  @Domain(97)
+  record RequestNonce(UUID nonce) implements Result {}
+
+  /**
    * Consecutive entries of a view key's feed. It follows all entries of their update.
    *
    * @param state the feed after these entries

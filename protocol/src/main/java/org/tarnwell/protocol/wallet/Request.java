@@ -12,19 +12,39 @@ import org.tarnwell.protocol.encoding.Since;
  *
  * @param expiry the last chain height of a header that may contain the request
  * @param grant null unless the key of a grant signs the request
+ * @param nonce optional and random; the ledger saves it beside the outcome, which then proves
+ *     whether this request or another one with its id has applied
  */
 @Domain(1)
 public record Request(
-    Address wallet, UUID id, long expiry, Action action, @Since(4) @Nullable GrantUse grant) {
+    Address wallet,
+    UUID id,
+    long expiry,
+    Action action,
+    @Since(4) @Nullable GrantUse grant,
+    @Since(4) @Nullable UUID nonce) {
   public Request(Address wallet, UUID id, long expiry, Action action) {
     this(wallet, id, expiry, action, null);
   }
 
+  public Request(Address wallet, UUID id, long expiry, Action action, @Nullable GrantUse grant) {
+    this(wallet, id, expiry, action, grant, null);
+  }
+
   public Request {
+    if (nonce != null && action instanceof Action.MultiTransfer) {
+      throw new IllegalArgumentException(
+          "nonce=" + nonce + " must be absent, because a MultiTransfer has its own");
+    }
     if (action instanceof Action.MultiTransfer multi
         && multi.rows().stream().anyMatch(row -> row.id().equals(id))) {
       throw new IllegalArgumentException("id=" + id + " must differ from the id of every row");
     }
+  }
+
+  /** Returns this request as a result holds it. Clients of format 3 cannot decode a nonce. */
+  public Request removeNonce() {
+    return nonce == null ? this : new Request(wallet, id, expiry, action, grant);
   }
 
   /** Returns the rows of a MultiTransfer, and none for any other action. */

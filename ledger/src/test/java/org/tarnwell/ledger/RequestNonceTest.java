@@ -1,0 +1,97 @@
+package org.tarnwell.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.verification.OutcomeChecks;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Reason;
+import org.tarnwell.protocol.wallet.Request;
+
+final class RequestNonceTest {
+  private static final UUID NONCE = new UUID(5, 6);
+
+  private final TestChain chain = new TestChain();
+  private final TestLedger ledger = new TestLedger(0, chain, 2, 1000, 200);
+  private final Address local = ledger.getAddress(1);
+  private final Address remote = new TestLedger(1, chain, 1, 1000, 200).getAddress(0);
+
+  private static Entry.Submission addNonce(Entry.Submission entry, UUID nonce) {
+    Request request = entry.request().request();
+    return TestLedger.wrapRequest(
+        new Request(
+            request.wallet(), request.id(), request.expiry(), request.action(), null, nonce));
+  }
+
+  private static Hash findFirstSibling(Execution execution, Request request) {
+    for (int index = 0; ; index++) {
+      if (OutcomeChecks.isOutcomeOf(
+          request.wallet(), request.id(), execution.results().get(index))) {
+        return execution.resultsTree().getPath(index).siblings().getFirst();
+      }
+    }
+  }
+
+  /** All requests share one nonce, which must not become the sibling of another's outcome. */
+  @Test
+  void nonceIsTheFirstSiblingOfExactlyItsRequestsOutcome() {
+    List<Entry.Submission> entries =
+        List.of(
+            addNonce(ledger.createTransfer(0, local, 1), NONCE),
+            addNonce(ledger.createTransfer(0, remote, 1), NONCE),
+            ledger.createTransfer(0, remote, 1),
+            addNonce(ledger.createTransfer(0, remote, 5000), NONCE),
+            ledger.createTransfer(0, local, 1),
+            addNonce(ledger.createTransfer(0, local, 1), NONCE),
+            ledger.createTransfer(0, remote, 1));
+    UpdateBuilder builder = ledger.beginUpdate();
+    entries.forEach(entry -> assertThat(builder.addEntry(entry)).isEqualTo(Admission.APPLIED));
+    Execution execution = ledger.finishUpdate(builder);
+
+    Hash nonceHash = new Result.RequestNonce(NONCE).computeHash();
+    assertThat(entries)
+        .map(entry -> findFirstSibling(execution, entry.request().request()).equals(nonceHash))
+        .containsExactly(true, true, false, true, false, true, false);
+    ChannelHistoryAssertions.assertLogYieldsMessages(ledger, remote.ledger());
+  }
+
+  @Test
+  void rejectionKeepsItsEncodingOfFormatThree() {
+    Entry.Submission entry = ledger.createTransfer(0, local, 5000);
+
+    assertThat(ledger.applyEntries(addNonce(entry, NONCE)))
+        .containsExactly(
+            new Result.RequestNonce(NONCE),
+            new Result.Rejection(entry.request().request(), Reason.INSUFFICIENT_FUNDS));
+  }
+
+  @Test
+  void anotherNonceDoesNotRepeatAnId() {
+    Entry.Submission entry = ledger.createTransfer(0, local, 1);
+    ledger.applyEntries(addNonce(entry, NONCE));
+
+    assertThat(ledger.offerEntry(addNonce(entry, new UUID(7, 8)))).isEqualTo(Admission.DUPLICATE);
+    assertThat(ledger.offerEntry(entry)).isEqualTo(Admission.DUPLICATE);
+  }
+
+  @Test
+  void isInvalidBeforeFormatFour() {
+    ledger.format = 3;
+
+    assertThat(ledger.offerEntry(addNonce(ledger.createTransfer(0, local, 1), NONCE)))
+        .isEqualTo(Admission.INVALID);
+  }
+
+  @Test
+  void multiTransferTakesNoNonce() {
+    Entry.Submission entry = ledger.createMultiTransfer(List.of(local), 1, false);
+
+    assertThatThrownBy(() -> addNonce(entry, NONCE)).hasMessageContaining("must be absent");
+  }
+}
