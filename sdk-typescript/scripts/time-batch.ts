@@ -1,64 +1,86 @@
-// Times three batches, a repeat and then a small batch on a new local cluster.
-// Usage: tsx sdk-typescript/scripts/time-batch.ts [ROW_COUNT] [RECIPIENT_COUNT]
+// Times a payroll and its repeat on a new local cluster, with the command line and with this SDK.
+// Each row has its own recipient. Needs GNU time. MEMORY_MIB sizes the payers' heaps for that much memory.
+// Usage: tsx sdk-typescript/scripts/time-batch.ts [ROW_COUNT] [MEMORY_MIB]
 import assert from "node:assert/strict";
-import { createKey, createRequestId, Wallet } from "../src/index.js";
-import { Cluster } from "../test/cluster.js";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+import { createKey, Wallet } from "../src/index.js";
+import { writeKeyFile } from "../src/node.js";
+import { Cluster, env, LAUNCHER, runProgram } from "../test/cluster.js";
 
 const LEDGER_COUNT = 7;
 const OPEN_GROUP_SIZE = 1000;
+const WARM_UP_ROW_COUNT = 2000;
+const AMOUNT = 100n;
+const PAYER_SCRIPT = fileURLToPath(new URL("pay-rows.ts", import.meta.url));
 const rowCount = Number(process.argv[2] ?? 20_000);
-const recipientCount = Number(process.argv[3] ?? rowCount);
+const memoryMib = Number(process.argv[3]);
+const memoryLimits = memoryMib && {
+  JAVA_TOOL_OPTIONS: `-XX:MaxRAM=${memoryMib}m`,
+  NODE_OPTIONS: `--max-old-space-size=${Math.floor(memoryMib * 0.6)}`,
+};
 
+env.JAVA_TOOL_OPTIONS = "";
 const cluster = new Cluster();
-try {
-  await cluster.startCluster();
-  const setupClient = cluster.createClient();
-  const funds = BigInt(rowCount) * 1000n;
-  const { key, wallet } = await cluster.createWallet(setupClient, 0, funds);
-  const payees = Array.from(
-    { length: recipientCount },
-    (_, index) => new Wallet(setupClient, createKey(index % LEDGER_COUNT)),
-  );
-  for (let index = 0; index < recipientCount; index += OPEN_GROUP_SIZE)
-    await Promise.all(
-      payees.slice(index, index + OPEN_GROUP_SIZE).map((payee) => payee.openWallet()),
-    );
-  const rows = Array.from({ length: rowCount }, (_, index) => ({
-    to: payees[index % recipientCount]?.address ?? "",
-    amount: 100n,
-    memo: `salary ${index}`,
-  }));
+const { directory, networkFile } = cluster;
 
-  console.log("| run | seconds | CPU seconds |\n| --- | --- | --- |");
-  const ids = [createRequestId(), createRequestId(), createRequestId()];
-  for (const [index, id] of [...ids, ids[0] as string].entries()) {
-    const [startedAtMs, startUsage] = [performance.now(), process.cpuUsage()];
-    const results = await new Wallet(cluster.createClient(), key).sendBatch({
-      id,
-      rows,
-      allowsSimilarRows: true,
-    });
-    const seconds = (performance.now() - startedAtMs) / 1000;
-    const { user, system } = process.cpuUsage(startUsage);
-    assert.equal(results.filter(({ status }) => status === "completed").length, rowCount);
-    const label = index < ids.length ? `batch ${index + 1}` : "batch 1 again";
-    console.log(`| ${label} | ${seconds.toFixed(1)} | ${((user + system) / 1e6).toFixed(1)} |`);
+const PAYERS: Record<string, (keyFile: string, id: string, csvFile: string) => string[]> = {
+  cli: (keyFile, id, csvFile) => [
+    LAUNCHER,
+    ...["wallet", "pay-batch", "--network", networkFile, "--key", keyFile, "--id", id, csvFile],
+  ],
+  typescript: (...payroll) => ["node", "--import=tsx", PAYER_SCRIPT, networkFile, ...payroll],
+};
+
+async function openRecipients(): Promise<string[]> {
+  const client = cluster.createClient();
+  const addresses: string[] = [];
+  while (addresses.length < rowCount) {
+    const wallets = Array.from(
+      { length: Math.min(OPEN_GROUP_SIZE, rowCount - addresses.length) },
+      (_, index) => new Wallet(client, createKey(index % LEDGER_COUNT)),
+    );
+    await Promise.all(wallets.map((wallet) => wallet.openWallet()));
+    addresses.push(...wallets.map(({ address }) => address));
   }
-  const smallRows = rows.slice(0, 10).map((row) => ({ ...row, memo: "bonus" }));
-  const smallStartMs = performance.now();
-  await wallet.sendBatch({ id: createRequestId(), rows: smallRows, allowsSimilarRows: true });
-  console.log(
-    `| ${smallRows.length} rows | ${((performance.now() - smallStartMs) / 1000).toFixed(1)} | |`,
-  );
-  const startedAtMs = performance.now();
-  const singleRows = rows.slice(0, 1000);
-  await Promise.all(singleRows.map((row) => wallet.sendPayment(row)));
-  const seconds = (performance.now() - startedAtMs) / 1000;
-  console.log(`| ${singleRows.length} concurrent sendPayment calls | ${seconds.toFixed(1)} | |`);
-  const expectedCost =
-    BigInt(ids.length * rowCount + smallRows.length + singleRows.length) *
-    (100n + (await wallet.getFee()));
-  assert.equal(await wallet.getBalance(), funds - expectedCost);
+  return addresses;
+}
+
+async function measureProgram(commandLine: string[]): Promise<string> {
+  const usageFile = join(directory, "usage");
+  await runProgram("time", ["--format=%e %U %S %M", `--output=${usageFile}`, ...commandLine], {
+    env: { ...env, ...(memoryLimits || {}) },
+    maxBuffer: 1 << 30,
+  });
+  const [seconds, user = 0, system = 0, peakKib = 0] = readFileSync(usageFile, "utf8")
+    .split(" ")
+    .map(Number);
+  return `seconds=${seconds} cpu_seconds=${(user + system).toFixed(1)} peak_mib=${peakKib >> 10}`;
+}
+
+/** Pays from a new wallet, whose balance must then be exactly 0. */
+async function measurePayroll(payerName: string, id: string, recipients: string[]) {
+  const [keyFile, csvFile] = [join(directory, `${id}.key`), join(directory, `${id}.csv`)];
+  const { key, wallet } = await cluster.createWallet(cluster.createClient(), 0);
+  const cost = BigInt(recipients.length) * (AMOUNT + (await wallet.getFee()));
+  await Promise.all([cluster.fundWallet(wallet.address, cost), writeKeyFile(keyFile, key, null)]);
+  const rows = recipients.map((address, index) => `${address},${AMOUNT},salary ${index}`);
+  writeFileSync(csvFile, ["address,amount,memo", ...rows].join("\n"));
+  for (const run of ["first", "repeat"]) {
+    const usage = await measureProgram(PAYERS[payerName]?.(keyFile, id, csvFile) ?? []);
+    assert.equal(await wallet.getBalance(), 0n);
+    console.log(`payer=${payerName} rows=${rows.length} run=${run} ${usage}`);
+  }
+}
+
+try {
+  await cluster.startCluster({ blockInterval: "10s" });
+  const recipients = await openRecipients();
+  for (const payerName of Object.keys(PAYERS)) {
+    await measurePayroll(payerName, `${payerName}-warm-up`, recipients.slice(0, WARM_UP_ROW_COUNT));
+    await measurePayroll(payerName, payerName, recipients);
+  }
 } finally {
   await cluster.deleteCluster();
 }

@@ -382,6 +382,14 @@ export class Wallet extends WalletReader {
     return this.#changeKey("add_view_key", key, "view", options);
   }
 
+  /**
+   * Like addViewKey on the operator's wallet, but the key reads and follows every wallet of the
+   * ledger, until that has another operator. Any other wallet is rejected with not_permitted.
+   */
+  addLedgerViewKey(key: WalletKey | KeyInfo, options: CallOptions = {}): Promise<RequestResult> {
+    return this.#changeKey("add_ledger_view_key", key, "view", options);
+  }
+
   /** Also takes a public key from the `keys` of getHistory. */
   async revokeViewKey(
     key: WalletKey | KeyInfo | string,

@@ -1,4 +1,4 @@
-// Grants, holds, splits and the feed on one real cluster.
+// Grants, holds, splits and the feed on one real cluster. The last test kills an operator.
 import assert from "node:assert/strict";
 import { createHash, randomBytes } from "node:crypto";
 import { join } from "node:path";
@@ -24,11 +24,11 @@ import {
   type RequestResult,
   TimeoutError,
   VerificationError,
-  type Wallet,
+  Wallet,
   WalletReader,
 } from "../src/index.js";
 import { readKeyFile, writeKeyFile } from "../src/node.js";
-import { Cluster, runTarnwell } from "./cluster.js";
+import { Cluster, runTarnwell, waitUntil } from "./cluster.js";
 
 const cluster = new Cluster();
 let client: NetworkClient;
@@ -80,7 +80,7 @@ async function listEvents(events: AsyncIterable<FeedEvent>): Promise<FeedEvent[]
 }
 
 before(async () => {
-  await cluster.startCluster();
+  await cluster.startCluster({ silenceBlocks: 10 });
   client = cluster.createClient();
   treasury = (await cluster.createWallet(client, 6, 100_000n)).wallet;
   fee = await treasury.getFee();
@@ -306,4 +306,111 @@ test("a feed yields each entry of its wallets once, resumes, and detects a gap",
   const withheldEvents = await listEvents(feed.readEvents({ after: "1:0" }));
   assert.equal(withheldEvents.length, 303);
   assert.ok(withheldEvents.slice(0, -1).every(({ entry }) => entry === undefined));
+});
+
+test("a grant, a hold, a split and both kinds of feed survive a leader's kill and a takeover", async () => {
+  const ledger = 5;
+  const [{ wallet, key: walletKey }, { wallet: shop }, { wallet: neighbor }] = await Promise.all([
+    createFundedWallet(ledger, 10_000n),
+    createFundedWallet(1),
+    createFundedWallet(ledger),
+  ]);
+  const to = shop.address;
+  const operatorKeyFile = join(cluster.directory, `operators/${ledger}/key.json`);
+  const operator = new Wallet(client, await readKeyFile(operatorKeyFile));
+  const ledgerKey = createKeyForWallet(operator.address, "view");
+  const viewKey = createKeyForWallet(wallet.address, "view");
+  assert.equal(await getSummary(wallet.addLedgerViewKey(viewKey)), "rejected not_permitted");
+  assert.equal(await getSummary(operator.addLedgerViewKey(ledgerKey)), "completed");
+  await wallet.addViewKey(viewKey);
+  const walletOfOperator = new WalletReader(client, {
+    ...ledgerKey,
+    walletKey: wallet.publicKey,
+  });
+  assert.equal(await walletOfOperator.getBalance(), 10_000n);
+
+  const [grantKey, holdKey] = [createGrantKey(wallet.address), createGrantKey(wallet.address)];
+  await wallet.createGrant({ key: grantKey, limit: 350n, periodSeconds: 3600 });
+  await wallet.createHold({ key: holdKey, to, amount: 700n, lifetimeSeconds: 3600 });
+  const [grantee, hold] = [new Grantee(client, grantKey), new Grantee(client, holdKey)];
+  const calls: (() => Promise<RequestResult | RequestResult[]>)[] = [];
+  const runCalls = async (selectedCalls: typeof calls) =>
+    Promise.all((await Promise.all(selectedCalls.map((call) => call()))).flat().map(getSummary));
+  /** Pays 100 under the grant, captures 200, and splits 30 and 40. */
+  const payRound = async (payer: Wallet) => {
+    const id = createRequestId();
+    const rows = [
+      { to, amount: 30n },
+      { to: neighbor.address, amount: 40n },
+    ];
+    const round = [
+      () => grantee.sendPayment({ id, to, amount: 100n }),
+      () => hold.captureHold({ id, to, amount: 200n }),
+      () => payer.sendSplit({ id, rows }),
+    ];
+    assert.deepEqual(await runCalls(round), Array(4).fill("completed"));
+    calls.push(...round);
+  };
+  const after = `${ledger}:0`;
+  const stopFeed = new AbortController();
+  const followedEvents: FeedEvent[] = [];
+  const following = (async () => {
+    const options = { after, signal: stopFeed.signal };
+    for await (const event of new FeedReader(client, viewKey).followEvents(options))
+      followedEvents.push(event);
+  })();
+  const readLedgerFeed = () => listEvents(new FeedReader(client, ledgerKey).readEvents({ after }));
+
+  await payRound(wallet);
+  const ledgerEvents = await readLedgerFeed();
+  const countEntries = ({ address }: Wallet) =>
+    ledgerEvents.filter((event) => event.wallet === address && event.entry?.amount).length;
+  assert.deepEqual([countEntries(wallet), countEntries(neighbor)], [4, 1]);
+
+  // The leader dies after it has answered the second split's part, and that answer is lost.
+  let isKilled = false;
+  const killingClient = cluster.createClient({
+    async fetch(url, init) {
+      const response = await fetch(url, init);
+      if (isKilled || !`${init?.body}`.includes('"multi_transfer"')) return response;
+      isKilled = true;
+      await response.text();
+      cluster.signalNode(ledger, "SIGKILL");
+      throw new TypeError("connection reset");
+    },
+  });
+  await payRound(new Wallet(killingClient, walletKey));
+  assert.ok(isKilled);
+  await waitUntil(
+    async () => ![undefined, ledger].includes((await cluster.getOperator(ledger))?.id),
+    180_000,
+  );
+  await payRound(wallet);
+
+  assert.deepEqual(await runCalls(calls), Array(12).fill("completed repeat"));
+  const excess = { to, amount: 101n };
+  assert.equal(await getSummary(grantee.sendPayment(excess)), "rejected limit_exceeded");
+  assert.equal(await getSummary(hold.captureHold(excess)), "rejected limit_exceeded");
+  assert.equal((await hold.getGrant())?.remainingAmount, 100n);
+  assert.equal(await getSummary(hold.releaseGrant()), "completed");
+  const { balance, available } = await wallet.getGrants();
+  const expectedBalance = 10_000n - 3n * (370n + 4n * fee);
+  assert.deepEqual([balance, available], [expectedBalance, expectedBalance]);
+  assert.deepEqual([await shop.getBalance(), await neighbor.getBalance()], [990n, 120n]);
+
+  const { entries } = await wallet.getHistory({ limit: 13 });
+  await waitUntil(async () => followedEvents.length >= entries.length);
+  stopFeed.abort();
+  await following;
+  assert.deepEqual(
+    followedEvents.map(({ entry }) => entry),
+    entries,
+  );
+  const resumed = new FeedReader(client, viewKey).readEvents({
+    after: followedEvents[2]?.cursor ?? "",
+  });
+  assert.deepEqual(await listEvents(resumed), followedEvents.slice(3));
+  const lastEvent = (await readLedgerFeed()).at(-1);
+  assert.deepEqual([lastEvent?.wallet, lastEvent?.entry], [operator.address, undefined]);
+  await assert.rejects(walletOfOperator.getBalance(), { code: "unauthorized" });
 });
