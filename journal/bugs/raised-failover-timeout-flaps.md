@@ -1,6 +1,6 @@
 # An operator that raises `failover_timeout_ms` keeps losing the lead of its idle ledger
 
-**Status:** fixed for a raised timeout, and open for a lowered one.
+**Status:** fixed.
 
 ## How it showed
 
@@ -17,7 +17,8 @@ so it was silent for up to half of its own timeout. From about 1,600 ms, that ex
 `Timeouts.getPollMicros` is at most 200 ms, a quarter of the default timeout. Nothing changes at or below the default.
 With 5,000 ms on one node, the tester's script then counted no leader change, and the operator led in 100 of 100 samples.
 
-Members that lower their timeout to half the default or less can still suspect an idle leader that keeps the default. The configuration reference now says so.
+Members that lowered their timeout to half the default or less still suspected an idle leader that kept the default. Each heartbeat now states its sender's period, and a member waits for at least three of the leader's.
+It caps the claimed period at 200 ms, so a dishonest leader gains at most 600 ms. Nothing changes where all timeouts are equal, or from 600 ms on.
 
 ## Cost
 
@@ -28,4 +29,4 @@ The idle phase of `tarnwell-lab offline` sends about twice as many messages.
 
 `MixedTimeoutTest.operatorWithARaisedTimeoutKeepsTheLeadOfItsIdleLedger`, with timeouts from 2,500 to 60,000 ms.
 
-`MixedTimeoutTest.membersWithALoweredTimeoutSuspectNoIdleLeader` is expected to fail: members with 300 ms suspect an idle leader that keeps the default. No fix was built.
+`MixedTimeoutTest.membersWithALoweredTimeoutSuspectNoIdleLeader` was an expected failure, and now runs with 50 to 400 ms.

@@ -1,10 +1,8 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.runtime.Topology;
@@ -26,8 +24,9 @@ class MixedTimeoutTest {
     assertThat(events).doesNotContain("suspicion", "leader_change", "yield");
   }
 
-  @Test
-  void membersWithALoweredTimeoutSuspectNoIdleLeader() {
+  @ParameterizedTest
+  @ValueSource(longs = {50, 100, 300, 400})
+  void membersWithALoweredTimeoutSuspectNoIdleLeader(long timeoutMs) {
     Scenario scenario =
         new Scenario(
             Topology.createTopology(3),
@@ -35,13 +34,11 @@ class MixedTimeoutTest {
             world ->
                 world.getNodes().stream()
                     .skip(1)
-                    .forEach(node -> node.setFailoverTimeout(300_000)));
+                    .forEach(node -> node.setFailoverTimeout(timeoutMs * 1000)));
     List<String> events = scenario.recordEvents(ledger -> ledger == 0);
 
     scenario.simulation.runBlocks(20);
 
-    expectFailure(
-        "raised-failover-timeout-flaps",
-        () -> assertThat(events).doesNotContain("suspicion", "leader_change", "yield"));
+    assertThat(events).doesNotContain("suspicion", "leader_change", "yield");
   }
 }

@@ -7,6 +7,9 @@ import org.tarnwell.replication.host.NodeSettings;
  * so a timeout that covers it has a floor in seconds (journal/failure-detector.md).
  */
 public record Timeouts(long blockMicros, long failoverMicros) {
+  public static final long MAX_POLL_MICROS =
+      NodeSettings.DEFAULT_FAILOVER_TIMEOUT_MICROS / NodeContext.POLLS_PER_TIMEOUT;
+
   private static final long MIN_QUEUEING_MICROS = 8_000_000;
   private static final long MIN_STARTUP_MICROS = 20_000_000;
 
@@ -21,8 +24,7 @@ public record Timeouts(long blockMicros, long failoverMicros) {
 
   /** A leader sends its beacons at polls, and its members may use the default timeout. */
   public long getPollMicros() {
-    return Math.min(failoverMicros, NodeSettings.DEFAULT_FAILOVER_TIMEOUT_MICROS)
-        / NodeContext.POLLS_PER_TIMEOUT;
+    return Math.min(failoverMicros / NodeContext.POLLS_PER_TIMEOUT, MAX_POLL_MICROS);
   }
 
   /** Returns the longest delay that load and a view change together may cause. */

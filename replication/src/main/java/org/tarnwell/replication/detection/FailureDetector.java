@@ -24,6 +24,9 @@ public final class FailureDetector {
 
   private static final int MAX_DOUBLINGS = 3;
 
+  /** A leader skips the beacon after a proposal, so it can be silent for two polls. */
+  private static final int MIN_LEADER_POLLS = 3;
+
   /** Round trips include the queues of starved machines, where a fixed timeout keeps expiring. */
   private static final int ROUND_TRIPS_PER_TIMEOUT = 8;
 
@@ -79,8 +82,16 @@ public final class FailureDetector {
 
   /** Handles a proposal or a beacon of the leader. */
   public void onLeaderHeard() {
-    leaderSilence.restartTimeout(timeoutMicros);
+    restartLeaderSilence();
     isLeaderDisconnected = false;
+  }
+
+  /** The leader's beacons follow its own timeout, which may be longer than this node's. */
+  private void restartLeaderSilence() {
+    PeerMessage.Status status = leader == self ? null : peers.findStatus(leader);
+    long pollMicros =
+        status == null ? 0 : Math.clamp(status.timing().pollMicros(), 0, Timeouts.MAX_POLL_MICROS);
+    leaderSilence.restartTimeout(Math.max(timeoutMicros, MIN_LEADER_POLLS * pollMicros));
   }
 
   /**
@@ -130,7 +141,7 @@ public final class FailureDetector {
       updateTimeout();
     }
     if (leader == self || isLeaderStarting()) {
-      leaderSilence.restartTimeout(timeoutMicros);
+      restartLeaderSilence();
     } else if (leaderSilence.isExpired()) {
       peers.markUnreachable(leader);
     }

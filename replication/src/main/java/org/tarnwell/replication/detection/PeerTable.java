@@ -129,9 +129,13 @@ public final class PeerTable {
     long now = clock.getTimeMicros();
     Peer peer = findPeer(recipient);
     return peer == null || peer.status == null
-        ? new HeartbeatTiming(now, 0, 0, roundTripMicros)
+        ? new HeartbeatTiming(now, 0, 0, roundTripMicros, timeouts.getPollMicros())
         : new HeartbeatTiming(
-            now, peer.status.timing().sentAtMicros(), now - peer.statusAtMicros, roundTripMicros);
+            now,
+            peer.status.timing().sentAtMicros(),
+            now - peer.statusAtMicros,
+            roundTripMicros,
+            timeouts.getPollMicros());
   }
 
   /** Returns whether participant has received a heartbeat that left at or after sentAtMicros. */

@@ -6,6 +6,7 @@ package org.tarnwell.replication.message;
  * @param echoMicros the sentAtMicros of the recipient's last heartbeat that the sender received
  * @param heldMicros the time since the sender received that heartbeat
  * @param roundTripMicros the sender's median round trip to the other participants
+ * @param pollMicros the period of the sender's beacons while it leads
  */
 public record HeartbeatTiming(
-    long sentAtMicros, long echoMicros, long heldMicros, long roundTripMicros) {}
+    long sentAtMicros, long echoMicros, long heldMicros, long roundTripMicros, long pollMicros) {}
