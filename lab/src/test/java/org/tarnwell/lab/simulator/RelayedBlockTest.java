@@ -3,7 +3,6 @@ package org.tarnwell.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.lab.simulator.Scenario.UNTIL_HEALED;
 import static org.tarnwell.lab.simulator.traffic.SimulatedRequest.State.COMPLETED;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.List;
@@ -56,8 +55,7 @@ class RelayedBlockTest {
     List<String> events = scenario.recordEvents(ledger -> ledger == 0);
     scenario.simulation.runBlocks(downBlocks + 2);
 
-    expectFailure(
-        "rolling-start-freezes-ledger", () -> assertThat(events).doesNotContain("freeze"));
+    assertThat(events).doesNotContain("freeze");
   }
 
   @ParameterizedTest

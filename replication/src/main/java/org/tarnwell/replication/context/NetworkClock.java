@@ -41,6 +41,7 @@ public final class NetworkClock {
   private long lastWallMillis;
   private boolean hasReadTip;
   private long tipReadAtMillis;
+  private long peerTipReadAtMillis = Long.MIN_VALUE;
 
   public NetworkClock(NodeHost host, Store store, long blockIntervalMillis) {
     this.host = host;
@@ -52,6 +53,24 @@ public final class NetworkClock {
 
   public boolean hasReadTip() {
     return hasReadTip;
+  }
+
+  /** Returns the time since this node read the chain's tip, or Integer.MAX_VALUE. */
+  public int getTipAgeMillis() {
+    return hasReadTip
+        ? Math.clamp(host.getTimeMicros() / 1000 - tipReadAtMillis, 0, Integer.MAX_VALUE)
+        : Integer.MAX_VALUE;
+  }
+
+  public void recordPeerTipAge(int ageMillis) {
+    peerTipReadAtMillis =
+        Math.max(peerTipReadAtMillis, host.getTimeMicros() / 1000 - Math.max(0, ageMillis));
+  }
+
+  /** Returns whether this node, or by its word a peer, has read the tip within maxAgeMillis. */
+  public boolean isTipReadWithin(long maxAgeMillis) {
+    return getTipAgeMillis() <= maxAgeMillis
+        || peerTipReadAtMillis >= host.getTimeMicros() / 1000 - maxAgeMillis;
   }
 
   /**

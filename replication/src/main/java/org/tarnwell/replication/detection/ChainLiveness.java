@@ -1,5 +1,7 @@
 package org.tarnwell.replication.detection;
 
+import org.tarnwell.replication.context.NetworkClock;
+
 /**
  * Decides which blocks show that the chain runs. A higher height alone does not: during an outage,
  * a peer can relay a block that this node missed.
@@ -10,7 +12,8 @@ public final class ChainLiveness {
 
   /**
    * The machine's clock can be wrong by any amount. So a tip also counts once this many in a row
-   * have followed an earlier one at the chain's own rate, which leaves their age constant.
+   * have followed an earlier one at the chain's own rate, which leaves their age constant. Nodes
+   * that start in turn can imitate that rate, so some node must also reach the chain.
    */
   private static final int MIN_STEADY_TIP_COUNT = 2;
 
@@ -24,16 +27,13 @@ public final class ChainLiveness {
     this.blockMillis = blockMillis;
   }
 
-  /**
-   * Records the node's newest block, and returns whether that raised {@link #getLiveHeight}.
-   *
-   * @param ageMillis the node's time of day minus the block's timestamp
-   * @param isClockSynchronized whether that time of day is the chain's
-   */
-  public boolean recordTip(long height, long ageMillis, boolean isClockSynchronized) {
+  /** Records the node's newest block, and returns whether that raised {@link #getLiveHeight}. */
+  public boolean recordTip(long height, long timestampMillis, NetworkClock clock) {
     if (height == seenHeight) {
       return false;
     }
+    long ageMillis = clock.getEpochMillis() - timestampMillis;
+    long maxAgeMillis = MAX_AGE_BLOCKS * blockMillis;
     if (seenHeight == 0 || Math.abs(ageMillis - steadyAgeMillis) > blockMillis) {
       steadyTipCount = 0;
       steadyAgeMillis = ageMillis;
@@ -41,8 +41,8 @@ public final class ChainLiveness {
       steadyTipCount++;
     }
     seenHeight = height;
-    if ((isClockSynchronized && ageMillis <= MAX_AGE_BLOCKS * blockMillis)
-        || steadyTipCount >= MIN_STEADY_TIP_COUNT) {
+    if ((clock.isSynchronized() && ageMillis <= maxAgeMillis)
+        || (steadyTipCount >= MIN_STEADY_TIP_COUNT && clock.isTipReadWithin(maxAgeMillis))) {
       liveHeight = height;
     }
     return liveHeight == height;

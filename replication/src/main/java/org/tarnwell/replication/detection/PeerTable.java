@@ -125,17 +125,18 @@ public final class PeerTable {
   }
 
   /** Returns the timestamps for a heartbeat to recipient, which may be no participant. */
-  public HeartbeatTiming createTiming(int recipient, long roundTripMicros) {
+  public HeartbeatTiming createTiming(int recipient, long roundTripMicros, int tipAgeMillis) {
     long now = clock.getTimeMicros();
     Peer peer = findPeer(recipient);
     return peer == null || peer.status == null
-        ? new HeartbeatTiming(now, 0, 0, roundTripMicros, timeouts.getPollMicros())
+        ? new HeartbeatTiming(now, 0, 0, roundTripMicros, timeouts.getPollMicros(), tipAgeMillis)
         : new HeartbeatTiming(
             now,
             peer.status.timing().sentAtMicros(),
             now - peer.statusAtMicros,
             roundTripMicros,
-            timeouts.getPollMicros());
+            timeouts.getPollMicros(),
+            tipAgeMillis);
   }
 
   /** Returns whether participant has received a heartbeat that left at or after sentAtMicros. */

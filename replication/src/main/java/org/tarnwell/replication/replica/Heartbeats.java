@@ -64,6 +64,7 @@ final class Heartbeats {
 
   void onStatus(int peer, PeerMessage.Status status) {
     boolean isRestarted = peers.recordStatus(peer, status);
+    context.clock().recordPeerTipAge(status.timing().tipAgeMillis());
     SignedAttestation own = status.yourAttestation();
     if (own != null) {
       session.fraud.inspectOwnSignature(own);
@@ -219,7 +220,7 @@ final class Heartbeats {
         log.hasHistory(),
         capacity,
         rules.getView().view(),
-        peers.createTiming(recipient, roundTripMicros),
+        peers.createTiming(recipient, roundTripMicros, context.clock().getTipAgeMillis()),
         isParticipant ? peers.findNewestSignature(recipient, rules.getState().proof()) : null,
         session.takeover.findReport(recipient));
   }

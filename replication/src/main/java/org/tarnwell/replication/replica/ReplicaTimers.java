@@ -151,10 +151,7 @@ final class ReplicaTimers {
   private void observeChain() {
     long height = context.chain().getHeight();
     boolean isLive =
-        chainLiveness.recordTip(
-            height,
-            context.clock().getEpochMillis() - context.chain().getTipTimestampMs(),
-            context.clock().isSynchronized());
+        chainLiveness.recordTip(height, context.chain().getTipTimestampMs(), context.clock());
     if (isLive || (seenChainHeight == 0 && height > 0)) {
       chainOutage.restartTimeout(context.getTimeouts().getAbsenceMicros());
     }

@@ -83,7 +83,7 @@ final class DetectorFixture {
             true,
             new Capacity(true, 1, 0, 0, false),
             0,
-            new HeartbeatTiming(now, echoMicros, now - echoMicros, 0, 0),
+            new HeartbeatTiming(now, echoMicros, now - echoMicros, 0, 0, 0),
             null,
             null));
   }
