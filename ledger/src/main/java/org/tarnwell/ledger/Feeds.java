@@ -21,6 +21,9 @@ import org.tarnwell.protocol.update.Result;
  * feed is never removed, so that a cursor keeps its meaning. See journal/feed.md.
  */
 final class Feeds {
+  /** The feeds that one wallet can start once the shared ones are used. */
+  static final int WALLET_FEEDS = 4;
+
   /** The view keys of the operator's wallet that read every wallet. */
   @Domain(182)
   record LedgerViewKeys(PublicKey operator, List<PublicKey> keys) {}
@@ -32,7 +35,10 @@ final class Feeds {
   private @Nullable LedgerViewKeys ledgerKeys;
 
   /** Tests lower it. */
-  int maxFeedCount = LedgerLimits.MAX_FEEDS;
+  int sharedFeedCount = LedgerLimits.SHARED_FEEDS;
+
+  /** The used indexes below WALLET_FEEDS of each wallet. */
+  final WalletMarks walletSlots = new WalletMarks();
 
   /** Per key, the result indexes of its entries in the update in progress. */
   private final Map<PublicKey, List<Integer>> unlinkedIndexes = new LinkedHashMap<>();
@@ -106,8 +112,24 @@ final class Feeds {
     return List.copyOf(states);
   }
 
-  boolean hasRoomFor(PublicKey key) {
-    return states.size() < maxFeedCount || indexesByKey.containsKey(key);
+  boolean canAddKey(int walletIndex, PublicKey key) {
+    return !needsWalletSlot(key) || !walletSlots.containsMark(walletIndex, WALLET_FEEDS - 1);
+  }
+
+  /** Precedes the entry that adds key, which {@link #canAddKey} has allowed. */
+  void chargeKey(int walletIndex, PublicKey key) {
+    if (needsWalletSlot(key)) {
+      int slot = 0;
+      while (!walletSlots.addMark(walletIndex, slot)) {
+        slot++;
+      }
+    }
+  }
+
+  private boolean needsWalletSlot(PublicKey key) {
+    return states.size() >= sharedFeedCount
+        && !indexesByKey.containsKey(key)
+        && !unlinkedIndexes.containsKey(key);
   }
 
   boolean isLedgerViewKey(PublicKey key) {

@@ -7,8 +7,8 @@ public final class LedgerLimits {
   /** Requests cannot open wallets past this count; deposits and a new operator still can. */
   public static final int MAX_WALLETS = 1 << 22;
 
-  /** Past this count of feeds, only one of a wallet's first entries can start another. */
-  public static final int MAX_FEEDS = MAX_WALLETS;
+  /** Past this count of feeds, each wallet can start only {@link Feeds#WALLET_FEEDS} more. */
+  static final int SHARED_FEEDS = MAX_WALLETS;
 
   /** Wallets that never held money stop here, which keeps the rest for deposits and enrollments. */
   public static final int MAX_UNFUNDED_WALLETS = MAX_WALLETS / 2;

@@ -46,7 +46,8 @@ final class LedgerState {
       @Since(4) @Nullable Hash idHorizonDigest,
       @Since(4) @Nullable Hash heldChannelsDigest,
       @Since(4) @Nullable Hash advancesDigest,
-      @Since(4) @Nullable Hash lostScopesDigest) {}
+      @Since(4) @Nullable Hash lostScopesDigest,
+      @Since(4) @Nullable Hash feedSlotsDigest) {}
 
   final int ledgerId;
   final WalletTable wallets = new WalletTable();
@@ -214,7 +215,8 @@ final class LedgerState {
                 hasFormatFourRules() ? idHorizon.computeDigest() : null,
                 heldChannels.computeDigest(),
                 advances.computeDigest(),
-                lostScopes.findDigest()));
+                lostScopes.findDigest(),
+                feeds.walletSlots.findDigest()));
     Hash feedRoot = feeds.computeRoot();
     summaryHash = feedRoot == null ? summaryLeaf : Hashing.combineHashes(summaryLeaf, feedRoot);
     rightChild =

@@ -31,7 +31,7 @@ final class Quotas {
   static final int WALLET_SLOTS = 16;
 
   /** A wallet's first entries, its opening, recovery key and view key, count as one wallet. */
-  static final int SETUP_ENTRIES = 3;
+  private static final int SETUP_ENTRIES = 3;
 
   /** The same for the key of each open grant, which must not use up those of its wallet. */
   static final int GRANT_SLOTS = 2;

@@ -221,6 +221,7 @@ final class RequestExecutor {
     // The entry belongs to the feed of a key that it adds, and to those of the keys that it
     // revokes.
     if (change.getEntryType() == EntryType.VIEW_KEY_ADDED) {
+      state.feeds.chargeKey(walletIndex, key);
       wallets.setKeys(walletIndex, newKeys);
     }
     if (change instanceof Action.AddLedgerViewKey) {

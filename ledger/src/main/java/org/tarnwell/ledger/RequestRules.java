@@ -150,8 +150,7 @@ final class RequestRules {
           Reason.NOT_PERMITTED;
       case Action.KeyChange change
           when change.getEntryType() == EntryType.VIEW_KEY_ADDED
-              && !state.feeds.hasRoomFor(change.key())
-              && wallets.getSequence(index) >= Quotas.SETUP_ENTRIES ->
+              && !state.feeds.canAddKey(index, change.key()) ->
           Reason.LEDGER_FULL;
       case Action.KeyChange change ->
           isPermitted(wallets.getKeys(wallet), signed.getSigner(), change)

@@ -79,4 +79,7 @@ record SnapshotChunk(int version, List<Item> items) {
   /** Absent while there is none. */
   @Tag(31)
   record LedgerViewKeys(Feeds.LedgerViewKeys value) implements Item {}
+
+  @Tag(32)
+  record FeedSlot(WalletMarks.Mark mark) implements Item {}
 }

@@ -108,6 +108,7 @@ public final class SnapshotReader {
         requireFormatFour();
         state.feeds.putState(feed.state());
       }
+      case SnapshotChunk.FeedSlot slot -> readMark(state.feeds.walletSlots, slot.mark());
       case SnapshotChunk.LedgerViewKeys keys -> {
         requireFormatFour();
         state.feeds.setLedgerViewKeys(keys.value());

@@ -58,6 +58,7 @@ public final class SnapshotWriter {
       addSource(state.heldChannels.listHolds().stream().map(SnapshotChunk.Hold::new));
       addSource(state.advances.listAdvances().stream().map(SnapshotChunk.Advance::new));
       addSource(state.feeds.listStates().stream().map(SnapshotChunk.Feed::new));
+      addSource(state.feeds.walletSlots.listMarks().stream().map(SnapshotChunk.FeedSlot::new));
       addSource(
           Stream.ofNullable(state.feeds.findLedgerViewKeys())
               .map(SnapshotChunk.LedgerViewKeys::new));
@@ -134,6 +135,7 @@ public final class SnapshotWriter {
           SnapshotChunk.Advance _,
           SnapshotChunk.Deficit _,
           SnapshotChunk.Feed _,
+          SnapshotChunk.FeedSlot _,
           SnapshotChunk.LostScope _,
           SnapshotChunk.UpgradeFormat _ ->
           ROW_BYTES;

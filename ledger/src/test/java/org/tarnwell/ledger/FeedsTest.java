@@ -207,32 +207,35 @@ final class FeedsTest {
 
   @Test
   void floodOfFeedsRefusesNoOtherWalletsViewKey() {
-    ledger.operator.getState().feeds.maxFeedCount = 4;
-    ledger.member.getState().feeds.maxFeedCount = 4;
+    int sharedCount = 4;
+    ledger.operator.getState().feeds.sharedFeedCount = sharedCount;
     Address flooder = ledger.getAddress(0);
-    for (int index = 0; index < 4; index++) {
+    for (int index = 0; index < sharedCount + Feeds.WALLET_FEEDS; index++) {
+      ledger.member.getState().feeds.sharedFeedCount = sharedCount;
       PublicKey key = TestChain.createKey("view " + index);
       applyEntries(
           ledger.createRequest(flooder, new Action.AddViewKey(key)),
           ledger.createRequest(flooder, new Action.RemoveViewKey(key)),
           ledger.createTransfer(0, ledger.getAddress(1), 1));
+      assertThat(getFeed(key)).hasSize(2);
+      ledger.restoreMember();
     }
+    ledger.member.getState().feeds.sharedFeedCount = sharedCount;
     Action addition = new Action.AddViewKey(VIEW_KEY);
     assertThat(applyEntries(ledger.createRequest(flooder, addition)).getFirst())
         .isInstanceOfSatisfying(
             Result.Rejection.class,
             rejection -> assertThat(rejection.reason()).isEqualTo(Reason.LEDGER_FULL));
     List<Result> results = applyEntries(ledger.createRequest(ledger.getAddress(1), addition));
-    expectFailure(
-        "feed-flood-refuses-view-keys",
-        () -> assertThat(results.getFirst()).isInstanceOf(Result.WalletEntry.class));
+    assertThat(results.getFirst()).isInstanceOf(Result.WalletEntry.class);
 
+    PublicKey newKey = TestChain.createKey("new view");
     Address newcomer = ledger.getAddress(100);
     applyEntries(
         ledger.createRequest(newcomer, new Action.Open()),
-        ledger.createRequest(newcomer, addition));
-    applyEntries(ledger.createRequest(ledger.getAddress(1), addition));
-    assertThat(getFeed(VIEW_KEY)).hasSize(2);
+        ledger.createRequest(newcomer, new Action.AddViewKey(newKey)));
+    applyEntries(ledger.createRequest(flooder, new Action.AddViewKey(newKey)));
+    assertThat(getFeed(newKey)).hasSize(2);
   }
 
   @Test
