@@ -1,6 +1,6 @@
 # A successor's import stops after 32,768 rows that its predecessor imported
 
-**Status:** open.
+**Status:** fixed
 
 ## How it shows
 
@@ -13,19 +13,18 @@ The run also uses up the ledger's shared quota of rejections and key changes.
 Only the predecessor's key can read the outcomes of its enrollments. So `CustomerImport` skips such a row by sending its `Enroll` and taking the `ALREADY_OPEN` rejection.
 `Quotas.FREE_RESULTS` allows 32,768 rejections, and the quota returns at one per block or transfer.
 
-## Why it stays open
+## Fix
 
-No fix was built. These were considered:
+In format 4, the `ALREADY_OPEN` rejection of an `Enroll` uses no quota. Only the ledger's current operator can get it. That operator earns the fees, so it could already store any number of results for nothing.
+The earlier objection, that members of 0.3.0 check the rule, does not apply: they cannot execute format 4, and stored updates keep the old rule.
 
-| Change | Objection |
+| rejected option | reason |
 | --- | --- |
 | Skip every wallet that `isWalletOpen` reports | A wallet that a deposit or its owner opened is not yet enrolled, so its balance would be left out without an error |
 | Take `RATIONED` for `ALREADY_OPEN` | It is one node's unproven answer, and also stands for other rejections |
-| Exempt the operator's enrollments from the quota | It changes an admission rule that members of 0.3.0 check |
-| Add a call that tells whether a wallet is enrolled | It is the likely fix, but needs a protocol change and a fallback for nodes of 0.3.0, and there was no time to test those |
+| A call that tells whether a wallet is enrolled | It would save one stored rejection per row, for a new call and proof |
 
-A file that holds only the new rows avoids the bug.
+## Tests
 
-## Test
-
-`OperatorRepeatIT.successorSkipsAnImportedRowWithoutARejection` is marked as expected to fail. It shows the cause with one row, and does not exhaust the quota.
+`QuotasTest.repeatedEnrollmentsOfTheOperatorUseNoQuota` exceeds the quota, and does so again after others have used it up. It replaces an expected failure that allowed no rejection at all.
+`OperatorRepeatIT.successorSkipsAnImportedRow` checks that a successor's import gets exactly that rejection.

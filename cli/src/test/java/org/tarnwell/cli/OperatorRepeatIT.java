@@ -1,7 +1,6 @@
 package org.tarnwell.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -30,6 +29,7 @@ import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.server.runtime.ConfigFiles;
 
 /**
@@ -222,7 +222,7 @@ class OperatorRepeatIT {
 
   /** A ledger stores at most 32,768 rejections at once, so a file of more such rows cannot end. */
   @Test
-  void successorSkipsAnImportedRowWithoutARejection(@TempDir Path parent) throws Exception {
+  void successorSkipsAnImportedRow(@TempDir Path parent) throws Exception {
     try (TestCluster resigned = startLargerCluster(parent);
         NetworkClient client = resigned.openClient()) {
       Address customer = KeyFile.generateKey(1).getAddress();
@@ -246,7 +246,11 @@ class OperatorRepeatIT {
               ("enroll/" + customer.key() + "/0").getBytes(StandardCharsets.UTF_8));
       Optional<Result> outcome =
           client.findConfirmedOutcome(client.getWallet(1, signer).getAddress(), id).join();
-      expectFailure("successor-import-is-rationed", () -> assertThat(outcome).isEmpty());
+      // This is the rejection that uses no quota.
+      assertThat(outcome.orElseThrow())
+          .isInstanceOfSatisfying(
+              Result.Rejection.class,
+              rejection -> assertThat(rejection.reason()).isEqualTo(Reason.ALREADY_OPEN));
     }
   }
 

@@ -11,6 +11,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.GrantUse;
+import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestWork;
 import org.tarnwell.protocol.wallet.SignedRequest;
@@ -76,6 +77,17 @@ final class Quotas {
     }
     WalletState wallet = state.wallets.findState(request.wallet().key());
     return !state.hasFormatFourRules() || wallet == null || wallet.sequence() >= SETUP_ENTRIES;
+  }
+
+  /**
+   * Returns whether a rejection for reason uses the quota. An import skips an enrolled wallet by
+   * this rejection. Only the operator can get it, whose transfers are free for it anyway.
+   */
+  boolean isUnpaidRejection(Request request, @Nullable Reason reason) {
+    return reason != null
+        && !(reason == Reason.ALREADY_OPEN
+            && request.action() instanceof Action.Enroll
+            && state.hasFormatFourRules());
   }
 
   boolean canOpenWallet(UUID fingerprint) {

@@ -35,7 +35,7 @@ final class RequestExecutor {
   void executeRequest(SignedRequest signed, UUID fingerprint) {
     Request request = signed.request().removeNonce();
     Reason reason = context.rules.findRejection(signed);
-    if (reason != null || state.quotas.isUnpaidChange(request)) {
+    if (state.quotas.isUnpaidRejection(request, reason) || state.quotas.isUnpaidChange(request)) {
       state.quotas.chargeResults(signed, request.getWeight());
     } else if (request.action() instanceof Action.MultiTransfer) {
       chargeRows(signed);

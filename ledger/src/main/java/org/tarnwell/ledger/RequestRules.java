@@ -237,7 +237,8 @@ final class RequestRules {
       return true;
     }
     Action action = signed.request().action();
-    if (quotas.isUnpaidChange(signed.request()) || findRejection(signed) != null) {
+    if (quotas.isUnpaidChange(signed.request())
+        || quotas.isUnpaidRejection(signed.request(), findRejection(signed))) {
       return quotas.canStoreResults(signed, fingerprint, signed.request().getWeight());
     }
     if (action instanceof Action.MultiTransfer) {

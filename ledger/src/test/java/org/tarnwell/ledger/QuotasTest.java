@@ -68,6 +68,30 @@ final class QuotasTest {
   }
 
   @Test
+  void repeatedEnrollmentsOfTheOperatorUseNoQuota() {
+    Action enrollment = new Action.Enroll(funded.key(), 1);
+    ledger.applyEntries(ledger.createTransfer(0, ledger.getOperatorAddress(), 1));
+    ledger.applyEntries(ledger.createRequest(ledger.getOperatorAddress(), enrollment));
+    IntFunction<Entry> repeats = _ -> ledger.createRequest(ledger.getOperatorAddress(), enrollment);
+    int rowCount = Quotas.FREE_RESULTS + 2000;
+
+    assertThat(floodLedger(rowCount, repeats)).isEqualTo(rowCount);
+    assertThat(ledger.member.getState().quotas.unpaidResultCount).isZero();
+    assertThat(floodLedger(rowCount, _ -> ledger.createRequest(funded, enrollment)))
+        .isBetween(Quotas.FREE_RESULTS, rowCount - 1000);
+    assertThat(floodLedger(2000, repeats)).isEqualTo(2000);
+  }
+
+  @Test
+  void repeatedEnrollmentUsesTheQuotaBeforeFormatFour() {
+    ledger.format = 3;
+    Action enrollment = new Action.Enroll(funded.key(), 1);
+    ledger.applyEntries(ledger.createTransfer(0, ledger.getOperatorAddress(), 1));
+    floodLedger(2, _ -> ledger.createRequest(ledger.getOperatorAddress(), enrollment));
+    assertThat(ledger.member.getState().quotas.unpaidResultCount).isOne();
+  }
+
+  @Test
   void boundsRejectionsAndKeepsFundedWalletsWorking() {
     PublicKey recovery = TestChain.createKey("recovery");
     ledger.applyEntries(ledger.createRequest(funded, new Action.SetRecoveryKey(recovery)));
