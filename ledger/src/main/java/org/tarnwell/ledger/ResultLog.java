@@ -16,9 +16,9 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.RowSalts;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
-import org.tarnwell.protocol.wallet.RowSalts;
 
 /**
  * Collects one update's results. Balances change at once, but hashing waits for the end of the

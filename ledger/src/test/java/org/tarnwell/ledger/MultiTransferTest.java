@@ -18,12 +18,12 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.RowSalts;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
-import org.tarnwell.protocol.wallet.RowSalts;
 import org.tarnwell.protocol.wallet.WalletKeys;
 
 final class MultiTransferTest {

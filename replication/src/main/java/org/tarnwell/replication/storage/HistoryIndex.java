@@ -12,11 +12,11 @@ import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.FeedState;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.RowSalts;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
-import org.tarnwell.protocol.wallet.RowSalts;
 
 /**
  * Finds a ledger's results by wallet, request id or channel message. Keys hold hashes, and a

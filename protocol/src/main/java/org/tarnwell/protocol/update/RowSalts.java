@@ -1,7 +1,8 @@
-package org.tarnwell.protocol.wallet;
+package org.tarnwell.protocol.update;
 
 import java.util.UUID;
-import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.EntryType;
 
 /**
  * Marks the debit of a {@link Action.MultiTransfer}'s row in its salt, because an entry can gain no
