@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +35,7 @@ class ReadErrorTest {
   private static final int EMFILE = 24;
 
   @TempDir static Path root;
+  private static PreloadedJvm jvm;
 
   @BeforeAll
   static void createStoreAndLibrary() throws Exception {
@@ -48,14 +48,7 @@ class ReadErrorTest {
       waitUntil("the segment is flushed", () -> engine.getDatabase().readAppliedSequence() == 2);
       writeRows(engine, 3, 100);
     }
-    runProcess(
-        new ProcessBuilder(
-            "cc",
-            "-shared",
-            "-fPIC",
-            "-o",
-            root + "/failing-read.so",
-            "src/test/c/failing-read.c"));
+    jvm = new PreloadedJvm(root, "failing-read");
   }
 
   private static void writeRows(StorageEngine engine, long height, int valueBytes) {
@@ -71,33 +64,14 @@ class ReadErrorTest {
         .join();
   }
 
-  private static List<String> runProcess(ProcessBuilder builder) throws Exception {
-    Path outputFile = Files.createTempFile(root, "output", null);
-    Process process = builder.redirectErrorStream(true).redirectOutput(outputFile.toFile()).start();
-    try {
-      assertThat(process.waitFor(5, TimeUnit.MINUTES)).isTrue();
-      assertThat(process.exitValue()).as(Files.readString(outputFile)).isZero();
-      return Files.readAllLines(outputFile);
-    } finally {
-      process.destroyForcibly().waitFor();
-    }
-  }
-
   private static void assertOutcomes(Path directory, String fault, String expectedOutcome)
       throws Exception {
-    ProcessBuilder builder =
-        new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "--enable-native-access=ALL-UNNAMED",
-            "-cp",
-            System.getProperty("java.class.path"),
-            ReaderMain.class.getName(),
-            root.resolve("store").toString(),
-            fault);
-    builder.environment().put("LC_ALL", "C");
-    builder.environment().put("LD_PRELOAD", root + "/failing-read.so");
-    builder.environment().put("READ_FAULT_FILE", directory + "/fault");
-    assertThat(runProcess(builder))
+    assertThat(
+            jvm.runMain(
+                ReaderMain.class,
+                Map.of("READ_FAULT_FILE", directory + "/fault"),
+                root.resolve("store").toString(),
+                fault))
         .filteredOn(line -> line.startsWith("outcome="))
         .hasSameSizeAs(FILE_GLOBS)
         .allMatch(line -> line.startsWith("outcome=" + expectedOutcome));
