@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -69,6 +70,40 @@ class DamagedHistoryIT {
       TestCluster.waitUntil(() -> cluster.runCluster("status"), _ -> hasWholeHistory(wiped));
       cluster.requireCleanAudit();
       requireNoStoreMovedAside(nodes);
+    }
+  }
+
+  @Test
+  void scrubberRepairsAnUpdateThatNobodyReads() throws Exception {
+    try (TestCluster cluster =
+            TestCluster.startCluster(
+                directory, ClusterSpec.createSpec(4, 3).withBlockIntervalMs(500));
+        NetworkClient client = cluster.openClient()) {
+      Wallet payer = cluster.openWallet(client, 0, 10_000);
+      Wallet payee = cluster.openWallet(client, 0, 0);
+      for (int count = 0; count < PAYMENT_COUNT; count++) {
+        assertThat(payer.sendPayment(payee.getAddress(), 1, "").join().status())
+            .isEqualTo(RequestResult.Status.COMPLETED);
+      }
+      ManagedProcess node = cluster.processes.getNode(1);
+      invertBit(node.getFiles().getDataDirectory(), 0.3);
+      // A backup checks every archived row, and starts no repair.
+      Callable<CommandRun> backup =
+          () ->
+              CommandRun.runMain(
+                  "operator",
+                  "backup",
+                  "--dir",
+                  node.getFiles().directory(),
+                  "--output",
+                  directory.resolve("1.zip"));
+      backup.call().requireFailure("fails its checksum");
+
+      CheckpointIT.waitForEvent(node, "scrub_defect");
+      TestCluster.waitUntil(backup, run -> run.exitCode() == 0);
+      assertThat(hasLoggedDamage(node)).isTrue();
+      requireNoStoreMovedAside(cluster.processes.getNodes());
+      cluster.requireCleanAudit();
     }
   }
 
@@ -157,7 +192,7 @@ class DamagedHistoryIT {
         .toList();
   }
 
-  private static void addSparseFiles(Path store) throws IOException {
+  static void addSparseFiles(Path store) throws IOException {
     long fileBytes = 1L << 40;
     for (int index = 0; index * fileBytes < 10 * store.toFile().getTotalSpace(); index++) {
       try (RandomAccessFile file =
