@@ -134,8 +134,12 @@ public final class BinaryWriter {
   }
 
   private void growArray(int count) {
-    int doubledLength = (int) Math.min(2L * array.length, MAX_ARRAY_LENGTH);
-    array = Arrays.copyOf(array, Math.max(Math.addExact(length, count), doubledLength));
+    array = Arrays.copyOf(array, computeCapacity(array.length, Math.addExact(length, count)));
+  }
+
+  /** Doubles capacity as far as an array allows, so that no size makes every write copy it. */
+  static int computeCapacity(int capacity, int minCapacity) {
+    return Math.max(minCapacity, (int) Math.min(2L * capacity, MAX_ARRAY_LENGTH));
   }
 
   /**
