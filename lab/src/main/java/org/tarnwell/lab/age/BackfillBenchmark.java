@@ -1,7 +1,9 @@
 package org.tarnwell.lab.age;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,7 +14,6 @@ import org.tarnwell.cli.cluster.LocalCluster;
 import org.tarnwell.cli.cluster.ManagedProcess;
 import org.tarnwell.cli.common.AdminClient;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.replication.host.DiskLevel;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.server.storage.DirectoryLock;
 import org.tarnwell.server.storage.DiskUsage;
@@ -100,13 +101,18 @@ public final class BackfillBenchmark {
     }
     long pausedBytes = measureLedgerBytes(network, member);
     long missingBytes = measureLedgerBytes(network, epoch.operator()) - pausedBytes;
+    // A status call takes the member's core thread for 1 to 6 ms, so polls would raise the p99.
+    Path logFile = process.getFiles().getLogFile();
+    long logOffset = Files.size(logFile);
     FileTrees.deleteTree(ballast);
     FilledNetwork.waitUntil(
-        "the backfill's start", () -> getDisk(network, member).level() == DiskLevel.NORMAL);
+        "the backfill's start", () -> hasLogged(logFile, logOffset, "level=normal"));
     long startNs = System.nanoTime();
     FilledNetwork.waitUntil(
         "the backfill's end",
-        () -> network.hasHistory(member) || System.nanoTime() - startNs > maxDuration.toNanos());
+        () ->
+            hasLogged(logFile, logOffset, "\"backfill_finished\",\"ledger\":0,")
+                || System.nanoTime() - startNs > maxDuration.toNanos());
     long endNs = System.nanoTime();
     double copiedFraction =
         network.hasHistory(member)
@@ -127,6 +133,13 @@ public final class BackfillBenchmark {
         during.p99Ms());
   }
 
+  private static boolean hasLogged(Path logFile, long offset, String text) throws IOException {
+    try (InputStream input = Files.newInputStream(logFile)) {
+      input.skipNBytes(offset);
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8).contains(text);
+    }
+  }
+
   /** Returns a replaced store of sparse files, whose reserve exceeds the disk. */
   private static Path pauseBackfill(Path dataDirectory) throws IOException {
     Path directory =
@@ -143,14 +156,11 @@ public final class BackfillBenchmark {
     return directory;
   }
 
-  private static DiskUsage getDisk(FilledNetwork network, int node)
-      throws IOException, InterruptedException {
-    Path dataDirectory = network.cluster.getNode(node).getFiles().getDataDirectory();
-    return Objects.requireNonNull(AdminClient.findClient(dataDirectory)).getStatus().disk();
-  }
-
   private static long measureLedgerBytes(FilledNetwork network, int node)
       throws IOException, InterruptedException {
-    return getDisk(network, node).ledgers().getFirst().bytes();
+    Path dataDirectory = network.cluster.getNode(node).getFiles().getDataDirectory();
+    DiskUsage usage =
+        Objects.requireNonNull(AdminClient.findClient(dataDirectory)).getStatus().disk();
+    return usage.ledgers().getFirst().bytes();
   }
 }
