@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import { NetworkClient, Wallet } from "../src/index.js";
 import { readKeyFile } from "../src/node.js";
 
+const MAX_RECEIPT_COUNT = 20_000;
 const [networkFile = "", keyFile = "", id = "", csvFile = ""] = process.argv.slice(2);
 const client = NetworkClient.parseNetworkFile(readFileSync(networkFile, "utf8"));
 const wallet = new Wallet(client, await readKeyFile(keyFile));
@@ -15,5 +16,7 @@ const rows = readFileSync(csvFile, "utf8")
     const [to = "", amount = "", memo] = line.split(",");
     return { to, amount: BigInt(amount), memo };
   });
-const results = await wallet.sendBatch({ id, rows });
+const results = await (rows.length > MAX_RECEIPT_COUNT
+  ? wallet.streamBatch({ id, rows })
+  : wallet.sendBatch({ id, rows }));
 assert.equal(results.filter(({ status }) => status === "completed").length, rows.length);

@@ -22,11 +22,6 @@ export interface SimilarPayment {
   needsConfirmation: boolean;
 }
 
-/** Each has two of the three fields, so that a row with one edited cell still shares a key. */
-function listKeys({ recipient, amount, memo }: RowFields): [string, string, string] {
-  return [`${recipient}:${amount}:`, `${recipient}::${memo}`, `:${amount}:${memo}`];
-}
-
 function getFields({ counterparty = "", amount, memo }: WalletEntry): RowFields {
   return { recipient: counterparty, amount, memo };
 }
@@ -52,7 +47,10 @@ export class BatchHistory {
   /** The chain height of each of those debits, by id. */
   readonly debitHeights = new Map<string, bigint>();
   readonly refundedIds = new Set<string>();
-  readonly #debitsByKey = new Map<string, WalletEntry[]>();
+  /** Has every key of a row. */
+  readonly #debitsByKey = new Map<string, WalletEntry[] | undefined>();
+  /** A key has the index of a row with its recipient, which is shorter than the address. */
+  readonly #rowIndexes = new Map<string, number>();
   #startTimeMillis?: bigint;
 
   constructor(
@@ -60,7 +58,19 @@ export class BatchHistory {
     rows: RowFields[],
     private readonly reviewedSequence?: bigint,
   ) {
-    for (const key of rows.flatMap(listKeys)) this.#debitsByKey.set(key, []);
+    for (const [index, { recipient }] of rows.entries()) this.#rowIndexes.set(recipient, index);
+    for (const row of rows)
+      for (const key of this.#listKeys(row)) this.#debitsByKey.set(key, undefined);
+  }
+
+  /** Each has two of the three fields, so that a row with one edited cell still shares a key. */
+  #listKeys({ recipient, amount, memo }: RowFields): string[] {
+    const index = this.#rowIndexes.get(recipient) ?? -1;
+    return [
+      [index, amount, ""],
+      [index, "", memo],
+      ["", amount, memo],
+    ].map((fields) => fields.join(":"));
   }
 
   /** Takes the ledger time of this run, or of a part, claim or slot of the batch. The earliest counts. */
@@ -78,7 +88,11 @@ export class BatchHistory {
       this.#debitCounts.set(fields.recipient, (this.#debitCounts.get(fields.recipient) ?? 0) + 1);
       this.debitHeights.set(entry.id, entry.chainHeight);
     }
-    for (const key of listKeys(fields)) this.#debitsByKey.get(key)?.push(entry);
+    for (const key of this.#listKeys(fields)) {
+      const debits = this.#debitsByKey.get(key);
+      if (debits) debits.push(entry);
+      else if (this.#debitsByKey.has(key)) this.#debitsByKey.set(key, [entry]);
+    }
   }
 
   /** Returns, for each recipient of a debit that may be the batch's, how many first slots to read. */
@@ -94,14 +108,14 @@ export class BatchHistory {
   /** Keeps for each key only the newest debit that was not refunded and is not the batch's own. */
   excludeOwnDebits(isOwn: (id: string) => boolean): void {
     for (const [key, debits] of this.#debitsByKey) {
-      const others = debits.filter(({ id }) => !isOwn(id) && !this.refundedIds.has(id));
-      this.#debitsByKey.set(key, others.slice(-1));
+      const others = debits?.filter(({ id }) => !isOwn(id) && !this.refundedIds.has(id));
+      this.#debitsByKey.set(key, others?.slice(-1));
     }
   }
 
   /** Ignores the entries through approvedSequence. Call excludeOwnDebits first. */
   findSimilarPayment(row: RowFields, approvedSequence = 0n): SimilarPayment | undefined {
-    const debits = listKeys(row)
+    const debits = this.#listKeys(row)
       .flatMap((key) => this.#debitsByKey.get(key) ?? [])
       .filter(({ sequence }) => sequence > approvedSequence);
     const equalDebits = debits.filter((debit) => countEqualFields(getFields(debit), row) === 3);

@@ -95,6 +95,12 @@ function parseRow(payment: BatchPayment, rowIndex: number, fee: bigint): RowFiel
   }
 }
 
+function removeReceipt(result: RequestResult): RequestResult {
+  const { id, status, isRepeat } = result;
+  if (status !== "completed") return result;
+  return isRepeat ? { id, status, isRepeat } : { id, status };
+}
+
 /** One run of a batch: its review, and then its parts. */
 export class BatchPayer {
   readonly #plan: BatchPlan;
@@ -104,6 +110,7 @@ export class BatchPayer {
   readonly #results = new Map<number, RequestResult>();
   #isApproved = false;
   #hasCallbackFailed = false;
+  #keepsReceipts = true;
 
   constructor(
     private readonly context: BatchContext,
@@ -146,7 +153,7 @@ export class BatchPayer {
       for (const { result, isReviewed } of reader.earlierFailures.toReversed())
         if (!isReviewed) reader.endRow(result);
     }
-    const { requiredAmount, balance } = await this.#createReview(reader);
+    const { requiredAmount, balance } = await this.#readFunds(reader);
     try {
       this.#refuseSimilarRows();
       if (requiredAmount > balance) throw new InsufficientFundsError(requiredAmount, balance);
@@ -163,6 +170,12 @@ export class BatchPayer {
     return this.#sendOpenRows(reader);
   }
 
+  /** Reports each row at once, so that no receipt is kept until the review has ended. */
+  streamRows(): Promise<RequestResult[]> {
+    this.#keepsReceipts = false;
+    return this.sendRows();
+  }
+
   /** Reads no history and leaves the balance to the ledger, so its cost is that of its rows. */
   async sendUnreviewedRows(): Promise<RequestResult[]> {
     return this.#sendOpenRows(await this.#readBatch(false));
@@ -171,7 +184,8 @@ export class BatchPayer {
   async #sendOpenRows(reader: BatchReader): Promise<RequestResult[]> {
     const { context, options } = this;
     this.#isApproved = true;
-    for (const [rowIndex, result] of this.#results) this.#reportResult(rowIndex, result);
+    if (this.#keepsReceipts)
+      for (const [rowIndex, result] of this.#results) this.#reportResult(rowIndex, result);
     const { id, isAtomic } = this.batch;
     const batchId = formatStoredBatchId(id);
     await new PartSender(context, this.#plan, reader, options, batchId, isAtomic).sendParts();
@@ -183,8 +197,8 @@ export class BatchPayer {
   }
 
   readonly #recordResult = (rowIndex: number, result: RequestResult) => {
-    this.#results.set(rowIndex, result);
-    if (this.#isApproved) this.#reportResult(rowIndex, result);
+    this.#results.set(rowIndex, this.#keepsReceipts ? result : removeReceipt(result));
+    if (this.#isApproved || !this.#keepsReceipts) this.#reportResult(rowIndex, result);
   };
 
   /** Rows have been paid by now, and an error from sendRows would say that none has. */
@@ -287,9 +301,6 @@ export class BatchPayer {
         ?.push(result);
     }
     const firstIndexes = new Map<string, number>();
-    const requiredAmount = this.#plan
-      .listOpenRowIndexes()
-      .reduce((sum, rowIndex) => sum + this.#getRow(rowIndex).amount + this.context.fee, 0n);
     const rows = this.#plan.rows.map((row, rowIndex) => {
       const key = getRowKey(row);
       const equalRowIndex = firstIndexes.get(key);
@@ -305,12 +316,20 @@ export class BatchPayer {
         ...(equalRowIndex !== undefined && { equalRowIndex }),
       } satisfies BatchRowState;
     });
-    const { sequence, height, ...page } = reader.firstPage;
+    const { sequence, height } = reader.firstPage;
+    return { rows, ...(await this.#readFunds(reader)), sequence, height };
+  }
+
+  async #readFunds(reader: BatchReader): Promise<Pick<BatchReview, "requiredAmount" | "balance">> {
+    const requiredAmount = this.#plan
+      .listOpenRowIndexes()
+      .reduce((sum, rowIndex) => sum + this.#getRow(rowIndex).amount + this.context.fee, 0n);
+    const page = reader.firstPage;
     const heldAmount = this.#plan.hasOpenRows ? await this.#readHeldAmount() : 0n;
     const totalBalance =
       requiredAmount + heldAmount > page.balance ? await reader.readNewEntries() : page.balance;
     const balance = totalBalance > heldAmount ? totalBalance - heldAmount : 0n;
-    return { rows, requiredAmount, balance, sequence, height };
+    return { requiredAmount, balance };
   }
 
   async #readHeldAmount(): Promise<bigint> {

@@ -21,7 +21,8 @@ interface Group {
 }
 
 export function getRowKey({ recipient, amount, memo }: RowFields): string {
-  return `${recipient}:${amount}:${memo}`;
+  // A template would be stored as a tree of strings.
+  return [recipient, amount, memo].join(":");
 }
 
 export class BatchPlan {
@@ -37,7 +38,9 @@ export class BatchPlan {
   ) {
     for (const [rowIndex, row] of rows.entries()) {
       const group = this.#getGroup(row);
-      group.rowIndexes.push(rowIndex);
+      // The first push would reserve 17 elements.
+      if (group.rowIndexes.length === 0) group.rowIndexes = [rowIndex];
+      else group.rowIndexes.push(rowIndex);
       group.rowSurplus++;
       this.#openGroups.add(group);
     }
@@ -56,7 +59,7 @@ export class BatchPlan {
   }
 
   getSlotId(recipient: string, slotIndex: bigint): string {
-    const key = `${recipient}:${slotIndex}`;
+    const key = slotIndex === 0n ? recipient : `${recipient}:${slotIndex}`;
     const id = this.#slotIds.get(key) ?? computeRowId(this.batchUuid, recipient, slotIndex);
     this.#slotIds.set(key, id);
     return id;

@@ -73,10 +73,13 @@ export class LegacyClaims {
     if (digest) return digest;
     const lines = this.plan.rows
       .slice(0, rowCount)
-      .map(
-        ({ recipient, amount, memo }) => `${recipient}:${amount}:${bytesToHex(utf8ToBytes(memo))}`,
+      .map(({ recipient, amount, memo }) =>
+        [recipient, amount, bytesToHex(utf8ToBytes(memo))].join(":"),
       );
-    digest = bytesToHex(sha256(utf8ToBytes(lines.sort().join(","))));
+    const hash = sha256.create();
+    for (const [index, line] of lines.sort().entries())
+      hash.update(utf8ToBytes(index === 0 ? line : `,${line}`));
+    digest = bytesToHex(hash.digest());
     this.#digestsByRowCount.set(rowCount, digest);
     return digest;
   }

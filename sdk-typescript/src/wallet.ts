@@ -256,6 +256,15 @@ export class Wallet extends WalletReader {
   }
 
   /**
+   * Like sendBatch for very many rows: only onResult gets the receipts. It gets the rows that earlier
+   * runs have paid before the review, and so also if the batch is then refused.
+   */
+  async streamBatch(batch: PaymentBatch, options: BatchOptions = {}): Promise<RequestResult[]> {
+    this.#requireRole("signing");
+    return (await this.#createBatchPayer(batch, options)).streamRows();
+  }
+
+  /**
    * Debits all of at most 256 rows or none. On another ledger, each credit completes or is refunded
    * by itself. It is a batch without a review: a repeat of the id retries only the failed rows.
    */

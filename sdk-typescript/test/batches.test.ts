@@ -24,6 +24,7 @@ import {
   type InvalidRowError,
   type PaymentBatch,
   ProblemError,
+  type Receipt,
   SimilarRowError,
   type WalletEntry,
 } from "../src/index.js";
@@ -339,6 +340,32 @@ test("a run whose lookups hide every earlier outcome pays no row twice", async (
   const results = await new BatchPayer(context, batch, {}).sendRows();
   assert.equal(results.filter(({ isRepeat }) => isRepeat).length, 300);
   assert.deepEqual([ledger.debits.size, ledger.countPaidRows()], [301, 301]);
+});
+
+test("a streamed batch gives each receipt once to onResult, and returns none", async () => {
+  const ledger = new MemoryLedger();
+  await sendRows(ledger, createRows(2));
+  const context = ledger.createContext();
+  const { completeOutcome } = context.outcomes;
+  const receipt = { version: 1 } as Receipt;
+  context.outcomes.completeOutcome = async (...call) => ({
+    ...(await completeOutcome(...call)),
+    receipt,
+  });
+  const reported: [number, boolean][] = [];
+  const onResult: BatchOptions["onResult"] = (rowIndex, result) =>
+    reported.push([rowIndex, "receipt" in result]);
+  const batch = { id: batchId, rows: createRows(3), allowsSimilarRows: true };
+  const results = await new BatchPayer(context, batch, { onResult }).streamRows();
+  assert.deepEqual(
+    reported.sort(),
+    [0, 1, 2].map((rowIndex) => [rowIndex, true]),
+  );
+  assert.deepEqual(
+    results.map(({ id: _, ...fields }) => fields),
+    [...Array(2).fill({ status: "completed", isRepeat: true }), { status: "completed" }],
+  );
+  assert.equal(ledger.debits.size, 3);
 });
 
 test("the repeat of a paid batch signs nothing and reads no history", async () => {
