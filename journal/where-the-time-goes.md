@@ -7,6 +7,8 @@ The main job at full size is `workloads/national.json`. [docs/lab.md](../docs/la
 1. On 40: at which rate do the leaders of ledgers 0 and 5 saturate on 8 cores, and in which thread? Does an overload end before the faults begin?
 2. On 700: what are the latency and the waits, and what do the machines do meanwhile? One machine cannot show the fan-in of 700 channels, the full mesh, or the slowest of many machines.
 3. On 10, just before that: do its build and the floor run on one-core machines?
+4. On 16: do four operators that are pinned to one core each of a shared machine, with one tunnel and one disk, have the CPU use, syncs and latency of four one-core machines?
+5. On 251 such machines, whose links are permanent: does the network of all 700 operators meet the target for all transfers, and do the faults still cascade? The run below had 487 operators and failed links.
 
 ## The run
 

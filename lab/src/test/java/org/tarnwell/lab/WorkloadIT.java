@@ -133,9 +133,28 @@ class WorkloadIT {
         assertThat(report.at("/offline_wallets_recovered").asInt()).isEqualTo(10);
         assertThat(report.at("/measured_process_count").asInt()).isEqualTo(8);
       }
+      assertMergeWithoutSecondShard(shared);
     } finally {
       runCommand("host", file, shared, data, processes, "--stop");
     }
+  }
+
+  private void assertMergeWithoutSecondShard(String shared) throws IOException {
+    String file = writeWorkload("'quorum_sizes': {'3': 1}", 2, "").toString();
+    Path reports = directory.resolve("reports-2");
+    String out = "--out=" + reports;
+    runProcess(2, "load", file, shared, "--shard=1/2", "--run=2", "--start-at=1", out);
+    String startAt = "--start-at=" + (System.currentTimeMillis() + 15_000);
+    runCommand("load", file, shared, "--shard=0/2", "--run=2", startAt, out);
+    JsonNode report = runCommand("merge", reports.toString());
+    assertThat(report.at("/idle_shards")).hasToString("[1]");
+    assertThat(report.at("/transfers/completed").asInt()).isPositive();
+
+    Files.delete(reports.resolve("1.idle.json.gz"));
+    JsonNode unchecked = runProcess(1, "merge", reports.toString());
+    assertThat(unchecked.at("/violation_counts").findValuesAsString("promise"))
+        .containsExactly("unchecked");
+    assertThat(unchecked.at("/transfers")).isEqualTo(report.at("/transfers"));
   }
 
   /**
@@ -182,8 +201,12 @@ class WorkloadIT {
             });
   }
 
-  /** Uses the launcher, because only the servers that it starts have the AOT cache. */
   private JsonNode runCommand(String... arguments) {
+    return runProcess(0, arguments);
+  }
+
+  /** Uses the launcher, because only the servers that it starts have the AOT cache. */
+  private JsonNode runProcess(int expectedExitCode, String... arguments) {
     List<String> command = new ArrayList<>(List.of(arguments));
     command.addFirst(ROOT.resolve("bin/tarnwell-lab").toString());
     command.add("--json");
@@ -199,7 +222,7 @@ class WorkloadIT {
       try {
         assertThat(process.waitFor())
             .as("%s printed %s%s", command, Files.readString(errors), Files.readString(output))
-            .isZero();
+            .isEqualTo(expectedExitCode);
       } finally {
         process.destroy();
       }

@@ -52,7 +52,9 @@ public final class ChainChecker {
     long reserves = vault.balance() + Math.max(0, vault.paidToPool() - totals.paidToPool());
     if (totals.getHeadroom() < 0 || totals.reserves() > reserves) {
       violations.addViolation(
-          "P4", "ledger " + header.ledger() + " has " + totals + ", but the chain has " + vault);
+          "P4",
+          "ledger " + header.ledger() + " has " + totals + ", but the chain has " + vault,
+          header.ledger());
     }
   }
 
@@ -101,7 +103,9 @@ public final class ChainChecker {
                               .collect(Collectors.toSet()));
               if (!hashes.remove(payout.entryHash())) {
                 violations.addViolation(
-                    "P4", "the chain paid " + payout + " twice, or the final history lacks it");
+                    "P4",
+                    "the chain paid " + payout + " twice, or the final history lacks it",
+                    payout.wallet().ledger());
               }
             });
   }

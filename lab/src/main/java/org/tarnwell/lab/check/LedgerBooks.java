@@ -38,7 +38,8 @@ public record LedgerBooks(int ledger, Holdings start, Holdings end, Flows flows)
       violations.addViolation(
           "P4",
           "ledger %d went from %s to %s, but the transfers give netInflow=%d and paidFees=%d"
-              .formatted(newest.ledger(), start, end, netInflow, paidFees));
+              .formatted(newest.ledger(), start, end, netInflow, paidFees),
+          newest.ledger());
     }
   }
 }

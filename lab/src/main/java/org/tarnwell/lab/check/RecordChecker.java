@@ -17,6 +17,7 @@ import org.tarnwell.lab.record.TransferLog.Kind;
 import org.tarnwell.lab.record.TransferLog.Side;
 import org.tarnwell.lab.record.TransferLog.Status;
 import org.tarnwell.lab.record.TransferLog.Transfer;
+import org.tarnwell.lab.record.ViolationCount;
 import org.tarnwell.lab.record.Violations;
 import org.tarnwell.protocol.wallet.EntryType;
 
@@ -30,6 +31,10 @@ public final class RecordChecker {
 
   private final ClientRecord record;
   private final Violations violations;
+
+  /** The transfers that would violate P2 if an overloaded ledger were timed from the submission. */
+  private final Violations exempted = new Violations();
+
   private final WalletLayout layout;
   private final TransferHeights transferHeights;
   private final LiveBlocks liveBlocks;
@@ -64,7 +69,9 @@ public final class RecordChecker {
         firstReads[read.wallet()] = row;
         if (read.sequence() < read.floor()) {
           violations.addViolation(
-              "P3", "a read returned a state older than an acknowledged one: " + read);
+              "P3",
+              "a read returned a state older than an acknowledged one: " + read,
+              layout.getLedger(read.wallet()));
         }
       }
     }
@@ -113,10 +120,12 @@ public final class RecordChecker {
       if (senderAudited && receiverAudited) {
         checkAtomicity(row, transfer, debited, credited, refunded);
         checkAnswer(row, transfer, debited, credited, refunded);
-        if (!overloadedLedgers.get(layout.getLedger(transfer.sender()))
-            && !overloadedLedgers.get(layout.getLedger(transfer.receiver()))
-            && log.getStatus(row) != Status.UNRESOLVED) {
+        if (log.getStatus(row) != Status.UNRESOLVED) {
+          boolean isExempt =
+              overloadedLedgers.get(layout.getLedger(transfer.sender()))
+                  || overloadedLedgers.get(layout.getLedger(transfer.receiver()));
           checkDuration(
+              isExempt ? exempted : violations,
               row,
               transfer,
               "submitted",
@@ -137,6 +146,11 @@ public final class RecordChecker {
         .toList();
   }
 
+  /** Counts the transfers that {@link #checkTransfers} found late, but excused by an overload. */
+  public List<ViolationCount> listExemptCounts() {
+    return exempted.listCounts();
+  }
+
   private void checkAtomicity(
       int row, Transfer transfer, boolean debited, boolean credited, boolean refunded) {
     if (credited && (!debited || refunded)) {
@@ -145,6 +159,7 @@ public final class RecordChecker {
       addViolation("P2", row, "debited, but neither credited nor refunded");
     } else if (debited) {
       checkDuration(
+          violations,
           row,
           transfer,
           "debited",
@@ -154,10 +169,16 @@ public final class RecordChecker {
   }
 
   private void checkDuration(
-      int row, Transfer transfer, String startEvent, long startHeight, long endHeight) {
+      Violations target,
+      int row,
+      Transfer transfer,
+      String startEvent,
+      long startHeight,
+      long endHeight) {
     int liveCount = liveBlocks.countConsecutiveLive(transfer, startHeight, endHeight);
     if (liveCount > ATOMICITY_BLOCKS) {
       addViolation(
+          target,
           "P2",
           row,
           "%s at chain height %d and ended at %d, although both ledgers committed updates at %d consecutive heights"
@@ -195,8 +216,12 @@ public final class RecordChecker {
   }
 
   private void addViolation(String promise, int row, String detail) {
+    addViolation(violations, promise, row, detail);
+  }
+
+  private void addViolation(Violations target, String promise, int row, String detail) {
     Transfer transfer = record.transfers().getTransfer(row);
-    violations.addViolation(
+    target.addViolation(
         promise,
         "transfer %s from ledger %d to %d, status %s, %s: %s"
             .formatted(
@@ -205,6 +230,8 @@ public final class RecordChecker {
                 layout.getLedger(transfer.receiver()),
                 record.transfers().getStatus(row),
                 transfer,
-                detail));
+                detail),
+        layout.getLedger(transfer.sender()),
+        layout.getLedger(transfer.receiver()));
   }
 }

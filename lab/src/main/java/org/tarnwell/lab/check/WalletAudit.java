@@ -181,6 +181,8 @@ public final class WalletAudit {
   private void addViolation(String promise, String detail) {
     consistent = false;
     violations.addViolation(
-        promise, "wallet " + wallet + " on ledger " + address.ledger() + ": " + detail);
+        promise,
+        "wallet " + wallet + " on ledger " + address.ledger() + ": " + detail,
+        address.ledger());
   }
 }

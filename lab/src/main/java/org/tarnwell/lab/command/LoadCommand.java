@@ -1,6 +1,7 @@
 package org.tarnwell.lab.command;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.tarnwell.lab.fault.FaultPlan;
@@ -9,6 +10,7 @@ import org.tarnwell.lab.network.SharedFiles;
 import org.tarnwell.lab.record.ChainObserver;
 import org.tarnwell.lab.record.RunClock;
 import org.tarnwell.lab.record.Shard;
+import org.tarnwell.lab.report.IdleShard;
 import org.tarnwell.lab.report.ReportFiles;
 import org.tarnwell.lab.report.ReportText;
 import org.tarnwell.lab.report.ShardReport;
@@ -72,6 +74,8 @@ public final class LoadCommand implements Callable<Integer> {
     }
     String[] parts = shardText.split("/", -1);
     Shard shard = new Shard(run, Integer.parseInt(parts[0]), Integer.parseInt(parts[1]));
+    Path idleFile = outputDirectory.resolve(shard.index() + ReportFiles.IDLE_SUFFIX);
+    ReportFiles.writePartialReport(idleFile, new IdleShard(IdleShard.VERSION, shard));
     SharedFiles shared = SharedFiles.openFiles(workload, sharedDirectory);
     Path reportFile = outputDirectory.resolve(shard.index() + ReportFiles.SHARD_SUFFIX);
     ShardReport report;
@@ -82,6 +86,7 @@ public final class LoadCommand implements Callable<Integer> {
       long startAtMs = startTime.readEpochMs();
       RunClock clock = new RunClock(startAtMs);
       clock.requireBefore(0);
+      Files.delete(idleFile);
       System.err.printf("%6.1f s  ready%n", clock.getTimeS());
       report =
           load.runLoad(

@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.cluster.FileTrees;
 import org.tarnwell.lab.report.HostReport;
+import org.tarnwell.lab.report.IdleShard;
 import org.tarnwell.lab.report.ReportFiles;
 import org.tarnwell.lab.report.ReportMerger;
 import org.tarnwell.lab.report.ShardReport;
@@ -40,15 +41,19 @@ public final class MergeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     List<ShardReport> shards = new ArrayList<>();
     List<HostReport> hosts = new ArrayList<>();
+    List<IdleShard> idleShards = new ArrayList<>();
     for (Path path : paths) {
       for (Path file : FileTrees.listTree(path)) {
         if (file.toString().endsWith(ReportFiles.SHARD_SUFFIX)) {
           shards.add(ReportFiles.readPartialReport(file, ShardReport.class, ShardReport.VERSION));
         } else if (file.toString().endsWith(ReportFiles.HOST_SUFFIX)) {
           hosts.add(ReportFiles.readPartialReport(file, HostReport.class, HostReport.VERSION));
+        } else if (file.toString().endsWith(ReportFiles.IDLE_SUFFIX)) {
+          idleShards.add(ReportFiles.readPartialReport(file, IdleShard.class, IdleShard.VERSION));
         }
       }
     }
-    return output.publishReport(new ReportMerger(shards, hosts).mergeReports(), reportFile);
+    return output.publishReport(
+        new ReportMerger(shards, hosts, idleShards).mergeReports(), reportFile);
   }
 }

@@ -124,7 +124,8 @@ public final class RunCommand implements Callable<Integer> {
           List.of(
               () -> host.runSchedule(plan, clock),
               () -> shardReport.set(shard.runLoad(plan, clock, _ -> {}))));
-      return new ReportMerger(List.of(shardReport.get()), List.of(host.createReport(clock)))
+      return new ReportMerger(
+              List.of(shardReport.get()), List.of(host.createReport(clock)), List.of())
           .mergeReports();
     }
   }

@@ -31,6 +31,7 @@ import org.tarnwell.lab.network.Seeds;
 import org.tarnwell.lab.network.WalletLayout;
 import org.tarnwell.lab.record.ChainState;
 import org.tarnwell.lab.record.ClientRecord;
+import org.tarnwell.lab.record.ViolationCount;
 import org.tarnwell.lab.record.Violations;
 import org.tarnwell.lab.report.ShardReport.CheckCounts;
 import org.tarnwell.lab.workload.Workload;
@@ -165,6 +166,10 @@ final class FinalCheck {
     return books;
   }
 
+  List<ViolationCount> listExemptCounts() {
+    return checker.listExemptCounts();
+  }
+
   List<Header> listHeaders() {
     return totals.values().stream().map(LedgerTotals::header).toList();
   }
@@ -273,6 +278,7 @@ final class FinalCheck {
 
   private void reportUnavailable(int ledger, Throwable failure) {
     totals.remove(ledger);
-    violations.addViolation("P3", "ledger " + ledger + " does not serve its wallets: " + failure);
+    violations.addViolation(
+        "P3", "ledger " + ledger + " does not serve its wallets: " + failure, ledger);
   }
 }

@@ -21,6 +21,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.ClientOptions;
 import org.tarnwell.client.NetworkClient;
@@ -44,6 +45,7 @@ import org.tarnwell.lab.record.Shard;
 import org.tarnwell.lab.record.Tasks;
 import org.tarnwell.lab.record.TransferLog;
 import org.tarnwell.lab.record.Violation;
+import org.tarnwell.lab.record.ViolationCount;
 import org.tarnwell.lab.record.Violations;
 import org.tarnwell.lab.report.Latencies;
 import org.tarnwell.lab.report.SampleCollector;
@@ -99,6 +101,8 @@ public final class LoadShard implements AutoCloseable {
   /** The final check's part of a report. */
   private record Verdict(
       List<Violation> violations,
+      List<ViolationCount> violationCounts,
+      ShardReport.Exemptions exemptions,
       List<LedgerBooks> books,
       List<Integer> unavailableLedgers,
       ChainAudit chain,
@@ -294,6 +298,11 @@ public final class LoadShard implements AutoCloseable {
             impact,
             new Verdict(
                 uncheckedViolations,
+                ViolationCount.mergeCounts(
+                    Stream.concat(
+                        violations.listCounts().stream(),
+                        Stream.of(new ViolationCount(Violation.UNCHECKED, 1, Map.of())))),
+                new ShardReport.Exemptions(List.of(), List.of()),
                 List.of(),
                 List.of(),
                 new ChainChecker(
@@ -331,14 +340,19 @@ public final class LoadShard implements AutoCloseable {
               TimeUnit.SECONDS);
       check.probeLedgers(operatorKeys.authorizeClient(checkClient, observer.replayState()), impact);
       check.auditWallets(model, driver::getKnownSequence);
+      BitSet overloadedLedgers =
+          overloads.listOverloadedLedgers(impact.listAffectedLedgers(observer.replayState()));
       List<LedgerBooks> books =
           check.closeBooks(
               operatorKeys.authorizeClient(checkClient, observer.replayState()),
               openingTotals,
-              overloads.listOverloadedLedgers(impact.listAffectedLedgers(observer.replayState())));
+              overloadedLedgers);
       ChainAudit chainAudit = checkChain(impact, clock, check.listHeaders());
       return new Verdict(
           violations.listViolations(),
+          violations.listCounts(),
+          new ShardReport.Exemptions(
+              overloadedLedgers.stream().boxed().toList(), check.listExemptCounts()),
           books,
           check.listUnavailableLedgers(),
           chainAudit,
@@ -385,6 +399,8 @@ public final class LoadShard implements AutoCloseable {
         traffic.clock().getStartAtMs(),
         workload.network().blockIntervalMs(),
         verdict.violations(),
+        verdict.violationCounts(),
+        verdict.exemptions(),
         collector.countStatuses(),
         phases,
         collector.collectTimeline(workload.getDurationS()),

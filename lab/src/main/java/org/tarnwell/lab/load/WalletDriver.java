@@ -242,7 +242,8 @@ final class WalletDriver {
 
   private void checkSolvency(Header header) {
     if (header.totals().getHeadroom() < 0) {
-      violations.addViolation("P4", "a saved header has balances above its reserves: " + header);
+      violations.addViolation(
+          "P4", "a saved header has balances above its reserves: " + header, header.ledger());
     }
   }
 

@@ -15,6 +15,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Reads and writes reports. Partial reports are compressed, so that they are cheap to copy. */
 public final class ReportFiles {
   public static final String SHARD_SUFFIX = ".shard.json.gz";
+  public static final String IDLE_SUFFIX = ".idle.json.gz";
   public static final String HOST_SUFFIX = ".host.json.gz";
 
   private static final JsonMapper MAPPER =

@@ -1,11 +1,13 @@
 package org.tarnwell.lab.report;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -15,8 +17,10 @@ import org.tarnwell.lab.check.ChainAudit;
 import org.tarnwell.lab.check.ChainAudit.TakeoverRecord;
 import org.tarnwell.lab.check.LedgerBooks;
 import org.tarnwell.lab.fault.ResolvedFault;
+import org.tarnwell.lab.record.Shard;
 import org.tarnwell.lab.record.TransferLog.Status;
 import org.tarnwell.lab.record.Violation;
+import org.tarnwell.lab.record.ViolationCount;
 import org.tarnwell.lab.record.Violations;
 import org.tarnwell.lab.report.HostReport.ProcessUsage;
 import org.tarnwell.lab.report.RunReport.PhaseReport;
@@ -38,9 +42,15 @@ public final class ReportMerger {
   private final List<HostReport> hosts;
   private final List<ProcessUsage> processes;
   private final ShardReport first;
+  private final List<Integer> idleIndexes = new ArrayList<>();
+
+  /** The shards that may have sent transfers, and have no report. */
+  private final List<Integer> missingIndexes = new ArrayList<>();
+
   private final List<Integer> timedPhases;
 
-  public ReportMerger(List<ShardReport> shards, List<HostReport> hosts) {
+  public ReportMerger(
+      List<ShardReport> shards, List<HostReport> hosts, List<IdleShard> idleShards) {
     if (shards.isEmpty()) {
       throw new IllegalArgumentException("found no *" + ReportFiles.SHARD_SUFFIX + " file");
     }
@@ -54,9 +64,18 @@ public final class ReportMerger {
             .boxed()
             .toList();
     List<Integer> indexes = shards.stream().map(shard -> shard.shard().index()).sorted().toList();
-    if (!indexes.equals(IntStream.range(0, first.shard().count()).boxed().toList())) {
+    int shardCount = first.shard().count();
+    if (Set.copyOf(indexes).size() != indexes.size()
+        || shards.stream().anyMatch(report -> report.shard().count() != shardCount)) {
       throw new IllegalArgumentException(
-          "found shards " + indexes + ", expected each of " + first.shard().count() + " once");
+          "found shards " + indexes + ", expected each of " + shardCount + " at most once");
+    }
+    for (int index = 0; index < shardCount; index++) {
+      if (!indexes.contains(index)) {
+        Shard shard = new Shard(first.shard().run(), index, shardCount);
+        boolean isIdle = idleShards.stream().anyMatch(idle -> idle.shard().equals(shard));
+        (isIdle ? idleIndexes : missingIndexes).add(index);
+      }
     }
     if (shards.stream().anyMatch(shard -> shard.startAtMs() != first.startAtMs())
         || hosts.stream().anyMatch(host -> host.startAtMs() != first.startAtMs())
@@ -96,10 +115,14 @@ public final class ReportMerger {
             shard
                 .clientErrors()
                 .forEach((error, count) -> clientErrors.merge(error, count, Long::sum)));
+    Violations sums = checkSums();
     return new RunReport(
         RunReport.VERSION,
         first.workload(),
-        listViolations(),
+        listViolations(sums),
+        countViolations(sums),
+        ShardReport.Exemptions.mergeAll(shards.stream().map(ShardReport::exemptions).toList()),
+        idleIndexes,
         countTransfers(),
         IntStream.range(0, first.phases().size()).mapToObj(this::mergePhase).toList(),
         completedCount == 0 || processes.isEmpty()
@@ -151,15 +174,36 @@ public final class ReportMerger {
         .toList();
   }
 
-  private List<Violation> listViolations() {
+  private Violations checkSums() {
     Violations sums = new Violations();
+    for (int index : missingIndexes) {
+      sums.addViolation(
+          Violation.UNCHECKED,
+          "shard " + index + " has no report, so no ledger's total is checked");
+    }
     shards.stream()
         .flatMap(shard -> shard.ledgers().stream())
         .collect(Collectors.groupingBy(LedgerBooks::ledger, TreeMap::new, Collectors.toList()))
         .values()
         .stream()
-        .filter(views -> views.size() == shards.size())
+        .filter(views -> views.size() == shards.size() + missingIndexes.size())
         .forEach(views -> LedgerBooks.checkConservation(views, sums));
+    return sums;
+  }
+
+  /** Each shard that sees a violation of the chain or of a shared wallet counts it. */
+  private List<ViolationCount> countViolations(Violations sums) {
+    return ViolationCount.mergeCounts(
+        Stream.of(
+                hosts.stream()
+                    .flatMap(host -> host.violations().stream())
+                    .map(violation -> new ViolationCount(violation.promise(), 1, Map.of())),
+                shards.stream().flatMap(shard -> shard.violationCounts().stream()),
+                sums.listCounts().stream())
+            .flatMap(counts -> counts));
+  }
+
+  private List<Violation> listViolations(Violations sums) {
     return Stream.of(
             hosts.stream().flatMap(host -> host.violations().stream()),
             shards.stream().flatMap(shard -> shard.violations().stream()),

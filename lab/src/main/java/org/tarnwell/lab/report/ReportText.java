@@ -3,10 +3,12 @@ package org.tarnwell.lab.report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.record.Violation;
+import org.tarnwell.lab.record.ViolationCount;
 
 /** Formats a report for a terminal. */
 public final class ReportText {
@@ -97,6 +99,20 @@ public final class ReportText {
     report
         .clientErrors()
         .forEach((error, count) -> lines.add("client error (" + count + " times): " + error));
+    if (!report.idleShards().isEmpty()) {
+      lines.add(
+          "shards " + report.idleShards() + " sent nothing, so the load was below the workload's");
+    }
+    if (!report.exemptions().overloadedLedgers().isEmpty()) {
+      lines.add(
+          "overloaded ledgers, timed only from the debit: "
+              + report.exemptions().overloadedLedgers());
+    }
+    report
+        .exemptions()
+        .lateTransfers()
+        .forEach(count -> lines.add(formatCount("late but exempt", count)));
+    report.violationCounts().forEach(count -> lines.add(formatCount("violations", count)));
     lines.add(
         report.violations().isEmpty()
             ? "PASS: no promise was violated"
@@ -144,6 +160,15 @@ public final class ReportText {
     return violations.stream()
         .map(violation -> "VIOLATION " + violation.promise() + ": " + violation.detail() + "\n")
         .collect(Collectors.joining());
+  }
+
+  private static String formatCount(String title, ViolationCount count) {
+    return formatList(
+        "%s, %s: %d; by ledger".formatted(title, count.promise(), count.count()),
+        count.byLedger().entrySet().stream()
+            .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
+            .map(entry -> entry.getValue() + " on " + entry.getKey())
+            .toList());
   }
 
   private static String formatList(String title, List<String> items) {

@@ -4,12 +4,16 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.record.Violation;
+import org.tarnwell.lab.record.ViolationCount;
 
 /** The final report of a run (docs/lab.md). A null latency or outage is infinite. */
 public record RunReport(
     int version,
     String workload,
     List<Violation> violations,
+    List<ViolationCount> violationCounts,
+    ShardReport.Exemptions exemptions,
+    List<Integer> idleShards,
     TransferCounts transfers,
     List<PhaseReport> phases,
     @Nullable Double serverCpuUsPerTransfer,

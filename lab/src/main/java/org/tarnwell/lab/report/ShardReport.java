@@ -9,6 +9,7 @@ import org.tarnwell.lab.check.LedgerBooks;
 import org.tarnwell.lab.record.Shard;
 import org.tarnwell.lab.record.TransferLog;
 import org.tarnwell.lab.record.Violation;
+import org.tarnwell.lab.record.ViolationCount;
 import org.tarnwell.lab.report.Latencies.Encoded;
 
 /**
@@ -25,6 +26,8 @@ public record ShardReport(
     long startAtMs,
     int blockIntervalMs,
     List<Violation> violations,
+    List<ViolationCount> violationCounts,
+    Exemptions exemptions,
     Map<TransferLog.Status, Long> statusCounts,
     List<PhaseSamples> phases,
     List<SecondSamples> timeline,
@@ -36,7 +39,25 @@ public record ShardReport(
     List<EpochService> epochs,
     CheckCounts check,
     Map<String, Long> clientErrors) {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
+
+  /**
+   * What P2 did not time from the submission.
+   *
+   * @param overloadedLedgers those that refused a call for overload, and that no fault affected
+   * @param lateTransfers their transfers that would otherwise be violations
+   */
+  public record Exemptions(List<Integer> overloadedLedgers, List<ViolationCount> lateTransfers) {
+    static Exemptions mergeAll(List<Exemptions> parts) {
+      return new Exemptions(
+          parts.stream()
+              .flatMap(part -> part.overloadedLedgers.stream())
+              .distinct()
+              .sorted()
+              .toList(),
+          ViolationCount.mergeCounts(parts.stream().flatMap(part -> part.lateTransfers.stream())));
+    }
+  }
 
   /**
    * The payable transfers and the reads that were scheduled in one phase.

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -23,6 +24,7 @@ import org.tarnwell.lab.record.TransferLog.Side;
 import org.tarnwell.lab.record.TransferLog.Status;
 import org.tarnwell.lab.record.TransferLog.Transfer;
 import org.tarnwell.lab.record.Violation;
+import org.tarnwell.lab.record.ViolationCount;
 import org.tarnwell.lab.record.Violations;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Result.WalletEntry;
@@ -59,6 +61,7 @@ class RecordCheckerTest {
   private final List<List<Posting>> postings =
       Stream.<List<Posting>>generate(ArrayList::new).limit(4).toList();
   private List<LedgerBooks.Flows> flows;
+  private List<ViolationCount> exemptCounts;
   private final BitSet overloadedLedgers = new BitSet();
   private long nowUs;
 
@@ -193,8 +196,10 @@ class RecordCheckerTest {
     }
     finishTransfer(row, 5, 5);
     assertViolation("P2", "submitted at chain height 1 and ended at 5");
+    assertThat(exemptCounts).isEmpty();
     overloadedLedgers.set(0);
     assertThat(listViolations()).isEmpty();
+    assertThat(exemptCounts).containsExactly(new ViolationCount("P2", 1, Map.of(0, 1L, 1, 1L)));
   }
 
   @Test
@@ -351,6 +356,7 @@ class RecordCheckerTest {
       audit.finishAudit(getState(wallet, history));
     }
     flows = checker.checkTransfers(_ -> true, overloadedLedgers);
+    exemptCounts = checker.listExemptCounts();
     return violations.listViolations();
   }
 
