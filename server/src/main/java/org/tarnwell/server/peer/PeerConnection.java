@@ -34,10 +34,14 @@ final class PeerConnection {
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 15;
 
   /**
-   * An idle connection sends a frame every second period. Middleboxes forget an idle path, and a
-   * frame, unlike a TCP keep-alive probe, is retransmitted until the user timeout.
+   * A connection sends a frame after at most this many idle checks without one in either direction.
+   * Middleboxes forget an idle path, and a frame, unlike a TCP keep-alive probe, is retransmitted
+   * until the user timeout.
    */
-  private static final int IDLE_PERIOD_MS = 10_000;
+  static final int MAX_IDLE_CHECKS = 20;
+
+  /** A random count from this one on spreads the frames of connections that were used together. */
+  static final int MIN_IDLE_CHECKS = 16;
 
   /** The kernel closes a connection whose sent data stays unacknowledged for this long. */
   private static final int USER_TIMEOUT_MS = 5000;
@@ -50,10 +54,10 @@ final class PeerConnection {
   private final FrameDecoder decoder;
   private final boolean dialer;
 
-  /** The handshake's timeout, and then the timer of idle frames. */
-  private Future<?> timer;
-
-  private boolean wroteInPeriod;
+  private final Future<?> handshakeTimer;
+  private final int idleCheckLimit =
+      ThreadLocalRandom.current().nextInt(MIN_IDLE_CHECKS, MAX_IDLE_CHECKS + 1);
+  private int idleCheckCount;
 
   /** Known from the start to a dialer, and after a valid hello to a listener. */
   private @Nullable PeerLink link;
@@ -71,7 +75,7 @@ final class PeerConnection {
     this.link = dialedLink;
     this.dialer = dialedLink != null;
     this.decoder = new FrameDecoder(this, loop, channel);
-    this.timer =
+    this.handshakeTimer =
         loop.scheduleEvent(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS, this::closeConnection);
     channel.eventLoop().execute(this::initializeChannel);
     // Deferred, so that a link never changes state in the middle of one of its own methods.
@@ -126,6 +130,7 @@ final class PeerConnection {
   }
 
   void submitEvent(Runnable event) {
+    idleCheckCount = 0;
     if (transport.getThrottle().isThrottling(this)) {
       transport.getThrottle().addEvent(this, event);
     } else {
@@ -148,7 +153,7 @@ final class PeerConnection {
 
   void writeFrame(byte[] frame) {
     if (isOpen()) {
-      wroteInPeriod = true;
+      idleCheckCount = 0;
       loop.writeMessage(channel, Unpooled.wrappedBuffer(frame));
     }
   }
@@ -172,24 +177,16 @@ final class PeerConnection {
   }
 
   void markEstablished() {
-    timer.cancel(false);
-    // A random phase spreads the frames of connections that were opened together.
-    scheduleIdleCheck(ThreadLocalRandom.current().nextInt(2 * IDLE_PERIOD_MS));
+    handshakeTimer.cancel(false);
   }
 
-  private void scheduleIdleCheck(int delayMs) {
-    timer =
-        loop.scheduleEvent(
-            delayMs,
-            TimeUnit.MILLISECONDS,
-            () -> {
-              if (wroteInPeriod) {
-                wroteInPeriod = false;
-              } else {
-                writeFrame(encodeFrame(PONG, new byte[0]));
-              }
-              scheduleIdleCheck(IDLE_PERIOD_MS);
-            });
+  /** Counts one idle check. Returns whether it sent a frame. */
+  boolean checkIdle() {
+    if (++idleCheckCount < idleCheckLimit) {
+      return false;
+    }
+    writeFrame(encodeFrame(PONG, new byte[0]));
+    return true;
   }
 
   void closeConnection() {
@@ -198,7 +195,7 @@ final class PeerConnection {
   }
 
   private void handleClose() {
-    timer.cancel(false);
+    handshakeTimer.cancel(false);
     transport.removeUnauthenticated(this);
     transport.getThrottle().discardEvents(this);
     if (link != null) {

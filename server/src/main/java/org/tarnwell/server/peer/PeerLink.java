@@ -93,6 +93,11 @@ final class PeerLink {
     return active != null;
   }
 
+  /** See {@link PeerConnection#checkIdle}. */
+  boolean checkIdle() {
+    return active != null && active.checkIdle();
+  }
+
   /** Returns why the last dial failed, or null if a connection has been established since. */
   @Nullable String findDialFailure() {
     return dialFailure;

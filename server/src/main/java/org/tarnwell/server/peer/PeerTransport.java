@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -44,6 +45,7 @@ public final class PeerTransport implements AutoCloseable {
       Comparator.comparing((PeerLink link) -> link.isThrottled() && link.getBufferedBytes() > 0)
           .thenComparingLong(PeerLink::getBufferedBytes);
 
+  private static final int IDLE_CHECK_PERIOD_MS = 1000;
   private static final long REJECTION_LOG_INTERVAL_NANOS = 1_000_000_000;
 
   /** Receives the transport's events, each as an event of the core loop. */
@@ -104,6 +106,27 @@ public final class PeerTransport implements AutoCloseable {
     this.meshDialer = new MeshDialer(loop);
     this.scheduler = new PeerScheduler(loop);
     this.throttle = new PeerThrottle(loop, scheduler);
+    scheduleIdleCheck();
+  }
+
+  /** One timer serves all connections, because each timer's expiry costs a wake-up. */
+  private void scheduleIdleCheck() {
+    loop.runAfter(
+        IDLE_CHECK_PERIOD_MS,
+        TimeUnit.MILLISECONDS,
+        () -> {
+          checkIdleLinks();
+          scheduleIdleCheck();
+        });
+  }
+
+  /** Returns the number of frames sent. */
+  int checkIdleLinks() {
+    int frameCount = 0;
+    for (PeerLink link : linksById.values()) {
+      frameCount += link.checkIdle() ? 1 : 0;
+    }
+    return frameCount;
   }
 
   /** Returns the bound port. */

@@ -208,6 +208,29 @@ class PeerTransportTest {
   }
 
   @Test
+  void onlyAConnectionThatIsIdleInBothDirectionsSendsAnIdleFrame() throws Exception {
+    TestPeer first = new TestPeer(0);
+    TestPeer second = new TestPeer(1);
+    introducePeers(first, second);
+    AtomicInteger frameCount = new AtomicInteger();
+    second.messageHook =
+        _ -> frameCount.addAndGet(runIdleChecks(second, PeerConnection.MIN_IDLE_CHECKS - 1));
+    for (int count = 1; count <= 3; count++) {
+      int expectedCount = count;
+      first.sendMessage(second.id, createMessage(count));
+      waitUntil("the message arrives", () -> second.received.size() == expectedCount);
+    }
+
+    assertThat(frameCount).hasValue(0);
+    assertThat(first.thread.callOnLoop(() -> runIdleChecks(first, PeerConnection.MAX_IDLE_CHECKS)))
+        .isPositive();
+  }
+
+  private static int runIdleChecks(TestPeer peer, int checkCount) {
+    return IntStream.range(0, checkCount).map(_ -> peer.transport.checkIdleLinks()).sum();
+  }
+
+  @Test
   void repliesUseTheDialersConnectionAndCarryLargeFrames() throws Exception {
     TestPeer first = new TestPeer(0);
     TestPeer second = new TestPeer(1);
