@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
@@ -97,11 +98,11 @@ public final class ScaleCommand implements Callable<Integer> {
         || !network.seatCounts().isEmpty()
         || network.blockIntervalMs() != EventLoop.BLOCK_INTERVAL_MS
         || phase.rate() == 0
-        || phase.mix().inflow() != null
-        || phase.mix().outflow() != null) {
+        || Stream.of(phase.mix().inflow(), phase.mix().outflow())
+            .anyMatch(flow -> flow != null && flow.ledger() >= operatorCount)) {
       throw new WorkloadException(
           file.toString(),
-          "expected block_interval_ms=10000, a positive rate, and no faults, seat_counts, inflow or outflow");
+          "expected block_interval_ms=10000, a positive rate, no faults or seat_counts, and an inflow and outflow ledger below --operators");
     }
     double percent = liquidityPercent == null ? network.liquidityPercent() : liquidityPercent;
     long balance = initialBalance == null ? network.initialBalance() : initialBalance;

@@ -48,6 +48,7 @@ public final class ScaleRun {
       CostMeter.Costs medianNode,
       CostMeter.Costs busiestNode,
       Map<String, Double> messagesPerTransfer,
+      Map<String, PacketMeter.Packets> typicalNodePackets,
       LiquidityMeter.Liquidity liquidity) {}
 
   private final Workload workload;
@@ -93,6 +94,8 @@ public final class ScaleRun {
     ScaleTraffic.Counts before = traffic.getCounts();
     CostMeter costs = new CostMeter(world);
     world.getObservers().add(costs);
+    PacketMeter packets = new PacketMeter(world.getNodes().size(), world.getLoop()::getTimeMicros);
+    world.getObservers().add(packets);
     runSeconds(durationS, traffic, liquidity);
     ScaleTraffic.Counts after = traffic.getCounts();
     double transferCount = (double) Math.max(1, after.started() - before.started());
@@ -108,6 +111,7 @@ public final class ScaleRun {
             costs.summarizeCosts(counts -> (double) counts[counts.length / 2] / durationS),
             costs.summarizeCosts(counts -> (double) counts[counts.length - 1] / durationS),
             costs.computeMessagesByType(transferCount),
+            packets.summarizeTypicalNode(durationS),
             liquidity.summarizeLiquidity());
     drainCalls(traffic);
     return report;

@@ -16,6 +16,9 @@ class ScaleRunTest {
     assertThat(funded.completed()).isBetween(50L, 150L);
     assertThat(funded.liquidity().worstPercent()).isStrictlyBetween(0.0, 25.0);
     assertThat(funded.perTransfer().signatureChecks()).isGreaterThan(1);
+    assertThat(funded.typicalNodePackets())
+        .hasEntrySatisfying(
+            "Echo", echoes -> assertThat(echoes.acks()).isStrictlyBetween(0.0, echoes.data()));
     assertThat(unfunded.refunded()).isZero();
     assertThat(unfunded.liquidity().worstPercent()).isStrictlyBetween(0.0, 25.0);
   }
