@@ -426,7 +426,7 @@ public final class Node implements NodeEvents {
       return;
     }
     switch (message) {
-      case PeerMessage.Announce announce when leaders.applyAnnouncement(context, announce) ->
+      case PeerMessage.Announce announce when leaders.applyAnnouncement(context, peer, announce) ->
           replicas
               .values()
               .forEach(each -> each.runEvent(() -> each.onLeaderAnnounced(announce.ledger())));
@@ -436,7 +436,7 @@ public final class Node implements NodeEvents {
           Objects.requireNonNull(redemptionRelay).onRedemption(peer, relay.redemption());
       case PeerMessage.HistoryHeld held -> Objects.requireNonNull(purger).onStatement(peer, held);
       case PeerMessage.StallNotice notice ->
-          leaders.getStallWatcher().onNotice(peer, notice.ledger());
+          leaders.getStallWatcher().onNotice(context, peer, notice);
       case PeerMessage.Certified(_, Certificate certificate) ->
           leaders.getStallWatcher().onCertificate(context, certificate);
       default -> {}

@@ -64,7 +64,6 @@ public final class OutboundChannels {
   private final Leadership leadership;
   private final Deque<Head> uncommitted = new ArrayDeque<>();
   private final Map<Integer, Channel> channels = new TreeMap<>();
-  private int tickCount;
 
   public OutboundChannels(NodeContext context, LedgerHead log, Leadership leadership) {
     this.context = context;
@@ -218,7 +217,6 @@ public final class OutboundChannels {
     if (epoch == null || ledger == null) {
       return;
     }
-    tickCount++;
     long chainHeight = context.chain().getHeight();
     channels.forEach(
         (destination, channel) -> {
@@ -227,7 +225,7 @@ public final class OutboundChannels {
             return;
           }
           if (leadership.isLeading()) {
-            if (isDueInThisTick(destination)) {
+            if (context.leaders().hasTurn(destination)) {
               pushMessages(channel);
             }
           } else if (epoch.findSeat(context.self()) != null
@@ -237,7 +235,7 @@ public final class OutboundChannels {
             List<Integer> partners = listPartners(epoch.listMembers(), destination);
             if (partners.isEmpty()
                 || !(channel.refundSequence > channel.noticedSequence
-                    || isDueInThisTick(partners.getFirst()))) {
+                    || context.leaders().hasTurn(partners.getFirst()))) {
               return;
             }
             channel.noticedSequence = head.sequence();
@@ -247,10 +245,6 @@ public final class OutboundChannels {
             partners.forEach(partner -> context.sendMessage(partner, notice));
           }
         });
-  }
-
-  private boolean isDueInThisTick(int id) {
-    return (id + tickCount) % NodeContext.TICKS_PER_BLOCK == 0;
   }
 
   /**
@@ -277,14 +271,21 @@ public final class OutboundChannels {
     return partners;
   }
 
+  /** A dead peer is reset at every dial, so only what was sent to it is repeated. */
   public void onPeerReset(int peer) {
+    EpochRecord own = leadership.findLiveEpoch();
     channels.forEach(
         (destination, channel) -> {
           EpochRecord epoch = context.chain().findCurrentEpoch(destination);
           if (epoch != null && LedgerEpochs.isParticipant(epoch, peer)) {
-            channel.noticedSequence = 0;
-            if (context.leaders().getLeader(destination) == peer) {
+            boolean isLeader = context.leaders().getLeader(destination) == peer;
+            if (isLeader) {
               rewindChannel(channel);
+            }
+            if (isLeader
+                || own == null
+                || listPartners(own.listMembers(), destination).contains(peer)) {
+              channel.noticedSequence = 0;
             }
           }
         });

@@ -1,6 +1,9 @@
 package org.tarnwell.replication.context;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,9 @@ public final class LeaderDirectory {
 
   private static final int DECLINE_TICKS = 3 * NodeContext.TICKS_PER_BLOCK;
 
+  /** An operator that leads its own ledger repeats its announcement to each peer this rarely. */
+  private static final int OPERATOR_REPEAT_TICKS = 30 * NodeContext.TICKS_PER_BLOCK;
+
   private final ChainView chain;
   private final StallWatcher stalls;
   private final FreezeHistory freezes;
@@ -42,6 +48,9 @@ public final class LeaderDirectory {
 
   /** For each ledger, the tick until which its leader has declined direct prevotes. */
   private final Map<Integer, Integer> declinedUntilTicks = new TreeMap<>();
+
+  /** The peers that may have missed this node's announcements since their last turn. */
+  private final BitSet uninformedPeers = new BitSet();
 
   private int tickCount;
 
@@ -108,25 +117,34 @@ public final class LeaderDirectory {
   }
 
   /** Verifies and records an announcement. Returns whether it is news. */
-  public boolean applyAnnouncement(NodeContext context, PeerMessage.Announce announce) {
+  public boolean applyAnnouncement(NodeContext context, int peer, PeerMessage.Announce announce) {
     ViewCertificate view = announce.justification();
     EpochRecord epoch = chain.findEpoch(announce.ledger(), view.epoch());
     Announced held = byLedger.get(announce.ledger());
     ViewCertificate heldView =
         held == null ? ViewCertificate.createInitial(0) : held.message().justification();
+    if (view.epoch() < heldView.epoch()
+        || (view.epoch() == heldView.epoch() && view.view() < heldView.view())) {
+      uninformedPeers.set(peer);
+      return false;
+    }
     if (epoch == null
-        || view.epoch() < heldView.epoch()
-        || (view.epoch() == heldView.epoch() && view.view() <= heldView.view())
+        || (view.epoch() == heldView.epoch() && view.view() == heldView.view())
         || !hasBegun(context, epoch, announce.certificate())
         || !view.isValid(epoch, context.settings().verifier())) {
       return false;
     }
+    List<Integer> unrelayed =
+        new ArrayList<>(view.view() == 0 ? List.of() : epoch.listParticipants());
+    // Otherwise all operators would relay to the same participant in one tick.
+    Collections.rotate(unrelayed, context.self());
+    stalls.onCertificate(context, announce.certificate());
     byLedger.put(
         announce.ledger(),
         new Announced(
             announce,
             ViewCertificate.getLeader(epoch.listParticipants(), view.view()),
-            new ArrayDeque<>(view.view() == 0 ? List.of() : epoch.listParticipants())));
+            new ArrayDeque<>(unrelayed)));
     return true;
   }
 
@@ -157,12 +175,19 @@ public final class LeaderDirectory {
   }
 
   /** Sends a hint of a stall to all operators. */
-  public void announceStall(NodeContext context, int ledger) {
-    listOperatorIds()
-        .forEach(peer -> context.sendMessage(peer, new PeerMessage.StallNotice(ledger)));
+  public void announceStall(NodeContext context, PeerMessage.StallNotice notice) {
+    listOperatorIds().forEach(peer -> context.sendMessage(peer, notice));
   }
 
-  /** Repeats this node's announcements to a tenth of the operators, which may have restarted. */
+  /** Call it in every tick. It sends nothing while the chain shows all operators a freeze. */
+  public void repeatStallNotice(NodeContext context, PeerMessage.StallNotice notice) {
+    if (!stalls.isFrozen(notice.ledger())) {
+      listOperatorIds().stream()
+          .filter(this::hasTurn)
+          .forEach(peer -> context.sendMessage(peer, notice));
+    }
+  }
+
   public void onTick(NodeContext context) {
     tickCount++;
     stalls.onTick(context);
@@ -175,13 +200,33 @@ public final class LeaderDirectory {
         context.sendMessage(announced.unrelayed().removeFirst(), announced.message());
       }
       if (announced.leader() == context.self()) {
-        context.broadcastMessage(
-            listOperatorIds().stream()
-                .filter(peer -> (peer + tickCount) % NodeContext.TICKS_PER_BLOCK == 0)
-                .toList(),
-            announced.message());
+        context.broadcastMessage(listRepeatRecipients(announced), announced.message());
       }
     }
+    for (int peer : uninformedPeers.stream().toArray()) {
+      uninformedPeers.set(peer, !hasTurn(peer));
+    }
+  }
+
+  /** Returns whether this tick is the one of each block in which peer gets periodic messages. */
+  public boolean hasTurn(int peer) {
+    return (peer + tickCount) % NodeContext.TICKS_PER_BLOCK == 0;
+  }
+
+  /**
+   * A peer that has restarted, or lacked the epoch, assumes that the operator leads. So the
+   * operator itself repeats only to the peers that may hold an older announcement.
+   */
+  private List<Integer> listRepeatRecipients(Announced announced) {
+    EpochRecord epoch = chain.findCurrentEpoch(announced.message().ledger());
+    boolean isOperator = epoch != null && epoch.operator() == announced.leader();
+    return listOperatorIds().stream()
+        .filter(
+            peer ->
+                (!isOperator || uninformedPeers.get(peer))
+                    ? hasTurn(peer)
+                    : (peer + tickCount) % OPERATOR_REPEAT_TICKS == 0)
+        .toList();
   }
 
   /** Forgets the announcements of epochs that have ended or were cancelled. */
@@ -197,6 +242,7 @@ public final class LeaderDirectory {
   }
 
   public void onPeerReset(int peer) {
+    uninformedPeers.set(peer);
     for (LedgerRecord ledger : chain.listLedgers()) {
       if (getLeader(ledger.id()) == peer) {
         stalls.watchLedger(ledger.id());

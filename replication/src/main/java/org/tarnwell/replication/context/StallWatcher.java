@@ -1,8 +1,11 @@
 package org.tarnwell.replication.context;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.replication.chain.ChainView;
@@ -11,12 +14,28 @@ import org.tarnwell.replication.message.PeerMessage;
 /**
  * Finds out whether other ledgers commit updates. A hint only starts a watch, which any one
  * participant ends with a newer certificate, so no minority can make a serving ledger look stalled.
+ *
+ * <p>Every operator watches the same ledger at once. So a watch normally asks one participant per
+ * tick, because the answers would saturate a small machine (journal/packets.md).
  */
 public final class StallWatcher {
+  /** All participants are asked in the last 1/FINAL_PART_DIVISOR of the ticks before a verdict. */
+  private static final int FINAL_PART_DIVISOR = 6;
+
+  private static final class Watch {
+    int tickCount;
+
+    /** Whether a certificate has arrived that a later one can be compared with. */
+    boolean hasBaseline;
+
+    /** Whether a debit has been deferred since the last tick. */
+    boolean hasDeferredDebit;
+  }
+
   private final int stalledTickCount;
 
   private final ChainView chain;
-  private final Map<Integer, Integer> watchedTickCounts = new TreeMap<>();
+  private final Map<Integer, Watch> watches = new TreeMap<>();
   private final Map<Integer, Long> certifiedHeights = new HashMap<>();
 
   StallWatcher(ChainView chain, Timeouts timeouts) {
@@ -25,42 +44,86 @@ public final class StallWatcher {
     this.chain = chain;
   }
 
+  /** Call it for a debit to ledger. After a true result, the next tick asks all participants. */
   public boolean isStalled(int ledger) {
-    return watchedTickCounts.getOrDefault(ledger, 0) >= stalledTickCount;
+    Watch watch = watches.get(ledger);
+    if (watch == null || watch.tickCount < stalledTickCount) {
+      return false;
+    }
+    watch.hasDeferredDebit = true;
+    return true;
   }
 
   void watchLedger(int ledger) {
-    watchedTickCounts.putIfAbsent(ledger, 0);
+    watches.computeIfAbsent(ledger, _ -> new Watch());
   }
 
-  public void onNotice(int peer, int ledger) {
-    if (chain.listOpenEpochs(ledger).stream()
-        .anyMatch(epoch -> epoch.listParticipants().contains(peer))) {
-      watchLedger(ledger);
+  public void onNotice(NodeContext context, int peer, PeerMessage.StallNotice notice) {
+    if (!listParticipants(notice.ledger()).contains(peer)) {
+      return;
     }
+    Certificate certificate = notice.certificate();
+    // A newer certificate ends an earlier watch, or a series of notices could outrun all answers.
+    onCertificate(context, certificate);
+    watchLedger(notice.ledger());
+    onCertificate(context, certificate);
   }
 
-  public void onCertificate(NodeContext context, Certificate certificate) {
+  public void onCertificate(NodeContext context, @Nullable Certificate certificate) {
+    if (certificate == null) {
+      return;
+    }
     Header header = certificate.header();
-    Integer tickCount = watchedTickCounts.get(header.ledger());
-    if (tickCount != null
-        && header.height() > certifiedHeights.getOrDefault(header.ledger(), 0L)
-        && context.verifyProof(certificate)) {
+    Watch watch = watches.get(header.ledger());
+    if (watch == null) {
+      return;
+    }
+    long knownHeight = certifiedHeights.getOrDefault(header.ledger(), 0L);
+    watch.hasBaseline |= header.height() == knownHeight;
+    if (header.height() > knownHeight && context.verifyProof(certificate)) {
       certifiedHeights.put(header.ledger(), header.height());
-      // The answers to the first request only give the height that later ones must pass.
-      if (tickCount > 1) {
-        watchedTickCounts.remove(header.ledger());
+      watch.hasBaseline = true;
+      // The certificates before the second tick only give the height that later ones must pass.
+      if (watch.tickCount > 1) {
+        watches.remove(header.ledger());
       }
     }
   }
 
   void onTick(NodeContext context) {
-    watchedTickCounts.replaceAll((_, tickCount) -> Math.min(tickCount + 1, stalledTickCount));
-    for (int ledger : watchedTickCounts.keySet()) {
-      chain.listOpenEpochs(ledger).stream()
-          .flatMap(epoch -> epoch.listParticipants().stream())
-          .distinct()
-          .forEach(peer -> context.sendMessage(peer, new PeerMessage.FetchCertificate(ledger)));
+    watches.forEach(
+        (ledger, watch) -> {
+          watch.tickCount++;
+          PeerMessage request = new PeerMessage.FetchCertificate(ledger);
+          selectRecipients(context.self(), ledger, watch)
+              .forEach(peer -> context.sendMessage(peer, request));
+          watch.hasDeferredDebit = false;
+        });
+  }
+
+  private List<Integer> selectRecipients(int self, int ledger, Watch watch) {
+    List<Integer> participants = listParticipants(ledger);
+    if (watch.tickCount == 1 || participants.isEmpty()) {
+      return watch.hasBaseline ? List.of() : participants;
     }
+    int remainingTickCount = stalledTickCount - watch.tickCount;
+    if (remainingTickCount > 0
+        ? remainingTickCount <= Math.ceilDiv(stalledTickCount, FINAL_PART_DIVISOR)
+        : watch.hasDeferredDebit && !isFrozen(ledger)) {
+      return participants;
+    }
+    return List.of(participants.get((self + watch.tickCount) % participants.size()));
+  }
+
+  boolean isFrozen(int ledger) {
+    EpochRecord epoch = chain.findCurrentEpoch(ledger);
+    return epoch != null && epoch.state() == EpochRecord.State.FROZEN;
+  }
+
+  private List<Integer> listParticipants(int ledger) {
+    return chain.listOpenEpochs(ledger).stream()
+        .flatMap(epoch -> epoch.listParticipants().stream())
+        .distinct()
+        .toList();
   }
 }

@@ -407,9 +407,10 @@ public sealed interface PeerMessage {
       int ledger, ViewCertificate justification, QuorumProof.@Nullable Certificate certificate)
       implements PeerMessage {}
 
-  /** A participant's unverified hint that its ledger commits no updates. */
+  /** A participant's unverified hint that its ledger commits no updates after certificate. */
   @Tag(66)
-  record StallNotice(int ledger) implements PeerMessage {}
+  record StallNotice(int ledger, QuorumProof.@Nullable Certificate certificate)
+      implements PeerMessage {}
 
   /** Asks for the recipient's newest certificate, as {@link Certified}. */
   @Tag(67)

@@ -240,11 +240,7 @@ public final class Replica {
     }
     stalledTickCount =
         !live.isReady() || live.detector.isCommitOverdue() ? stalledTickCount + 1 : 0;
-    // A restarted replica becomes ready only beside a majority, and normally within a block.
-    if (stalledTickCount > 0
-        && stalledTickCount % NodeContext.TICKS_PER_BLOCK == (live.isReady() ? 1 : 0)) {
-      context.leaders().announceStall(context, log.getLedgerId());
-    }
+    announceStall(live.isReady());
     sync.onTick(live.leadPolicy.isLeadDue());
     channels.onTick();
     trimmer.onTick(live.rules.getRecord(), peer -> getKnownHeight(live, peer));
@@ -259,6 +255,20 @@ public final class Replica {
       liquidity.topUpLiquidity(ledger);
     }
     finishEvent();
+  }
+
+  /** A restarted replica becomes ready only beside a majority, and normally within a block. */
+  private void announceStall(boolean isReady) {
+    if (stalledTickCount == 0) {
+      return;
+    }
+    PeerMessage.StallNotice notice =
+        new PeerMessage.StallNotice(log.getLedgerId(), log.findCertificate());
+    if (isReady && stalledTickCount == 1) {
+      context.leaders().announceStall(context, notice);
+    } else if (stalledTickCount >= NodeContext.TICKS_PER_BLOCK) {
+      context.leaders().repeatStallNotice(context, notice);
+    }
   }
 
   /** Returns the height through which participant is known to hold the committed updates. */
