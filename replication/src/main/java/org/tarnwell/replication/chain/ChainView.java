@@ -316,7 +316,7 @@ public final class ChainView implements ChainReader {
 
   /**
    * Release 0.3.0 recorded no resignations. Only an operator that has seats and no stake reads the
-   * kept blocks for its own.
+   * kept blocks for its own. {@link ResignationSearch} covers the earlier ones.
    */
   private void recordEarlierResignations() {
     recordResignations(BlockChanges.listResignedOperators(ledgers.values(), this), tip.height());
@@ -336,6 +336,22 @@ public final class ChainView implements ChainReader {
         }
       }
     }
+  }
+
+  boolean hasKeptBlock(long height) {
+    return rows.hasRow(createBlockKey(height));
+  }
+
+  /**
+   * Records only the resignations of a checkpoint, if the chain signed it. Returns whether it did.
+   */
+  boolean applyResignations(SignedCheckpoint signed) {
+    Checkpoint checkpoint = signed.checkpoint();
+    boolean isSigned = isSignedByChain(Hashing.hashRecord(checkpoint), signed.signature());
+    if (isSigned) {
+      recordResignations(checkpoint.resignedOperators(), checkpoint.getHeight());
+    }
+    return isSigned;
   }
 
   private void recordResignations(List<Integer> resignedOperators, long height) {

@@ -54,6 +54,7 @@ public final class TransactionSubmitter {
   private final Signer signer;
   private final NodeHost host;
   private final ChainView chain;
+  private final ResignationSearch resignations;
   private final Map<Integer, Conviction> convictions = new TreeMap<>();
   private final List<Transaction.Redeem> redemptions = new ArrayList<>();
   private IntPredicate hasCapacity = _ -> true;
@@ -63,6 +64,7 @@ public final class TransactionSubmitter {
     this.signer = settings.signer();
     this.host = host;
     this.chain = chain;
+    resignations = new ResignationSearch(chain, host);
   }
 
   /** Sets the check of whether this node can operate a ledger; if it cannot, it passes its turn. */
@@ -113,6 +115,9 @@ public final class TransactionSubmitter {
       MemberPresence presence = new MemberPresence(self, chain.getHeight());
       submitAfterSync(new Transaction.ProvePresence(presence, signer.signRecord(presence)));
     }
+    if (operator.seatCount() > 0 && operator.stakedLedgerCount() == 0 && !chain.hasResigned(self)) {
+      resignations.continueSearch();
+    }
     int acceptedCount = 0;
     for (LedgerRecord ledger : chain.listLedgers()) {
       submitRedemptions(ledger, self);
@@ -127,6 +132,7 @@ public final class TransactionSubmitter {
       if (vacancy.rankedAt() == 0) {
         submitReveal(ledger.id(), vacancy, self);
       } else if (vacancy.ranking().contains(self)
+          && !resignations.isPending()
           && submitSuccession(ledger.id(), vacancy, self, acceptedCount)) {
         acceptedCount++;
       }

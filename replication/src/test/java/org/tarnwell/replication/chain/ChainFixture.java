@@ -21,6 +21,8 @@ import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.chain.SignedAccusation;
 import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.chain.SignedCheckpoint;
+import org.tarnwell.protocol.chain.SignedExtractPage;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hash;
@@ -34,6 +36,7 @@ import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.replication.host.CheckpointSource;
 import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.storage.MemoryStore;
@@ -61,7 +64,10 @@ public final class ChainFixture {
   final Chain chain;
   public ChainView view;
 
-  /** Supports only submitTransaction, fetchAccount and syncStore. */
+  /** Ends before the first block that a test creates without {@link #createBlock}. */
+  private final CheckpointIndex checkpoints;
+
+  /** Supports only submitTransaction, fetchAccount, syncStore and checkpoints. */
   public final NodeHost host;
 
   public ChainFixture() {
@@ -104,6 +110,9 @@ public final class ChainFixture {
             signers.getLast(),
             verifier);
     chain = created;
+    checkpoints =
+        new CheckpointIndex(
+            new MemoryStore(), signers.getLast(), new CheckpointIndex.Schedule(10, 8));
     host =
         (NodeHost)
             Proxy.newProxyInstance(
@@ -115,6 +124,9 @@ public final class ChainFixture {
                   }
                   if (method.getName().equals("getWorkers")) {
                     return Workers.INLINE;
+                  }
+                  if (method.getName().equals("getCheckpointSource")) {
+                    return new IndexSource(checkpoints);
                   }
                   if (method.getName().equals("syncStore")) {
                     ((Runnable) arguments[0]).run();
@@ -129,7 +141,19 @@ public final class ChainFixture {
                   return null;
                 });
     view = new ChainView(store, createSettings(0));
-    view.applyBlock(chain.createBlock(0));
+    createBlock();
+  }
+
+  private record IndexSource(CheckpointIndex index) implements CheckpointSource {
+    @Override
+    public void fetchCheckpoint(long fromHeight, Consumer<SignedCheckpoint> callback) {
+      callback.accept(index.findCheckpoint(fromHeight));
+    }
+
+    @Override
+    public void fetchExtracts(int ledger, long fromHeight, Consumer<SignedExtractPage> callback) {
+      callback.accept(index.findExtracts(ledger, fromHeight));
+    }
   }
 
   private static Signer createSigner(int id) {
@@ -155,6 +179,9 @@ public final class ChainFixture {
   Block createBlock() {
     SignedBlock signed = chain.createBlock(0);
     assertThat(view.applyBlock(signed)).isTrue();
+    if (signed.block().height() == checkpoints.getHeight() + 1) {
+      checkpoints.addBlock(signed, view);
+    }
     return signed.block();
   }
 

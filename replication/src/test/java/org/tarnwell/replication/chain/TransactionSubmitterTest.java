@@ -190,9 +190,8 @@ class TransactionSubmitterTest {
     for (long height = 1; height < network.view.getHeight(); height++) {
       network.store.deleteKey(ChainView.createBlockKey(height));
     }
-    int operator = offerLedger(network);
 
-    expectFailure("upgrade-forgets-resignation", () -> assertThat(operator).isEqualTo(1));
+    assertThat(offerLedger(network)).isEqualTo(1);
   }
 
   @Test
