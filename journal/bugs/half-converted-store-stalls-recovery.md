@@ -1,6 +1,6 @@
 # A recovery cannot read a store whose conversion did not finish
 
-**Status:** open. No fix was built, for lack of time.
+**Status:** fixed
 
 **Found by** an independent tester of the fixes, on real processes. It is also the cost of [another fix](interrupted-conversion-hides-updates.md).
 
@@ -9,6 +9,7 @@ Renaming the same store before the upgrade recovered the last payment.
 
 **Cause.** Such a store has some updates in the old layout and some in the new one, and the reader of replaced stores knows only a store that is wholly in one.
 
-**Option.** Look a row up in the new layout and then in the old one, and scan both. The conversion moves each table in key order, so the two ranges should not interleave.
+**Fix.** While a store has the old column family beside the new ones, a read tries the new layout and then the old one, and a scan visits both. The conversion moves each table in key order, so the two ranges do not interleave.
+Such a store is then judged like any other: it may have lost a write only if a row, a batch or a log record is unreadable. The tester's script was not run again.
 
-**Test.** `QuarantinedStoreTest.readsTheRowsOfAHalfConvertedStore`, expected to fail.
+**Test.** `QuarantinedStoreTest.readsTheRowsOfAHalfConvertedStoreAsAfterItsConversion`, with and without moved rows. It replaces an expected failure.

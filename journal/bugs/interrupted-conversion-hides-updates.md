@@ -14,3 +14,5 @@
 With the restored stores renamed to `store-corrupt-1` and the replaced ones back as `data/store`, the conversions resumed and the payment was there (one run).
 
 **Test.** `QuarantinedStoreTest.storeWhoseConversionWasInterruptedCountsAsIncompleteUntilItIsResumed` failed before the fix.
+
+**Later.** The reader [now knows both layouts](half-converted-store-stalls-recovery.md), which replaced this rule and its test.

@@ -120,13 +120,6 @@ final class Database implements AutoCloseable {
       if (!isReadOnly) {
         marker.upgradeVersion();
       }
-      if (mode == Mode.DAMAGED && families.size() > 2) {
-        // Reads would miss the rows that are not converted yet.
-        throw new CorruptStoreException(
-            directory,
-            "its conversion to format 3 was interrupted; a start with it as data/store resumes that",
-            null);
-      }
       if (mode != Mode.DAMAGED) {
         requireTableFiles();
       }
@@ -308,13 +301,21 @@ final class Database implements AutoCloseable {
   }
 
   private ColumnFamilyHandle getFamily(byte[] key) {
-    if (marker.isOldVersion()) {
-      boolean isArchived =
-          Table.isArchiveKey(key)
-              && (key[0] == Table.BODY.ordinal() || key[0] == Table.RESULT_BLOCK.ordinal());
-      return isArchived ? families.getLast() : families.getFirst();
-    }
-    return families.get(Table.isArchiveKey(key) ? 1 : 0);
+    return marker.isOldVersion()
+        ? getOldFamily(key)
+        : families.get(Table.isArchiveKey(key) ? 1 : 0);
+  }
+
+  private ColumnFamilyHandle getOldFamily(byte[] key) {
+    boolean isArchived =
+        Table.isArchiveKey(key)
+            && (key[0] == Table.BODY.ordinal() || key[0] == Table.RESULT_BLOCK.ordinal());
+    return isArchived ? families.getLast() : families.getFirst();
+  }
+
+  /** Returns whether an interrupted conversion may have left key in its old column family. */
+  private boolean mayBeUnconverted(byte[] key) {
+    return families.size() > 2 && Table.isArchiveKey(key);
   }
 
   boolean isEmpty() {
@@ -343,12 +344,19 @@ final class Database implements AutoCloseable {
 
   byte @Nullable [] readValue(byte[] key, GroupCache cache) {
     byte[] stored = readStoredValue(key);
-    return stored == null ? null : resolveValue(key, stored, cache);
+    if (stored != null) {
+      return resolveValue(key, stored, cache);
+    }
+    return mayBeUnconverted(key) ? readStoredValue(getOldFamily(key), key) : null;
   }
 
   private byte @Nullable [] readStoredValue(byte[] key) {
+    return readStoredValue(getFamily(key), key);
+  }
+
+  private byte @Nullable [] readStoredValue(ColumnFamilyHandle family, byte[] key) {
     try {
-      return rocks.get(getFamily(key), key);
+      return rocks.get(family, key);
     } catch (RocksDBException exception) {
       throw translateException(exception);
     }
@@ -392,22 +400,35 @@ final class Database implements AutoCloseable {
 
   boolean visitRows(
       byte[] fromKey, byte[] toKey, GroupCache cache, BiPredicate<byte[], byte[]> visitor) {
-    BiPredicate<byte[], byte[]> resolver =
-        (key, stored) -> {
-          byte[] value = resolveValue(key, stored, cache);
-          return value == null || visitor.test(key, value);
-        };
+
     // A key's first byte selects its column family.
     byte[] startKey = fromKey;
     int firstByte = fromKey.length == 0 ? -1 : Byte.toUnsignedInt(fromKey[0]);
     for (int next = firstByte + 1; next <= Byte.toUnsignedInt(toKey[0]); next++) {
       byte[] endKey = {(byte) next};
-      if (!visitFamilyRows(getFamily(startKey), startKey, endKey, resolver)) {
+      if (!visitTableRows(startKey, endKey, cache, visitor)) {
         return false;
       }
       startKey = endKey;
     }
-    return visitFamilyRows(getFamily(startKey), startKey, toKey, resolver);
+    return visitTableRows(startKey, toKey, cache, visitor);
+  }
+
+  /** A conversion moves a table's rows in key order, so the unconverted ones come last. */
+  private boolean visitTableRows(
+      byte[] fromKey, byte[] toKey, GroupCache cache, BiPredicate<byte[], byte[]> visitor) {
+    BiPredicate<byte[], byte[]> resolver =
+        (key, stored) -> {
+          byte[] value = resolveValue(key, stored, cache);
+          return value == null || visitor.test(key, value);
+        };
+    return visitFamilyRows(getFamily(fromKey), fromKey, toKey, resolver)
+        && (!mayBeUnconverted(fromKey)
+            || visitFamilyRows(
+                getOldFamily(fromKey),
+                fromKey,
+                toKey,
+                (key, value) -> BatchCounter.isCounterKey(key) || visitor.test(key, value)));
   }
 
   private boolean visitFamilyRows(

@@ -2,7 +2,6 @@ package org.tarnwell.server.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -143,12 +142,17 @@ class QuarantinedStoreTest {
     }
   }
 
-  /** Returns an old store after the first steps of its conversion, which have moved no row. */
-  private Path createHalfConvertedStore() throws IOException, RocksDBException {
+  /**
+   * Returns an old store whose conversion has moved all rows but a later header and body, or none.
+   */
+  private Path createHalfConvertedStore(boolean hasMovedRows) throws IOException, RocksDBException {
     Path old = createOldStore(3);
+    if (hasMovedRows) {
+      Database.openWritable(old, ResourceLimits.DEFAULTS).close();
+    }
     List<ColumnFamilyHandle> families = new ArrayList<>();
     try (DBOptions options = new DBOptions().setCreateMissingColumnFamilies(true);
-        RocksDB _ =
+        RocksDB rocks =
             RocksDB.open(
                 options,
                 old.toString(),
@@ -157,34 +161,35 @@ class QuarantinedStoreTest {
                     .toList(),
                 families);
         SyncMarker marker = new SyncMarker(old)) {
+      rocks.put(Table.HEADER.createKey(7, 2), createValue(4));
+      rocks.put(families.get(1), createKey(2), createValue(5));
       families.forEach(ColumnFamilyHandle::close);
       marker.upgradeVersion();
     }
     return old;
   }
 
-  @Test
-  void readsTheRowsOfAHalfConvertedStore() throws IOException, RocksDBException {
-    try (QuarantinedStore store = new QuarantinedStore(createHalfConvertedStore())) {
-      byte[] value = store.getValue(createKey(1));
-      expectFailure(
-          "half-converted-store-stalls-recovery",
-          () -> assertThat(value).isEqualTo(createValue(2)));
-    }
-  }
-
-  @Test
-  void storeWhoseConversionWasInterruptedCountsAsIncompleteUntilItIsResumed()
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsTheRowsOfAHalfConvertedStoreAsAfterItsConversion(boolean hasMovedRows)
       throws IOException, RocksDBException {
-    Path old = createHalfConvertedStore();
-    try (QuarantinedStore store = new QuarantinedStore(old)) {
-      assertThat(store.mayHaveLostWrite(createKey(1))).isTrue();
-    }
+    Path old = createHalfConvertedStore(hasMovedRows);
+    assertHoldsAllOldRows(old);
 
     Database.openWritable(old, ResourceLimits.DEFAULTS).close();
+    assertHoldsAllOldRows(old);
+  }
+
+  private static void assertHoldsAllOldRows(Path old) throws IOException {
     try (QuarantinedStore store = new QuarantinedStore(old)) {
-      assertThat(store.mayHaveLostWrite(createKey(1))).isFalse();
+      assertThat(store.mayHaveLostWrite(STATE_KEY)).isFalse();
       assertThat(store.getValue(createKey(1))).isEqualTo(createValue(2));
+      assertThat(store.getValue(createKey(2))).isEqualTo(createValue(5));
+      assertThat(store.getValue(Table.HEADER.createKey(7, 2))).isEqualTo(createValue(4));
+      assertThat(store.scanRange(STATE_KEY, createKey(3), 10))
+          .map(row -> row.value().getArray())
+          .containsExactly(
+              createValue(3), createValue(1), createValue(4), createValue(2), createValue(5));
     }
   }
 
