@@ -242,6 +242,7 @@ export interface Block {
 export interface Summary {
   chain_height: string;
   total_supply: string;
+  block_capacity: number;
   stake_amount: string;
   account_balances: string;
   stake_balances: string;

@@ -7,6 +7,24 @@ const MAX_USAGE = 200;
 const USAGE_DECAY = 2;
 const ORDER_METER = -1;
 
+/** The ledgers share a decay of half a block, in turn. */
+function decayUsages(usages: Map<number, number>, height: number, blockCapacity: number): void {
+  const decayUsage = (meter: number, maxDecay: number): number => {
+    const usage = usages.get(meter) ?? 0;
+    const decay = Math.min(usage, USAGE_DECAY, maxDecay);
+    usages.set(meter, Math.min(MAX_USAGE, usage - decay));
+    return decay;
+  };
+  decayUsage(ORDER_METER, USAGE_DECAY);
+  const ledgers = [...usages.keys()]
+    .filter((meter) => meter !== ORDER_METER && usages.get(meter) !== 0)
+    .sort((left, right) => left - right);
+  const start = height % ledgers.length;
+  let budget = Math.max(USAGE_DECAY, Math.floor(blockCapacity / 2));
+  for (const ledger of [...ledgers.slice(start), ...ledgers.slice(0, start)])
+    budget -= decayUsage(ledger, budget);
+}
+
 /** Returns what the payout account has paid for orders and in slot fees. */
 export function computeAccountCosts(record: RunRecord): {
   orders: bigint;
@@ -17,7 +35,7 @@ export function computeAccountCosts(record: RunRecord): {
   const costs = { orders: 0n, payoutFees: 0n, orderFees: 0n };
   /** By ledger, and under `ORDER_METER` for the network's orders. */
   const usages = new Map<number, number>();
-  for (const { transactions } of record.blocks) {
+  for (const { height, transactions } of record.blocks) {
     const initialUsages = new Map(usages);
     const countTransaction = (meter: number): bigint => {
       usages.set(meter, (usages.get(meter) ?? 0) + 1);
@@ -44,8 +62,7 @@ export function computeAccountCosts(record: RunRecord): {
         costs.payoutFees += percent < fee ? percent : fee;
       }
     }
-    for (const [meter, usage] of usages)
-      usages.set(meter, Math.max(0, Math.min(MAX_USAGE, usage - USAGE_DECAY)));
+    decayUsages(usages, Number(height), record.summaries[0]?.block_capacity ?? 0);
   }
   return costs;
 }

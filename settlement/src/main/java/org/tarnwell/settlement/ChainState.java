@@ -205,6 +205,11 @@ final class ChainState implements ChainRecords {
     return blockVersion >= 4;
   }
 
+  /** Returns whether the ledgers' free payouts have a common limit, as in format 4. */
+  boolean sharesPayoutAllowance() {
+    return blockVersion >= 4;
+  }
+
   NetworkParameters getNetworkParameters() {
     return publishedParameters == null
         ? NetworkParameters.createDefaults(parameters.stakeAmount())

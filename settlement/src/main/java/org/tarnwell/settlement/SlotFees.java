@@ -1,5 +1,7 @@
 package org.tarnwell.settlement;
 
+import java.util.List;
+
 /**
  * Prices block space. Orders share one free allowance, and each ledger's payouts have their own, so
  * ordinary use is free and a flood pays for every slot (journal/block-space.md).
@@ -30,8 +32,8 @@ final class SlotFees {
     }
 
     /** A snapshot of format 2 has no usage, so a replay of that format must not create any. */
-    private void finishBlock(boolean isFormatTwo) {
-      usage = isFormatTwo ? 0 : Math.clamp(usage + blockCount - USAGE_DECAY, 0, MAX_USAGE);
+    private void finishBlock(boolean isFormatTwo, int decay) {
+      usage = isFormatTwo ? 0 : Math.clamp(usage + blockCount - decay, 0, MAX_USAGE);
       blockCount = 0;
     }
   }
@@ -58,7 +60,22 @@ final class SlotFees {
   }
 
   static void finishBlock(ChainState state) {
-    state.orderMeter.finishBlock(state.isFormatTwo());
-    state.ledgers.forEach(ledger -> ledger.payoutMeter.finishBlock(state.isFormatTwo()));
+    state.orderMeter.finishBlock(state.isFormatTwo(), USAGE_DECAY);
+    List<Meter> meters =
+        state.ledgers.stream()
+            .map(ledger -> ledger.payoutMeter)
+            .filter(meter -> meter.usage + meter.blockCount > 0)
+            .toList();
+    // The ledgers share a decay of half a block, in turn, so that free payouts cannot fill it.
+    int budget =
+        state.sharesPayoutAllowance()
+            ? Math.max(USAGE_DECAY, state.parameters.blockCapacity() / 2)
+            : Integer.MAX_VALUE;
+    for (int offset = 0; offset < meters.size(); offset++) {
+      Meter meter = meters.get(Math.floorMod(state.getNextHeight() + offset, meters.size()));
+      int decay = Math.min(Math.min(USAGE_DECAY, budget), meter.usage + meter.blockCount);
+      meter.finishBlock(state.isFormatTwo(), decay);
+      budget -= decay;
+    }
   }
 }

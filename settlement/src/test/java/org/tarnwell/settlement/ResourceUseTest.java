@@ -1,10 +1,8 @@
 package org.tarnwell.settlement;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.Transaction;
@@ -16,24 +14,32 @@ import org.tarnwell.protocol.crypto.SignatureScheme;
 class ResourceUseTest {
   private static final int FLOODED_LEDGER_COUNT = 25;
 
-  /** Two payouts per block stay within a ledger's allowance for ever. */
-  @Test
-  void payoutsThatFillEveryBlockPayAFee() {
+  /** Each block gets payoutCount withdrawals, which go to the flooded ledgers in turn. */
+  private static long computeBurnedAmount(int payoutCount) {
     TestNetwork network = new TestNetwork(30, 5, 2 * FLOODED_LEDGER_COUNT, 1);
     network.checksReplay = false;
-    long height = 0;
+    int height = 0;
     for (int block = 0; block < 2 * SlotFees.FREE_USAGE; block++) {
-      for (int index = 0; index < 2 * FLOODED_LEDGER_COUNT; index++) {
+      for (int index = 0; index < payoutCount; index++) {
+        height++;
         network.submitValid(
             network.createWithdrawal(
-                index % FLOODED_LEDGER_COUNT, ++height, 50, 1, network.getHeight()));
+                height % FLOODED_LEDGER_COUNT, height, 50, 1, network.getHeight()));
       }
-      List<Transaction> transactions = network.createBlock().transactions();
-      assertThat(transactions).hasSize(network.genesis.blockCapacity());
+      assertThat(network.createBlock().transactions()).hasSize(payoutCount);
     }
+    return network.chain.getSummary().burned();
+  }
 
-    expectFailure(
-        "j41-free-payouts", () -> assertThat(network.chain.getSummary().burned()).isPositive());
+  /** No ledger has over two payouts per block. */
+  @Test
+  void payoutsThatFillEveryBlockPayAFee() {
+    assertThat(computeBurnedAmount(2 * FLOODED_LEDGER_COUNT)).isPositive();
+  }
+
+  @Test
+  void payoutsThatFillHalfOfEveryBlockAreFree() {
+    assertThat(computeBurnedAmount(FLOODED_LEDGER_COUNT)).isZero();
   }
 
   /** The snapshot holds what the chain keeps in memory. Each period outlasts an order's expiry. */
