@@ -3,8 +3,11 @@ package org.tarnwell.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,10 +18,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.cli.cluster.ManagedProcess;
 import org.tarnwell.cli.cluster.PortReservations;
 import org.tarnwell.cli.cluster.ProcessFiles;
+import org.tarnwell.server.runtime.Sockets;
 
 /** A network that {@code tarnwell genesis} wrote, run from its moved directories over TLS. */
 class GenesisIT {
   private static final int OPERATOR_COUNT = 4;
+  private static final String CERTIFICATE_FILE = "tls-certificate.pem";
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -51,6 +56,15 @@ class GenesisIT {
     runWallet("pay", payer, "--to", address, "--amount", 500).requireSuccess();
     assertThat(runWallet("balance", payer).getString("balance")).isEqualTo("9497");
 
+    Path spareFiles = directory.resolve("operator-3");
+    renewCertificate(directory.resolve("operator-0"), "api_listen", spareFiles);
+    Path chainFiles = Files.createDirectory(directory.resolve("chain-tls"));
+    copyTlsFiles(directory.resolve("chain"), chainFiles);
+    renewCertificate(directory.resolve("chain"), "listen", spareFiles);
+    // Only the chain's own certificate names its host.
+    renewCertificate(directory.resolve("chain"), "listen", chainFiles);
+    assertThat(runWallet("balance", payer).getString("balance")).isEqualTo("9497");
+
     Path backup = directory.resolve("chain.zip");
     CommandRun.runMain(
             "chain", "backup", "--config", chain.getFiles().getConfigFile(), "--output", backup)
@@ -68,6 +82,51 @@ class GenesisIT {
     CommandRun.runMain(
             "audit", "--network", network, "--key", genesis.resolve("secrets/auditor.key"))
         .requireSuccess();
+  }
+
+  /** Gives a running process the certificate of source first, and its key later. */
+  private void renewCertificate(Path processDirectory, String listenField, Path source)
+      throws Exception {
+    ProcessFiles files = new ProcessFiles(processDirectory);
+    String address =
+        new CommandRun(List.of(), 0, Files.readString(files.getConfigFile()), "")
+            .getString(listenField);
+    int port = Sockets.parseAddress(address).getPort();
+    String authority = Files.readString(network.resolveSibling("ca.pem"));
+    try (TlsConnection earlier = new TlsConnection(authority, port)) {
+      Certificate former = earlier.fetchCertificate();
+      int logLength = Files.readString(files.getLogFile()).length();
+      copyFile(source, processDirectory, CERTIFICATE_FILE);
+      waitForLog(files, logLength, "is not the key of the first certificate");
+      try (TlsConnection during = new TlsConnection(authority, port)) {
+        assertThat(during.fetchCertificate()).isEqualTo(former);
+      }
+
+      copyTlsFiles(source, processDirectory);
+      waitForLog(files, logLength, "certificate_reloaded");
+      try (TlsConnection later = new TlsConnection(authority, port);
+          InputStream pem = Files.newInputStream(source.resolve(CERTIFICATE_FILE))) {
+        assertThat(later.fetchCertificate())
+            .isNotEqualTo(former)
+            .isEqualTo(CertificateFactory.getInstance("X.509").generateCertificate(pem));
+      }
+      assertThat(earlier.fetchCertificate()).isEqualTo(former);
+    }
+  }
+
+  private static void copyTlsFiles(Path source, Path target) throws IOException {
+    copyFile(source, target, CERTIFICATE_FILE);
+    copyFile(source, target, "tls-key.pem");
+  }
+
+  private static void copyFile(Path source, Path target, String name) throws IOException {
+    Files.write(target.resolve(name), Files.readAllBytes(source.resolve(name)));
+  }
+
+  private static void waitForLog(ProcessFiles files, int offset, String text) throws Exception {
+    TestCluster.waitUntil(
+        () -> new CommandRun(List.of(), 0, Files.readString(files.getLogFile()), ""),
+        log -> log.output().indexOf(text, offset) >= 0);
   }
 
   private Path writeGenesis() throws IOException {

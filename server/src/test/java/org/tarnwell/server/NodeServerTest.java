@@ -50,7 +50,7 @@ import org.tarnwell.server.chain.Overview;
 import org.tarnwell.server.config.ChainConfig;
 import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.config.TlsConfig;
-import org.tarnwell.server.http.HttpListener;
+import org.tarnwell.server.http.ServerCertificate;
 import org.tarnwell.server.storage.RocksStore;
 import org.tarnwell.server.testing.LoopThread;
 import org.tarnwell.server.testing.Polling;
@@ -304,7 +304,7 @@ class NodeServerTest {
           "PRIVATE KEY",
           KeyPairGenerator.getInstance(algorithm).generateKeyPair().getPrivate().getEncoded());
       assertThatThrownBy(
-              () -> HttpListener.loadTls(keyStoreFile, new TlsConfig("tls.crt", "other.key")))
+              () -> new ServerCertificate(keyStoreFile, new TlsConfig("tls.crt", "other.key")))
           .as(algorithm)
           .hasMessageContaining("is not the key of");
     }

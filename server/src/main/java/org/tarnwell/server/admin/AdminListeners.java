@@ -1,6 +1,5 @@
 package org.tarnwell.server.admin;
 
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import org.tarnwell.server.http.BearerToken;
 import org.tarnwell.server.http.Exchange;
 import org.tarnwell.server.http.HttpListener;
 import org.tarnwell.server.http.Router;
+import org.tarnwell.server.http.ServerCertificate;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.DescriptorBudget;
 import org.tarnwell.server.storage.RocksStore;
@@ -53,7 +53,7 @@ public final class AdminListeners {
   }
 
   /** Also serves the routes on a configured address. */
-  public void addListener(String address, @Nullable SslContext tls, Path tokenFile)
+  public void addListener(String address, @Nullable ServerCertificate tls, Path tokenFile)
       throws IOException {
     String token = Files.readString(tokenFile).strip();
     if (token.length() < MIN_TOKEN_LENGTH) {
@@ -64,7 +64,7 @@ public final class AdminListeners {
     openListener(address, tls, token);
   }
 
-  private int openListener(String address, @Nullable SslContext tls, String token)
+  private int openListener(String address, @Nullable ServerCertificate tls, String token)
       throws IOException {
     BearerToken expectedToken = new BearerToken(token, "the admin token");
     HttpListener.Settings settings =

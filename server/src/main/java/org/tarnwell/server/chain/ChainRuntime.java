@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +28,7 @@ import org.tarnwell.server.http.HttpListener;
 import org.tarnwell.server.http.Liveness;
 import org.tarnwell.server.http.MetricsPage;
 import org.tarnwell.server.http.Router;
+import org.tarnwell.server.http.ServerCertificate;
 import org.tarnwell.server.journal.BlockJournal;
 import org.tarnwell.server.runtime.ConfigFiles;
 import org.tarnwell.server.runtime.CoreLoop;
@@ -65,7 +65,7 @@ public final class ChainRuntime {
   private final long intervalNanos;
   private final Router adminRouter;
   private final Path dataDirectory;
-  private final @Nullable Instant certificateExpiry;
+  private final @Nullable ServerCertificate certificate;
   private @Nullable BlockRecovery recovery;
   private long deadlineNanos;
   private long transactionCount;
@@ -103,7 +103,7 @@ public final class ChainRuntime {
                     .orElse("http://127.0.0.1")));
     this.monitor = new NodeMonitor(loop, connector);
     this.dataDirectory = configFile.resolveSibling(config.dataDirectory());
-    this.certificateExpiry = HttpListener.readCertificateExpiry(configFile, config.tls());
+    this.certificate = ServerCertificate.watchFiles(loop, configFile, config.tls());
     this.api =
         new ChainApi(
             loop,
@@ -116,7 +116,7 @@ public final class ChainRuntime {
             loop,
             new HttpListener.Settings(
                 config.listen(),
-                HttpListener.loadTls(configFile, config.tls()),
+                certificate,
                 Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS),
                 DescriptorBudget.API_CONNECTIONS,
                 MAX_BODY_BYTES,
@@ -257,7 +257,7 @@ public final class ChainRuntime {
   private void handleMetrics(Exchange exchange) {
     ChainFact.Summary summary = log.getChain().getSummary();
     MetricsPage page = new MetricsPage(listener, store, dataDirectory);
-    page.addProblem("certificate_expiry", HttpListener.isExpiryNear(certificateExpiry));
+    page.addProblem("certificate_expiry", certificate != null && certificate.isExpiryNear());
     page.addGauge("chain_height", "Newest block", summary.chainHeight());
     page.addGauge(
         "chain_mempool_transactions", "Transactions waiting for a block", summary.mempoolSize());

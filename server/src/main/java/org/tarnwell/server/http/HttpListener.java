@@ -6,18 +6,8 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.replication.call.FairQueue;
 import org.tarnwell.server.config.ResourceLimits;
-import org.tarnwell.server.config.TlsConfig;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.DescriptorBudget;
 import org.tarnwell.server.runtime.HandshakeThrottle;
@@ -40,7 +29,6 @@ import org.tarnwell.server.runtime.Sockets;
 /** An HTTP server on one loop, for the node and the chain. Handlers run as background work. */
 public final class HttpListener implements CoreLoop.BackgroundWork {
   private static final int MAX_BUFFERED_REQUEST_BYTES = 32 << 20;
-  private static final Duration CERTIFICATE_NOTICE = Duration.ofDays(14);
   private static final long SLICE_NANOS = 500_000;
   private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
 
@@ -60,7 +48,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
    */
   public record Settings(
       String address,
-      @Nullable SslContext tls,
+      @Nullable ServerCertificate tls,
       ResourceLimits limits,
       DescriptorBudget descriptors,
       int maxBodyBytes,
@@ -97,46 +85,6 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
         Sockets.openListener(loop, socketThreads, settings.address(), this::initializeChannel);
     loop.addBackgroundWork(this);
     sweepConnections();
-  }
-
-  /** Loads the PEM files that config names, relative to configFile. */
-  public static @Nullable SslContext loadTls(Path configFile, @Nullable TlsConfig config)
-      throws IOException {
-    if (config == null) {
-      return null;
-    }
-    try {
-      SslContext context =
-          SslContextBuilder.forServer(
-                  configFile.resolveSibling(config.certificateFile()).toFile(),
-                  configFile.resolveSibling(config.privateKeyFile()).toFile())
-              .build();
-      TlsCheck.requireHandshake(context);
-      return context;
-    } catch (IllegalArgumentException exception) {
-      throw new IOException("cannot load TLS files: " + exception.getMessage(), exception);
-    }
-  }
-
-  /** Returns when the certificate that config names expires, or null without TLS. */
-  public static @Nullable Instant readCertificateExpiry(Path configFile, @Nullable TlsConfig config)
-      throws IOException {
-    if (config == null) {
-      return null;
-    }
-    try (InputStream input =
-        Files.newInputStream(configFile.resolveSibling(config.certificateFile()))) {
-      return ((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input))
-          .getNotAfter()
-          .toInstant();
-    } catch (CertificateException exception) {
-      throw new IOException("cannot read certificate_file: " + exception.getMessage(), exception);
-    }
-  }
-
-  /** Returns whether a certificate that is valid until expiry is due for renewal. */
-  public static boolean isExpiryNear(@Nullable Instant expiry) {
-    return expiry != null && Instant.now().plus(CERTIFICATE_NOTICE).isAfter(expiry);
   }
 
   public int getPort() {
@@ -195,7 +143,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
         .setTcpUserTimeout(30_000)
         .setAllowHalfClosure(true);
     if (settings.tls() != null) {
-      handshakes.addTls(channel, settings.tls().newHandler(channel.alloc()));
+      handshakes.addTls(channel, settings.tls().createHandler(channel.alloc()));
     }
     channel
         .pipeline()

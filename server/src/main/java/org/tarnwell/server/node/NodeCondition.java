@@ -1,7 +1,6 @@
 package org.tarnwell.server.node;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -16,7 +15,7 @@ import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.server.admin.AdminStatus;
 import org.tarnwell.server.chain.Reachability;
-import org.tarnwell.server.http.HttpListener;
+import org.tarnwell.server.http.ServerCertificate;
 import org.tarnwell.server.peer.PeerTransport;
 import org.tarnwell.server.runtime.JvmWarmUp;
 import org.tarnwell.server.storage.RocksStore;
@@ -51,7 +50,7 @@ final class NodeCondition {
   private final ChainFollower follower;
   private final PeerTransport transport;
   private final ReachabilityCheck reachability;
-  private final @Nullable Instant certificateExpiry;
+  private final @Nullable ServerCertificate certificate;
 
   /** Once set, an operator that registers later does not make this node unready. */
   private boolean meshDialed;
@@ -62,13 +61,13 @@ final class NodeCondition {
       ChainFollower follower,
       PeerTransport transport,
       ReachabilityCheck reachability,
-      @Nullable Instant certificateExpiry) {
+      @Nullable ServerCertificate certificate) {
     this.node = node;
     this.store = store;
     this.follower = follower;
     this.transport = transport;
     this.reachability = reachability;
-    this.certificateExpiry = certificateExpiry;
+    this.certificate = certificate;
   }
 
   Map<Problem, String> listProblems() {
@@ -106,11 +105,11 @@ final class NodeCondition {
     if (diskStall != null) {
       problems.put(Problem.DISK_STALLED, diskStall);
     }
-    if (HttpListener.isExpiryNear(certificateExpiry)) {
+    if (certificate != null && certificate.isExpiryNear()) {
       problems.put(
           Problem.CERTIFICATE_EXPIRY,
-          "the certificate of api_tls is valid until %s; renew it and restart the node"
-              .formatted(certificateExpiry));
+          "the certificate of api_tls is valid until %s; renew it, or read the log event certificate_refused if you have"
+              .formatted(certificate.getExpiry()));
     }
     NodeStatus status = node.getStatus();
     if (status.isReadingChain()) {

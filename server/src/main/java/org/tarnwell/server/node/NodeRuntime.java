@@ -1,6 +1,5 @@
 package org.tarnwell.server.node;
 
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -46,6 +45,7 @@ import org.tarnwell.server.http.HttpConnector;
 import org.tarnwell.server.http.HttpListener;
 import org.tarnwell.server.http.MetricsPage;
 import org.tarnwell.server.http.Router;
+import org.tarnwell.server.http.ServerCertificate;
 import org.tarnwell.server.peer.PeerTransport;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.DescriptorBudget;
@@ -131,7 +131,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
         new ReadAuthorizer(node, new DenialCheck(settings.signer(), UUID.randomUUID()));
     this.follower = new ChainFollower(loop, connector, settings.network().chainUrl(), node, store);
     transport.startListening(config.peerListen());
-    SslContext tls = HttpListener.loadTls(configFile, config.apiTls());
+    ServerCertificate tls = ServerCertificate.watchFiles(loop, configFile, config.apiTls());
     this.api =
         new ApiServer(
             loop,
@@ -154,7 +154,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
             transport,
             new ReachabilityCheck(
                 loop, connector, settings.network(), () -> node.getStatus().operator()),
-            HttpListener.readCertificateExpiry(configFile, config.apiTls()));
+            tls);
     loop.setStopHandler(this::beginStop);
     new WalletApi(api.getLoop(), calls).addRoutes(api.getRouter());
     new NodeApi(
