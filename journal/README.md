@@ -120,6 +120,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [simulator-findings](simulator-findings.md): Simulator findings
 - [slow-members](slow-members.md): One slow, cold or dead member
 - [snapshots](snapshots.md): Snapshots and index growth without pauses
+- [statement-origins](statement-origins.md): A statement's origins, and an operator's earnings
 - [storage](storage.md): Storage
 - [store-cpu](store-cpu.md): The store's processor time
 - [stored-records](stored-records.md): The stored records of format 4
@@ -151,7 +152,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [forwards-gain-lead](bugs/forwards-gain-lead.md): A member gains a quiet ledger's lead by forwarding requests
 - [gap-blocks-rotation-to-existing-key](bugs/gap-blocks-rotation-to-existing-key.md): After a permanent gap, a rotation to an existing key times out
 - [gap-blocks-statement](bugs/gap-blocks-statement.md): After a permanent gap, a statement of a later period can time out
-- [grant-flood-fills-table](bugs/grant-flood-fills-table.md): A flood of grants refuses other wallets' grants and holds
 - [half-converted-store-stalls-recovery](bugs/half-converted-store-stalls-recovery.md): A recovery cannot read a store whose conversion did not finish
 - [history-gap-refuses-derived-ids](bugs/history-gap-refuses-derived-ids.md): A permanent gap refuses payment requests, named batches and key recovery
 - [history-page-livelock](bugs/history-page-livelock.md): On a slow link, duplicate reads keep a page of the history from arriving
@@ -302,6 +302,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [gap-hides-outcome-from-repeat](bugs/gap-hides-outcome-from-repeat.md): After a permanent gap, the repeat of a completed payment was `unknown`
 - [gateway-code-counts-as-answer](bugs/gateway-code-counts-as-answer.md): A gateway's error with a known `code` passed for the chain's answer
 - [gateway-json-error-not-retried](bugs/gateway-json-error-not-retried.md): TypeScript's chain queries did not retry a gateway's JSON error
+- [grant-flood-fills-table](bugs/grant-flood-fills-table.md): A flood of grants refuses other wallets' grants and holds
 - [health-serving-while-payments-wait](bugs/health-serving-while-payments-wait.md): A ledger reports `serving` while it refuses every new payment
 - [hidden-snapshot-strands-ledger](bugs/hidden-snapshot-strands-ledger.md): The repair of a chain fork left a ledger without any state
 - [history-gap-refuses-all-payments](bugs/history-gap-refuses-all-payments.md): A gap in every copy of the history locks a ledger's money

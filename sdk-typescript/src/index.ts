@@ -62,6 +62,7 @@ export {
   NetworkClient,
 } from "./network-client.js";
 export { isAllowedNodeUrl } from "./node-urls.js";
+export type { EntryOrigin, StatementRow } from "./origin-resolver.js";
 export type { RequestResult } from "./outcome-reader.js";
 export { isUnusualFee, MAX_AMOUNT, MAX_MEMO_BYTES, type Payment } from "./payment-fields.js";
 export {
@@ -73,6 +74,7 @@ export {
 } from "./payment-request.js";
 export type { RefundList, SentRefund } from "./refunds.js";
 export type * from "./schema.generated.js";
+export type { StatementOptions, WalletStatement } from "./statement-reader.js";
 export type { CallOptions } from "./timeouts.js";
 export {
   getBalanceChange,
@@ -91,6 +93,5 @@ export {
 export {
   type FollowOptions,
   type HistoryOptions,
-  type StatementOptions,
   WalletReader,
 } from "./wallet-reader.js";

@@ -14,7 +14,9 @@ import type {
   Credential,
   Reason,
   Receipt,
+  Request,
   Result_RequestPayment,
+  Result_RowOutcomes,
   ResultProof,
   SignedRequest,
 } from "./schema.generated.js";
@@ -233,6 +235,29 @@ export class OutcomeReader {
     const specification = this.#specifyIncomingCall(id, "credit", payer);
     const outcome = await this.#findConfirmedAnswer(specification, signal);
     return outcome?.proof.result as Posting | undefined;
+  }
+
+  /** Returns the request that debited a row, or undefined if a majority of the members has none. */
+  async findRowRequest(rowId: string, signal: AbortSignal): Promise<Request | undefined> {
+    const specification: CallSpecification<"outcome"> = {
+      ledger: this.#ledger,
+      call: { kind: "get_row_outcomes", wallet: this.#walletKey, rowId },
+      answerKind: "outcome",
+      getCredential: this.getCredential,
+      verifyAnswer: async ({ proof }) => {
+        const { result } = proof;
+        requireProof(
+          result.kind === "row_outcomes" &&
+            result.request.wallet === this.address &&
+            result.request.action.kind === "multi_transfer" &&
+            result.request.action.rows.some(({ id }) => id === rowId),
+          `result is not the outcome of a row with id=${rowId}`,
+        );
+        await this.client.verifier.verifyResult(this.#ledger, proof);
+      },
+    };
+    const outcome = await this.#findConfirmedAnswer(specification, signal);
+    return (outcome?.proof.result as Result_RowOutcomes | undefined)?.request;
   }
 
   async #findConfirmedAnswer(specification: CallSpecification<"outcome">, signal: AbortSignal) {

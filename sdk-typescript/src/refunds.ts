@@ -62,6 +62,15 @@ function getAlternateId(id: string): string {
   return `fe${id.slice(2)}`;
 }
 
+/** Whether a refund of payer's payment with paymentId can have the id. */
+export function isRefundId(id: string, paymentId: string, payer: string): boolean {
+  for (let slotIndex = 0; slotIndex < SLOT_COUNT; slotIndex++) {
+    const slotId = computeRefundId(payer, paymentId, slotIndex);
+    if (id === slotId || (hasRecoveryPrefix(slotId) && id === getAlternateId(slotId))) return true;
+  }
+  return false;
+}
+
 /** Reads a credit's slots in order. A slot's outcome never changes, so each is read once. */
 export class RefundSlots implements RefundList {
   readonly refunds: SentRefund[] = [];

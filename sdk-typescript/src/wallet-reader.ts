@@ -3,13 +3,13 @@ import { copyOptions } from "./argument-copies.js";
 import { predatesFormatThree } from "./batch-history.js";
 import { createCredentialSource } from "./credentials.js";
 import { computeMarkerId, showsDerivation } from "./derived-ids.js";
-import { EntryTimes } from "./entry-times.js";
-import { ConflictError, FormatError, OpenPeriodError } from "./errors.js";
+import { ConflictError, FormatError } from "./errors.js";
 import { GrantReader, type WalletGrants } from "./grant-reader.js";
 import { type HistoryPage, HistoryReader, MAX_PAGE_ENTRIES } from "./history-reader.js";
 import { parseId } from "./ids.js";
 import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
+import type { StatementRow } from "./origin-resolver.js";
 import {
   type AbsenceBound,
   lookUpResult,
@@ -26,12 +26,16 @@ import {
 } from "./payment-request.js";
 import { type RefundList, RefundSlots } from "./refunds.js";
 import { type RequestOutcome, RequestWatcher } from "./request-watcher.js";
-import { type CallOptions, DEFAULT_TIMEOUT_MS, runWithOptions, waitForDelay } from "./timeouts.js";
-import { checkEntryLink, NEWEST_ENTRIES, type Posting, type WalletEntry } from "./verification.js";
+import {
+  type StatementOptions,
+  StatementReader,
+  type WalletStatement,
+} from "./statement-reader.js";
+import { type CallOptions, runWithOptions, waitForDelay } from "./timeouts.js";
+import { NEWEST_ENTRIES, type Posting, type WalletEntry } from "./verification.js";
 
 const DEFAULT_PAGE_ENTRIES = 100;
 const FALLBACK_DELAY_MS = 1000;
-const MIN_POLL_INTERVAL_MS = 100;
 
 export interface HistoryOptions extends CallOptions {
   /** Returns the entries with a higher sequence. Without it, returns the newest entries. */
@@ -49,19 +53,11 @@ export interface FollowOptions {
   onCurrent?(page: HistoryPage): void;
 }
 
-/** The timeout applies to each page. */
-export interface StatementOptions extends CallOptions {
-  /** Inclusive */
-  from?: Date;
-  /** Exclusive */
-  to?: Date;
-}
-
-function convertToMillis(name: string, date: Date | undefined): bigint | undefined {
-  if (date === undefined) return undefined;
-  if (!(date instanceof Date) || Number.isNaN(date.getTime()))
-    throw new FormatError(`${name} is not a valid Date`);
-  return BigInt(date.getTime());
+function copyStatementOptions(options: StatementOptions): StatementOptions {
+  const [from, to] = [options.from, options.to].map((date) =>
+    date instanceof Date ? new Date(date) : date,
+  );
+  return { ...copyOptions(options), from, to };
 }
 
 /** Verified, linearizable reads of one wallet, with its signing key, recovery key or a view key. */
@@ -74,6 +70,7 @@ export class WalletReader {
   readonly #history: HistoryReader;
   readonly #requestWatcher: RequestWatcher;
   readonly #grants: GrantReader;
+  readonly #statements: StatementReader;
 
   constructor(
     protected readonly client: NetworkClient,
@@ -88,6 +85,12 @@ export class WalletReader {
     this.#grants = new GrantReader(client, this.address, getCredential);
     this.#history = new HistoryReader(client, this.address, getCredential);
     this.outcomes = new OutcomeReader(client, this.address, this.#history, getCredential);
+    this.#statements = new StatementReader(
+      this.address,
+      client.chain,
+      this.#history,
+      this.outcomes,
+    );
     this.#requestWatcher = new RequestWatcher(this.#history, this.outcomes);
   }
 
@@ -130,73 +133,23 @@ export class WalletReader {
    */
   readStatement(options: StatementOptions = {}): AsyncGenerator<WalletEntry> {
     // A generator's body starts only at the first next().
-    const [from, to] = [options.from, options.to].map((date) =>
-      date instanceof Date ? new Date(date) : date,
-    );
-    return this.#readEndedPeriod({ ...copyOptions(options), from, to });
+    return this.#statements.readEntries(copyStatementOptions(options));
   }
 
-  async *#readEndedPeriod(options: StatementOptions): AsyncGenerator<WalletEntry> {
-    const fromMillis = convertToMillis("from", options.from);
-    const toMillis = convertToMillis("to", options.to);
-    if (fromMillis !== undefined && toMillis !== undefined && fromMillis > toMillis)
-      throw new FormatError("from is later than to");
-    const boundaryMs = Number(toMillis ?? fromMillis ?? 0);
-    const deadlineMs = performance.now() + (options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
-    while (true) {
-      const { sequence, timeMillis } = await this.getHistory({ ...options, limit: 0 });
-      const delayMs = boundaryMs - Number(timeMillis);
-      if (delayMs <= 0 || delayMs > deadlineMs - performance.now()) {
-        yield* this.#readPeriod(fromMillis, toMillis, sequence, options);
-        if (delayMs <= 0) return;
-        throw new OpenPeriodError(new Date(boundaryMs), new Date(Number(timeMillis)));
-      }
-      const boundedDelayMs = Math.min(Math.max(delayMs, MIN_POLL_INTERVAL_MS), DEFAULT_TIMEOUT_MS);
-      await waitForDelay(boundedDelayMs, options.signal);
-    }
+  /**
+   * Returns the balances of a period. Waits for its end as readStatement does, and throws
+   * OpenPeriodError if that takes longer than the timeout.
+   */
+  async getStatement(options: StatementOptions = {}): Promise<WalletStatement> {
+    return this.#statements.readStatement(copyStatementOptions(options));
   }
 
-  /** Yields the period's entries among the first `sequence`. */
-  async *#readPeriod(
-    fromMillis: bigint | undefined,
-    toMillis: bigint | undefined,
-    sequence: bigint,
-    options: CallOptions,
-  ): AsyncGenerator<WalletEntry> {
-    const { chain } = this.client;
-    const times = new EntryTimes({
-      fetchBlocks: (height) => chain.retryQuery(() => chain.fetchBlocks(height), options),
-    });
-    const isBefore = async (entry: WalletEntry, timeMillis: bigint) =>
-      (await times.getTimeMillis(entry)) < timeMillis;
-    let cursor = await runWithOptions(options, async (signal) =>
-      fromMillis
-        ? this.#history.findLastSequenceBefore(
-            (entry) => isBefore(entry, fromMillis),
-            sequence,
-            signal,
-          )
-        : 0n,
-    );
-    let previous: WalletEntry | undefined;
-    let limit = MAX_PAGE_ENTRIES;
-    while (cursor < sequence) {
-      const count = Math.min(limit, Number(sequence - cursor));
-      const entries = await runWithOptions(options, (signal) =>
-        toMillis === undefined
-          ? this.#history.readEntries(cursor, count, signal)
-          : this.#history.readEntriesBeforeGap(cursor, count, signal),
-      );
-      limit = Math.min(2 * entries.length, MAX_PAGE_ENTRIES);
-      for (const entry of entries) {
-        if (previous) checkEntryLink(previous, entry);
-        if (toMillis !== undefined && !(await isBefore(entry, toMillis))) return;
-        previous = entry;
-        // The cursor can precede the period if a read of the search was unavailable.
-        if (!fromMillis || !(await isBefore(entry, fromMillis))) yield entry;
-      }
-      cursor += BigInt(entries.length);
-    }
+  /** Yields a statement's entries, oldest first, with what each belongs to. The timeout applies to each page. */
+  readStatementRows(
+    { openingSequence, closingSequence }: WalletStatement,
+    options: CallOptions = {},
+  ): AsyncGenerator<StatementRow> {
+    return this.#statements.readRows(openingSequence, closingSequence, copyOptions(options));
   }
 
   /**

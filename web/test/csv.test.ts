@@ -4,12 +4,12 @@ import { test } from "node:test";
 import { createKey, formatAccountAddress, getKeyInfo, type WalletEntry } from "@tarnwell/sdk";
 import fc from "fast-check";
 import Papa from "papaparse";
-import { formatStatement } from "../src/wallet/csv.js";
+import { formatHistory } from "../src/wallet/csv.js";
 
 fc.configureGlobal({ seed: 1, numRuns: 300 });
 
 const formatCredit = (memo: string) =>
-  formatStatement([{ sequence: 1n, type: "credit", amount: 5n, memo } as WalletEntry]);
+  formatHistory([{ sequence: 1n, type: "credit", amount: 5n, memo } as WalletEntry]);
 const readMemo = (memo: string) =>
   Papa.parse<{ memo: string }>(formatCredit(memo), { header: true, delimiter: "," }).data[0]
     ?.memo ?? "";
@@ -45,7 +45,7 @@ test("a statement shows an account as an account, and a key as a key", () => {
     ["withdrawal", formatAccountAddress(publicKey)],
     ["view_key_added", publicKey],
   ]) {
-    const statement = formatStatement([{ type, counterparty: address, memo: "" } as WalletEntry]);
+    const statement = formatHistory([{ type, counterparty: address, memo: "" } as WalletEntry]);
     assert.ok(statement.includes(`,${expected},`), statement);
   }
 });

@@ -1,9 +1,13 @@
 // Searching and paging through a history.
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
+import { createPaymentRequest, formatKeyFile, type StatementRow } from "@tarnwell/sdk";
+import Papa from "papaparse";
+import { runTarnwell } from "../../sdk-typescript/test/cluster.js";
 import { clickButton, saveDownload } from "./wallet-driver.js";
-import { directory, fundWallet, openFundedWallet } from "./wallet-fixture.js";
+import { cluster, directory, fundWallet, openFundedWallet } from "./wallet-fixture.js";
 
 test("search results follow new entries, and the pages lead both ways", async () => {
   const { page, wallet } = await openFundedWallet(5n);
@@ -54,6 +58,62 @@ test("a search for an order finds its refunds, which name the order, in both wal
     await history.getByText("Refund of order 17").nth(1).waitFor();
     await history.page().context().close();
   }
+});
+
+test("the page's statement equals the command line's, with both balances and each origin", async () => {
+  const [shop, customer] = await Promise.all([openFundedWallet(5n), openFundedWallet(5000n)]);
+  const to = shop.wallet.address;
+  const request = createPaymentRequest({ to, amount: 450n, reference: "order 17" });
+  await customer.wallet.payRequest(request);
+  await shop.wallet.refundPayment({ payment: request.id, amount: 50n, refundId: "a" });
+  const rows = [100n, 200n].map((amount) => ({ to, amount }));
+  await customer.wallet.sendBatch({ id: " =Payroll, 01 ", rows });
+  const history = customer.page.locator("#history");
+  const parseRows = (text: string) =>
+    Papa.parse<Record<string, string>>(text, { header: true, skipEmptyLines: true }).data;
+  const downloadRows = async () =>
+    parseRows(readFileSync(await saveDownload(history, "Download statement", directory), "utf8"));
+
+  const saved = await downloadRows();
+  await history.getByText("Opening balance 0, closing balance 4,297.").waitFor();
+  assert.deepEqual(
+    saved.slice(-5).map((row) => [row.type, row.request, row.batch_name, row.refunded_payment]),
+    [
+      ["debit", request.id, "", ""],
+      ["credit", request.id, "", request.id],
+      ["debit", "", "'=Payroll, 01", ""],
+      ["debit", "", "'=Payroll, 01", ""],
+      ["closing_balance", "", "", ""],
+    ],
+  );
+  const keyFile = join(directory, "statement.key");
+  writeFileSync(keyFile, formatKeyFile(customer.key), { mode: 0o600 });
+  const printed = await runTarnwell(
+    ...["wallet", "statement", "--network", cluster.networkFile, "--key", keyFile],
+  );
+  assert.equal(printed.closing_balance, saved.at(-1)?.balance);
+  assert.deepEqual(
+    printed.rows.map(({ entry, ...origin }: StatementRow) => [entry.id, ...Object.values(origin)]),
+    saved
+      .slice(1, -1)
+      .map((row) =>
+        [row.id, row.request, row.batch, row.batch_name?.slice(1), row.refunded_payment].filter(
+          Boolean,
+        ),
+      ),
+  );
+
+  await history.getByLabel("Last day (UTC)").fill("2020-01-31");
+  await clickButton(history, "Search");
+  await history.getByText("Entries found: 0").waitFor();
+  assert.deepEqual(
+    (await downloadRows()).map((row) => [row.type, row.balance, row.time]),
+    [
+      ["opening_balance", "0", ""],
+      ["closing_balance", "0", "2020-02-01T00:00:00.000Z"],
+    ],
+  );
+  for (const { page } of [shop, customer]) await page.context().close();
 });
 
 test("a statement's days are in UTC in every time zone", async () => {

@@ -1,9 +1,16 @@
-import { escapeControls, type RequestResult, type WalletEntry } from "@tarnwell/sdk";
+import {
+  escapeControls,
+  type RequestResult,
+  type StatementOptions,
+  type StatementRow,
+  type WalletEntry,
+  type WalletStatement,
+} from "@tarnwell/sdk";
 import Papa from "papaparse";
 import type { BatchRow } from "./batch-file.js";
 import { formatCounterparty } from "./counterparty.js";
 
-const STATEMENT_COLUMNS = "sequence,chain_height,type,amount,fee,balance,id,counterparty,memo,time";
+const HISTORY_COLUMNS = "sequence,chain_height,type,amount,fee,balance,id,counterparty,memo,time";
 
 /**
  * A spreadsheet that splits at another character than the comma ignores this file's quotation marks,
@@ -19,22 +26,40 @@ function escapeMemo(memo: string): string {
 
 function formatCsv(header: string, rows: unknown[][]): string {
   const columns = header.split(",");
-  const quotes = columns.map((column) => column === "memo");
+  const quotes = columns.map((column) => column === "memo" || column === "batch_name");
   return `${Papa.unparse([columns, ...rows], { quotes })}\r\n`;
 }
 
-export function formatStatement(entries: WalletEntry[]): string {
-  return formatCsv(
-    STATEMENT_COLUMNS,
-    entries.map((entry) => {
-      const { sequence, chainHeight, type, amount, fee, balance, id, memo, timeMillis } = entry;
-      return [
-        ...[sequence, chainHeight, type, amount, fee, balance, id, formatCounterparty(entry)],
-        escapeMemo(memo),
-        timeMillis && new Date(Number(timeMillis)).toISOString(),
-      ];
-    }),
-  );
+function listEntryCells(entry: WalletEntry): unknown[] {
+  const { sequence, chainHeight, type, amount, fee, balance, id, memo, timeMillis } = entry;
+  return [
+    ...[sequence, chainHeight, type, amount, fee, balance, id, formatCounterparty(entry)],
+    escapeMemo(memo),
+    timeMillis ? new Date(Number(timeMillis)).toISOString() : "",
+  ];
+}
+
+export function formatHistory(entries: WalletEntry[]): string {
+  return formatCsv(HISTORY_COLUMNS, entries.map(listEntryCells));
+}
+
+function listBalanceCells(type: string, balance: bigint, time: Date | undefined): unknown[] {
+  return ["", "", type, "", "", balance, "", "", "", time?.toISOString(), "", "", "", ""];
+}
+
+export function formatStatement(
+  { from, to }: StatementOptions,
+  { openingBalance, closingBalance, ledgerTime }: WalletStatement,
+  rows: StatementRow[],
+): string {
+  return formatCsv(`${HISTORY_COLUMNS},request,batch,batch_name,refunded_payment`, [
+    listBalanceCells("opening_balance", openingBalance, from),
+    ...rows.map(({ entry, request, batch, batchName = "", refundedPayment }) => [
+      ...listEntryCells(entry),
+      ...[request, batch, escapeMemo(batchName), refundedPayment],
+    ]),
+    listBalanceCells("closing_balance", closingBalance, to ?? ledgerTime),
+  ]);
 }
 
 export function formatBatchResults(rows: BatchRow[], results: RequestResult[]): string {

@@ -1,10 +1,10 @@
-import type { WalletEntry } from "@tarnwell/sdk";
+import type { StatementRow, WalletEntry } from "@tarnwell/sdk";
 import { useEffect, useState } from "preact/hooks";
 import { ActionButton } from "../action-button.js";
 import { Form } from "../form.js";
 import { formatDate, formatExact } from "../formatting.js";
 import { describeError, InputError } from "../messages.js";
-import { formatStatement } from "./csv.js";
+import { formatHistory, formatStatement } from "./csv.js";
 import { downloadText } from "./download.js";
 import { HistoryEntry } from "./history-entry.js";
 import { isMatch, type Query } from "./history-search.js";
@@ -88,13 +88,30 @@ export function HistoryPanel({ isPending, ...context }: RefundContext & { isPend
     setOlderEntries((await wallet.getHistory({ after, limit, signal })).entries);
   }
 
-  async function exportStatement() {
+  async function exportHistory() {
     const { query, matches, timeMillis } = await searchHistory(search?.query ?? { text: "" });
     const isOpen = Number(query.to ?? query.from ?? 0) > timeMillis;
-    downloadText(isOpen ? "statement-incomplete.csv" : "statement.csv", formatStatement(matches));
+    downloadText(isOpen ? "statement-incomplete.csv" : "statement.csv", formatHistory(matches));
     return isOpen
       ? `The period has not ended. The file has its entries until ${formatDate(timeMillis, "UTC")}.`
       : undefined;
+  }
+
+  /** A statement has every entry of the searched days, whatever the search's text. */
+  async function downloadStatement() {
+    const { from, to } = search?.query ?? {};
+    const { timeMillis } = await wallet.getHistory({ limit: 0, signal });
+    if (from && from.getTime() > timeMillis) throw new InputError("The period has not begun.");
+    const isOpen = Number(to ?? 0) > timeMillis;
+    const period = { from, to: isOpen ? undefined : to };
+    const statement = await wallet.getStatement({ ...period, signal });
+    const rows: StatementRow[] = [];
+    for await (const row of wallet.readStatementRows(statement, { signal })) rows.push(row);
+    const name = isOpen ? "account-statement-incomplete.csv" : "account-statement.csv";
+    downloadText(name, formatStatement(period, statement, rows));
+    const { openingBalance, closingBalance } = statement;
+    const balances = `Opening balance ${formatExact(openingBalance)}, closing balance ${formatExact(closingBalance)}.`;
+    return isOpen ? `${balances} The period has not ended, so the statement closes now.` : balances;
   }
 
   return (
@@ -161,9 +178,10 @@ export function HistoryPanel({ isPending, ...context }: RefundContext & { isPend
             Older
           </ActionButton>
         )}
-        <ActionButton onClick={exportStatement}>
+        <ActionButton onClick={exportHistory}>
           Export {search ? "results" : "all"} as CSV
         </ActionButton>
+        <ActionButton onClick={downloadStatement}>Download statement</ActionButton>
       </p>
     </section>
   );

@@ -255,6 +255,19 @@ class GatewayIT {
     sendPost(refunds, "e", "{'amount': 41}").requireProblem(409, "exceeds the remaining 40");
     assertThat(sendGet("wallets/1.payee").getField("balance")).isEqualTo("59");
 
+    String statement = "wallets/0.payer/statement?from=2020-01-01&after=";
+    Reply firstPage = sendGet(statement + "0&limit=7").requireStatus(200);
+    assertThat(firstPage.getField("opening_balance")).isEqualTo("0");
+    assertThat(firstPage.getField("closing_balance"))
+        .isEqualTo(sendGet("wallets/0.payer").getField("balance"));
+    assertThat(firstPage.getField("has_more")).isEqualTo("true");
+    assertThat(firstPage.getField("rows")).contains("batch=" + splitOutcome.getField("id"));
+    Reply lastPage = sendGet(statement + "7").requireStatus(200);
+    assertThat(lastPage.getField("has_more")).isEqualTo("false");
+    assertThat(lastPage.getField("rows")).contains("refunded_payment=" + paid.getField("id"));
+    sendGet("wallets/0.payer/statement?to=31.1.2020").requireProblem(400, "is not a time");
+    sendGet("wallets/0.payer/statement?to=2999-01-01").requireProblem(503, "incomplete");
+
     String unopened = KeyFile.generateKey(2).getAddress().toString();
     Reply partial = sendPost(splits, "f", createSplit(payment, createPayment(unopened, 1)));
     assertThat(partial.requireStatus(402).getField("payments"))

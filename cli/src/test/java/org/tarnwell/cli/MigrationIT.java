@@ -26,6 +26,7 @@ import org.tarnwell.cli.cluster.ManagedProcess;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.PaymentRequest;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -244,6 +245,13 @@ class MigrationIT {
     assertThat(cluster.getBalance(getKey("erin"))).isEqualTo("507");
     assertThat(cluster.getBalance(getKey("frank"))).isEqualTo("4489");
     requireOldHistories("erin");
+    String request = "\"request\":\"" + PaymentRequest.parseUri(uri).id();
+    assertThat(cluster.runWallet("statement", getKey("erin-view")).output())
+        .containsOnlyOnce(request);
+    // Only the appended row stores the batch's name.
+    assertThat(cluster.runWallet("statement", getKey("frank")).output())
+        .containsOnlyOnce(request)
+        .containsOnlyOnce("\"batch_name\":\"payroll\"");
     requireOldReceipts(Map.of("paid-request", "450"));
   }
 
@@ -258,7 +266,18 @@ class MigrationIT {
         assertThat(Map.<Object, Object>copyOf((Map<?, ?>) history.getValue("entries", index)))
             .containsAllEntriesOf(convertCounterparty((Map<?, ?>) expected.get(index)));
       }
+      requireBalancedStatement(name, (List<?>) history.getValue("entries"));
     }
+  }
+
+  private void requireBalancedStatement(String name, List<?> entries) throws Exception {
+    CommandRun statement =
+        cluster.runWallet("statement", getKey(name), "--from", "2020-01-01").requireSuccess();
+    assertThat((List<?>) statement.getValue("rows"))
+        .<Object>map(row -> ((Map<?, ?>) row).get("entry"))
+        .isEqualTo(entries);
+    assertThat(statement.getString("opening_balance")).isEqualTo("0");
+    assertThat(statement.getString("closing_balance")).isEqualTo(cluster.getBalance(getKey(name)));
   }
 
   /** Formats 1 and 2 printed a chain account and a view key as the address of a wallet. */

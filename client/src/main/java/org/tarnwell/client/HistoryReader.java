@@ -131,7 +131,7 @@ final class HistoryReader {
   }
 
   /** Returns a read at or after time, or an earlier one if time is beyond the first deadline. */
-  private WalletView awaitLedgerTime(WalletReader wallet, Instant time, LongSupplier deadlinesNs)
+  WalletView awaitLedgerTime(WalletReader wallet, Instant time, LongSupplier deadlinesNs)
       throws InterruptedException {
     long deadlineNs = deadlinesNs.getAsLong();
     while (true) {
@@ -146,7 +146,7 @@ final class HistoryReader {
   }
 
   /** No later entry has an earlier time. */
-  private static Instant getLedgerTime(WalletView view) {
+  static Instant getLedgerTime(WalletView view) {
     return Instant.ofEpochMilli(view.header().timeMillis());
   }
 
@@ -251,6 +251,27 @@ final class HistoryReader {
       }
     }
     return cursor;
+  }
+
+  /**
+   * Returns the first entry of latest's history that isReached, or null. See {@link #findCursor}.
+   */
+  Result.@Nullable WalletEntry findFirstEntry(
+      WalletReader wallet,
+      WalletView latest,
+      LongSupplier deadlinesNs,
+      Predicate<Result.WalletEntry> isReached)
+      throws InterruptedException {
+    long cursor = findCursor(wallet, latest, deadlinesNs.getAsLong(), isReached);
+    // Near a lost entry, the cursor can be earlier than necessary.
+    for (; cursor < latest.state().sequence(); cursor++) {
+      Result.WalletEntry entry =
+          readEntries(wallet, latest, cursor, 1, deadlinesNs.getAsLong()).getFirst();
+      if (isReached.test(entry)) {
+        return entry;
+      }
+    }
+    return null;
   }
 
   /** Returns the newest entry of latest's history that isMatch accepts, or null. */

@@ -250,7 +250,9 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
    * their normal path, and must not use up the permits of payments.
    */
   private synchronized boolean needsEscalationPermit() {
-    return !((call instanceof Call.GetIncoming || call instanceof Call.GetOutcome)
+    return !((call instanceof Call.GetIncoming
+            || call instanceof Call.GetOutcome
+            || call instanceof Call.GetRowOutcomes)
         && awaitsConfirmation);
   }
 

@@ -498,6 +498,10 @@ public final class NetworkClient implements AutoCloseable {
     return history.readRange(wallet, from, to, times, this::computeDeadlineNs, consumer);
   }
 
+  StatementReader createStatementReader(WalletReader wallet) {
+    return new StatementReader(this, caller, wallet);
+  }
+
   CompletableFuture<WalletView> readBalance(WalletReader wallet) {
     return history.readState(wallet, computeDeadlineNs());
   }
@@ -611,6 +615,16 @@ public final class NetworkClient implements AutoCloseable {
     return caller.getHead(ledger, computeDeadlineNs());
   }
 
+  /** Returns the fees that the operator with this registry id has earned on ledger. */
+  public CompletableFuture<LedgerEarnings> getEarnings(int ledger, int operator, Duration timeout) {
+    return caller.startCall(
+        ledger,
+        new Call.GetTotals(),
+        CredentialSource.NONE,
+        System.nanoTime() + timeout.toNanos(),
+        answer -> LedgerEarnings.verifyAnswer(caller.getProofs(), ledger, operator, answer));
+  }
+
   /**
    * Sends any call with the usual routing, retries and escalation. verifier gets each answer that
    * is not a problem, and throws {@link VerificationException} to have other nodes asked.
@@ -622,6 +636,7 @@ public final class NetworkClient implements AutoCloseable {
           case Call.Watch watch -> watch.wallet();
           case Call.GetOutcome get -> get.wallet();
           case Call.GetIncoming get -> get.wallet();
+          case Call.GetRowOutcomes get -> get.wallet();
           default -> null;
         };
     CredentialSource credentials =

@@ -682,6 +682,32 @@ public final class Wallet {
     return client.runBlocking(() -> client.readHistory(reader, from, to, consumer));
   }
 
+  /**
+   * Returns the balances of the period from &lt;= time &lt; to. Waits up to the timeout for the
+   * ledger's time to reach to, or from without it, and then fails with {@link OpenPeriodException}.
+   */
+  public CompletableFuture<WalletStatement> getStatement(
+      @Nullable Instant from, @Nullable Instant to) {
+    if (from != null && to != null && from.isAfter(to)) {
+      throw new IllegalArgumentException("from=" + from + " is later than to=" + to);
+    }
+    return client.runBlocking(() -> client.createStatementReader(reader).readStatement(from, to));
+  }
+
+  /**
+   * Passes statement's rows to consumer, in order, on a thread of its own. Returns their number.
+   */
+  public CompletableFuture<Long> readStatementRows(
+      WalletStatement statement, Consumer<StatementRow> consumer) {
+    return client.runBlocking(
+        () -> client.createStatementReader(reader).readRows(statement, consumer));
+  }
+
+  /** As {@link #getHistory}, with the origin of each entry. */
+  public CompletableFuture<List<StatementRow>> getStatementRows(long after, int limit) {
+    return client.runBlocking(() -> client.createStatementReader(reader).readPage(after, limit));
+  }
+
   /** Deposits under a new id, which the message of a TIMEOUT names. */
   public CompletableFuture<Result.WalletEntry> depositFunds(Signer account, long amount) {
     return depositWithNewId(RequestIds.createId(), account, amount);

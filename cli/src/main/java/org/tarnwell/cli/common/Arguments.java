@@ -68,8 +68,7 @@ public final class Arguments {
   public static final class EndTime implements ITypeConverter<Instant> {
     @Override
     public Instant convert(String text) throws Exception {
-      Instant time = reportErrors(Arguments::parseTime).convert(text);
-      return text.contains("T") ? time : time.plus(Duration.ofDays(1));
+      return reportErrors(Arguments::parseEndTime).convert(text);
     }
   }
 
@@ -147,7 +146,7 @@ public final class Arguments {
   }
 
   /** Parses an ISO 8601 time with its offset, or a date, which stands for its start in UTC. */
-  static Instant parseTime(String text) {
+  public static Instant parseTime(String text) {
     try {
       return text.contains("T")
           ? OffsetDateTime.parse(text).toInstant()
@@ -158,6 +157,12 @@ public final class Arguments {
               .formatted(text),
           invalid);
     }
+  }
+
+  /** See {@link EndTime}. */
+  public static Instant parseEndTime(String text) {
+    Instant time = parseTime(text);
+    return text.contains("T") ? time : time.plus(Duration.ofDays(1));
   }
 
   public static UUID parseId(String text) {

@@ -1,19 +1,25 @@
 package org.tarnwell.cli.gateway;
 
+import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.UUID;
+import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.gateway.Messages.GrantInfo;
 import org.tarnwell.cli.gateway.Messages.History;
 import org.tarnwell.cli.gateway.Messages.NewWallet;
 import org.tarnwell.cli.gateway.Messages.WalletInfo;
 import org.tarnwell.cli.gateway.Operation.Input;
 import org.tarnwell.cli.wallet.HistoryRow;
+import org.tarnwell.cli.wallet.StatementDocument;
 import org.tarnwell.client.GrantsView;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.RequestResult;
+import org.tarnwell.client.StatementRow;
 import org.tarnwell.client.Wallet;
+import org.tarnwell.client.WalletStatement;
 import org.tarnwell.client.WalletView;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -130,9 +136,25 @@ final class GatewayWallets {
   }
 
   History readHistory(Input input) {
-    long after = input.parseParameter("after", text -> parseRange(text, 0, Long.MAX_VALUE), 0L);
-    WalletView page = getWallet(input).getHistory(after, parseLimit(input)).join();
+    WalletView page = getWallet(input).getHistory(parseAfter(input), parseLimit(input)).join();
     return new History(page.entries().stream().map(HistoryRow::createRow).toList(), page.hasMore());
+  }
+
+  StatementDocument readStatement(Input input) {
+    Instant from = input.findParameter("from", Arguments::parseTime);
+    Instant to = input.findParameter("to", Arguments::parseEndTime);
+    long after = parseAfter(input);
+    int limit = parseLimit(input);
+    Wallet wallet = getWallet(input);
+    WalletStatement statement = wallet.getStatement(from, to).join();
+    long cursor = Math.max(after, statement.openingSequence());
+    int rowCount = Math.clamp(statement.closingSequence() - cursor, 0, limit);
+    List<StatementRow> rows = wallet.getStatementRows(cursor, rowCount).join();
+    return StatementDocument.createDocument(wallet.getAddress(), from, to, statement, rows);
+  }
+
+  private static long parseAfter(Input input) {
+    return input.parseParameter("after", text -> parseRange(text, 0, Long.MAX_VALUE), 0L);
   }
 
   static int parseLimit(Input input) {

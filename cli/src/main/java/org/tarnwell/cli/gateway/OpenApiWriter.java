@@ -21,6 +21,8 @@ final class OpenApiWriter {
           "payer", "The address of the wallet that has paid, or has given the grant or hold.",
           "id", "The id of the payment, grant or hold.",
           "after", "The sequence number of the last entry to skip. Default 0.",
+          "from", "The first date in UTC, or a time with its offset. Default: the start.",
+          "to", "The last date in UTC, or a time, which is excluded. Default: now.",
           "limit", "The size of the page, from 1 to 1000. Default 100.",
           "cursor", "That of the preceding page. Default: the start.",
           "Idempotency-Key", "Names this request within its wallet. A repeat applies it once.");

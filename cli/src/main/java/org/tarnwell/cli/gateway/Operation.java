@@ -37,6 +37,10 @@ record Operation(
       return parameters.containsKey(name) ? parseParameter(name, parser) : defaultValue;
     }
 
+    <T> @Nullable T findParameter(String name, Function<String, T> parser) {
+      return parameters.containsKey(name) ? parseParameter(name, parser) : null;
+    }
+
     UUID getRequestId() {
       return parseParameter(KEY_HEADER, IdempotencyKeys::parseKey);
     }

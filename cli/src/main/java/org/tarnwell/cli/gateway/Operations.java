@@ -19,6 +19,7 @@ import org.tarnwell.cli.gateway.Messages.NewWithdrawal;
 import org.tarnwell.cli.gateway.Messages.Outcome;
 import org.tarnwell.cli.gateway.Messages.WalletInfo;
 import org.tarnwell.cli.gateway.Operation.Input;
+import org.tarnwell.cli.wallet.StatementDocument;
 
 /** The table of the gateway's routes. */
 final class Operations {
@@ -49,6 +50,12 @@ final class Operations {
             "List a wallet's entries, oldest first",
             History.class,
             wallets::readHistory),
+        createRead(
+            "getStatement",
+            WALLET + "/statement?from&to&after&limit",
+            "Get a period's opening and closing balances, and its entries with their origins",
+            StatementDocument.class,
+            wallets::readStatement),
         createWrite(
             "sendPayment", WALLET + "/payments", "Pay", NewPayment.class, payments::sendPayment),
         createWrite(

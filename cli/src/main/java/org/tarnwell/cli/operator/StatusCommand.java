@@ -36,13 +36,13 @@ import picocli.CommandLine.Command;
 @Command(
     name = "status",
     description =
-        "Show the operator's account, stakes and replicas. Exits with 1 if anything needs the operator.")
+        "Show the operator's account, earnings, stakes and replicas. Exits with 1 if anything needs the operator.")
 final class StatusCommand extends NetworkSubcommand {
   private static final double SECONDS_PER_DAY = 86_400;
 
   /**
    * account and its balance are absent if the chain does not answer, and node if the node does not.
-   * capacity is absent in a network without classes.
+   * capacity is absent in a network without classes, and earnings without a registration.
    */
   record Status(
       @Nullable String account,
@@ -50,7 +50,8 @@ final class StatusCommand extends NetworkSubcommand {
       @Nullable OperatorRecord registration,
       List<Stake> stakes,
       @Nullable AdminStatus node,
-      CapacityStatus.@Nullable OperatorUsage capacity) {}
+      CapacityStatus.@Nullable OperatorUsage capacity,
+      @Nullable OperatorEarnings earnings) {}
 
   /**
    * One stake.
@@ -85,7 +86,7 @@ final class StatusCommand extends NetworkSubcommand {
       problems.addAll(RetainedSeats.listProblems(client.getChain(), status.registration()));
     } catch (CompletionException unreachable) {
       problems.add(Errors.describeError(unreachable));
-      status = new Status(null, null, null, List.of(), node, null);
+      status = new Status(null, null, null, List.of(), node, null, null);
     }
     problems.addAll(listChainProblems(status));
     printResult(status, formatText(status));
@@ -231,7 +232,8 @@ final class StatusCommand extends NetworkSubcommand {
         node,
         row == null || row.id() >= capacity.operators().size()
             ? null
-            : capacity.operators().get(row.id()));
+            : capacity.operators().get(row.id()),
+        row == null ? null : OperatorEarnings.readEarnings(client, row.id()));
   }
 
   private static String formatBytes(long byteCount) {
@@ -251,6 +253,15 @@ final class StatusCommand extends NetworkSubcommand {
           .addRow("peer address", row.peerAddress())
           .addRow("API URL", row.apiUrl())
           .addRow("convicted", row.convicted());
+    }
+    OperatorEarnings earnings = status.earnings();
+    if (earnings != null) {
+      summary.addRow("earnings", Objects.toString(earnings.total(), "unknown"));
+      for (OperatorEarnings.LedgerAmount ledger : earnings.ledgers()) {
+        summary.addRow(
+            "earnings on ledger " + ledger.ledger(),
+            Objects.toString(ledger.amount(), "unknown: the ledger does not answer"));
+      }
     }
     CapacityStatus.OperatorUsage capacity = status.capacity();
     if (capacity != null) {

@@ -1,19 +1,17 @@
 package org.tarnwell.cli.wallet;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.client.WalletView;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.update.Result;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "history", description = "Print the verified history, oldest entry first.")
@@ -35,21 +33,9 @@ final class HistoryCommand extends ReadSubcommand {
       description = "Keep printing new entries. With --json, each is one document on a line.")
   private boolean follow;
 
-  @Option(
-      names = "--from",
-      paramLabel = "TIME",
-      description = "The first date in UTC, such as 2027-01-01, or a time with its offset.")
-  private @Nullable Instant from;
+  @Mixin private PeriodOptions period = new PeriodOptions();
 
-  @Option(
-      names = "--to",
-      paramLabel = "TIME",
-      converter = Arguments.EndTime.class,
-      description =
-          "The last date in UTC, which is included, or a time, which is not. Fails if the period does not end within --timeout.")
-  private @Nullable Instant to;
-
-  @Option(names = "--csv", description = "Print a CSV statement.")
+  @Option(names = "--csv", description = "Print CSV.")
   private boolean csv;
 
   record History(List<HistoryRow> entries) {}
@@ -62,13 +48,11 @@ final class HistoryCommand extends ReadSubcommand {
     if (csv && isJson()) {
       throw createUsageError("--csv and --json exclude each other. Choose one.");
     }
-    if (from != null && to != null && !from.isBefore(to)) {
-      throw createUsageError("--from " + from + " must precede --to");
-    }
-    if (follow && (from != null || to != null)) {
+    period.requireOrder();
+    if (follow && period.isChosen()) {
       throw createUsageError("--follow excludes --from and --to. Use --after.");
     }
-    WalletView firstPage = readPage(wallet, after, from == null && to == null ? limit : 0);
+    WalletView firstPage = readPage(wallet, after, period.isChosen() ? 0 : limit);
     if (isJson() && !follow) {
       List<HistoryRow> rows = new ArrayList<>();
       visitSelection(wallet, firstPage, entry -> rows.add(HistoryRow.createRow(entry)));
@@ -92,14 +76,14 @@ final class HistoryCommand extends ReadSubcommand {
   /** Returns the number of entries visited. */
   private long visitSelection(
       Wallet wallet, WalletView firstPage, Consumer<Result.WalletEntry> visitor) {
-    if (from == null && to == null) {
+    if (!period.isChosen()) {
       return visitEntries(wallet, firstPage, visitor) - after;
     }
     AtomicLong entryCount = new AtomicLong();
     wallet
         .readHistory(
-            from,
-            to,
+            period.from,
+            period.to,
             entry -> {
               if (entry.sequence() > after && entryCount.get() < limit) {
                 entryCount.incrementAndGet();

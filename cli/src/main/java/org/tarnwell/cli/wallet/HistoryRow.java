@@ -34,7 +34,7 @@ public record HistoryRow(
     @Nullable String time) {
   static final String CSV_HEADER =
       "sequence,chain_height,type,amount,fee,balance,id,counterparty,memo,time";
-  private static final String TEXT_FORMAT = "%8s  %-24s  %-17s  %15s  %6s  %15s  %-36s  %s";
+  static final String TEXT_FORMAT = "%8s  %-24s  %-17s  %15s  %6s  %15s  %-36s  %s";
   static final String TEXT_HEADER =
       TEXT_FORMAT.formatted(
           "SEQUENCE", "TIME", "TYPE", "AMOUNT", "FEE", "BALANCE", "ID", "COUNTERPARTY AND MEMO");
@@ -55,9 +55,11 @@ public record HistoryRow(
         formatCounterparty(entry),
         entry.memo(),
         new JsonNumber(entry.chainHeight()),
-        entry.timeMillis() == 0
-            ? null
-            : TIME_FORMAT.format(Instant.ofEpochMilli(entry.timeMillis())));
+        entry.timeMillis() == 0 ? null : formatTime(Instant.ofEpochMilli(entry.timeMillis())));
+  }
+
+  static String formatTime(Instant time) {
+    return TIME_FORMAT.format(time);
   }
 
   /** An entry holds a chain account or a key in the form of an address, which is no wallet's. */

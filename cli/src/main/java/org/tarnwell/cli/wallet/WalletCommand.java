@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
   PaymentCommands.StatusCommand.class,
   BalanceCommand.class,
   HistoryCommand.class,
+  StatementCommand.class,
   FeedCommand.class,
   CheckoutCommands.RequestCommand.class,
   CheckoutCommands.WaitCommand.class,

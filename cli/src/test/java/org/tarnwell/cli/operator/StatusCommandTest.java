@@ -21,7 +21,7 @@ class StatusCommandTest {
         new OperatorRecord(
             3, KeyFile.generateKey(null).getPublicKey(), "a:1", "http://a", isConvicted, 0, 0);
     return StatusCommand.listChainProblems(
-        new StatusCommand.Status("", 0L, row, List.of(), null, null));
+        new StatusCommand.Status("", 0L, row, List.of(), null, null, null));
   }
 
   @ParameterizedTest
