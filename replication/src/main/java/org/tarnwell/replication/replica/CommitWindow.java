@@ -48,10 +48,15 @@ final class CommitWindow {
     return size;
   }
 
-  /** Limits the window on a slow or cold machine. nanosPerItem is 0 while it is unknown. */
+  /**
+   * Limits the window on a slow or cold machine. nanosPerItem is 0 while it is unknown. A window
+   * that no delay has shrunk also follows a rising limit: the first item of a process can cost a
+   * thousand times the next (journal/cold-start.md).
+   */
   void setExecutionCost(long nanosPerItem) {
+    boolean isAtLimit = size == maxSize;
     maxSize = Math.clamp(MAX_EXECUTION_NANOS / Math.max(1, nanosPerItem), MIN_SIZE, MAX_SIZE);
-    size = Math.min(size, maxSize);
+    size = isAtLimit ? maxSize : Math.min(size, maxSize);
   }
 
   private int getSmallSize() {
@@ -82,6 +87,16 @@ final class CommitWindow {
     return TARGET_DELAY_MICROS * getSmallSize() / Math.min(size, getSmallSize());
   }
 
+  /**
+   * Returns the largest small size whose delay is tolerated even if observedItemCount items were
+   * the only cause of delayMicros. Growth alone would take dozens of commits to reach it.
+   */
+  private int estimateSustainableSize(int observedItemCount, long delayMicros) {
+    double itemsPerMicro = (double) observedItemCount / Math.max(1, delayMicros);
+    return (int)
+        Math.min(getSmallSize(), Math.sqrt(TARGET_DELAY_MICROS * getSmallSize() * itemsPerMicro));
+  }
+
   void onProposed(long height, int count) {
     itemCount += count;
     uncommitted.add(new Proposal(height, count, itemCount));
@@ -97,7 +112,8 @@ final class CommitWindow {
       totalItemCount = committed.totalItemCount();
     }
     if (delayMicros <= getToleratedDelayMicros()) {
-      size = Math.min(maxSize, size + size / GROWTH_DIVISOR);
+      int grownSize = Math.min(maxSize, size + size / GROWTH_DIVISOR);
+      size = Math.max(grownSize, estimateSustainableSize(totalItemCount, delayMicros));
       lateHeight = NOT_LATE;
     } else if (lateHeight == NOT_LATE) {
       lateHeight = newestHeight;

@@ -54,6 +54,29 @@ class CommitWindowTest {
   }
 
   @Test
+  void oneSlowFirstExecutionLimitsTheWindowOnlyUntilTheNext() {
+    window.setExecutionCost(50_000_000);
+    window.onProposed(1, 1);
+    window.onCertified(1, 100_000);
+    assertThat(window.getSize()).isEqualTo(CommitWindow.MIN_SIZE);
+    window.setExecutionCost(50_000);
+    assertThat(window.getSize()).isEqualTo(6000);
+  }
+
+  @Test
+  void shrunkWindowIgnoresARisingLimitAndRecoversWithOneFastCommit() {
+    for (int height = 1; height <= 2; height++) {
+      window.onProposed(height, 10);
+      window.onCertified(height, 1_500_000);
+    }
+    window.setExecutionCost(1000);
+    assertThat(window.getSize()).isEqualTo(102);
+    window.onProposed(3, 102);
+    window.onCertified(3, 20_000);
+    assertThat(window.getSize()).isBetween(800, 1024);
+  }
+
+  @Test
   void onePauseOfAMemberKeepsTheWindow() {
     for (int height = 1; height <= 12; height++) {
       window.onProposed(height, 10);
