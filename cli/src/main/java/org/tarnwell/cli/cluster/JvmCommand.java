@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.tarnwell.server.runtime.JvmWarmUp;
 
 /** The command lines of a cluster's JVMs, tuned so that hundreds fit on one machine. */
 final class JvmCommand {
@@ -38,7 +39,11 @@ final class JvmCommand {
           "-XX:InitialTenuringThreshold=2",
           "-XX:MaxTenuringThreshold=2",
           "-XX:+UseTransparentHugePages",
-          "-XX:+AlwaysPreTouch");
+          "-XX:+AlwaysPreTouch",
+          // At normal priority, the optimizing compilers of all nodes take half of the machine from
+          // the first traffic. See journal/cold-start.md.
+          "-D" + JvmWarmUp.NICENESS_PROPERTY + "=19",
+          "-XX:-UseDynamicNumberOfCompilerThreads");
 
   /** The launcher sets these so that all processes map one copy of the native libraries. */
   private static final List<String> INHERITED_PROPERTIES =

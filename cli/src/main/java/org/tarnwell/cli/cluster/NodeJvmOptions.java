@@ -11,6 +11,18 @@ import org.tarnwell.server.runtime.JvmWarmUp;
 public final class NodeJvmOptions {
   private static final int MAX_SMALL_MACHINE_CORES = 2;
 
+  /**
+   * A busy node then collects about once a second at most, so transfers in flight die young. A
+   * promoted byte also costs a page fault within the pause. See journal/heap-sizes.md.
+   */
+  private static final int YOUNG_MIB_PER_CORE = 128;
+
+  private static final int INITIAL_HEAP_MIB_PER_CORE = 3 * YOUNG_MIB_PER_CORE;
+  private static final int MIN_INITIAL_HEAP_MIB = 512;
+
+  /** A larger machine is likely to be shared, and every node touches its initial heap. */
+  private static final int MAX_HEAP_SIZING_CORES = 8;
+
   /** The optimizing compiler then ends far sooner, but its code is slower. */
   static final List<String> LIGHT_COMPILER_OPTIONS =
       List.of(
@@ -71,8 +83,14 @@ public final class NodeJvmOptions {
     // The other half is for the store, socket buffers and the page cache. Larger heaps lose
     // compressed pointers, and with them the AOT cache.
     long maxHeapMib = Math.min(memoryMib / 2, 30 << 10);
-    long initialHeapMib = Math.min(maxHeapMib, isSmall ? 512 : 1024);
-    long youngMib = Math.min(initialHeapMib / 3, isSmall ? 48 : 96);
+    long sizedCoreCount = Math.min(coreCount, MAX_HEAP_SIZING_CORES);
+    long initialHeapMib =
+        Math.min(
+            maxHeapMib,
+            Math.max(
+                MIN_INITIAL_HEAP_MIB,
+                Math.min(memoryMib / 8, sizedCoreCount * INITIAL_HEAP_MIB_PER_CORE)));
+    long youngMib = Math.min(initialHeapMib / 3, sizedCoreCount * YOUNG_MIB_PER_CORE);
     List<String> options =
         new ArrayList<>(
             List.of(

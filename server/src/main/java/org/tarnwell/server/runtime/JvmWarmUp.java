@@ -102,7 +102,7 @@ public final class JvmWarmUp {
     }
   }
 
-  /** A machine of one or two cores has one such thread, which never exits. */
+  /** Misses later threads: the JVM must have one, or -XX:-UseDynamicNumberOfCompilerThreads. */
   private static void setOptimizerNiceness(int niceness) {
     listThreads(OPTIMIZER_STAT).forEach(id -> ThreadPriority.setNiceness(id, niceness));
   }
