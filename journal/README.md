@@ -30,6 +30,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [client-cost](client-cost.md): What clients cost
 - [client-retries](client-retries.md): Client batching and retries
 - [client-routing](client-routing.md): Following the leader in the client
+- [cold-start](cold-start.md): The first seconds of traffic
 - [command-retries](command-retries.md): Repeating a command without paying twice
 - [command-trust](command-trust.md): What a command trusts
 - [commit-rule](commit-rule.md): Commit rule
@@ -65,6 +66,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [grants-and-holds](grants-and-holds.md): Grants, holds and splits
 - [hashing-stage](hashing-stage.md): What kept one ledger from using a machine
 - [header-proofs](header-proofs.md): Proving a header through a descendant
+- [heap-sizes](heap-sizes.md): The heap of a node with its own machine
 - [history-index](history-index.md): Storing results and indexing history
 - [id-horizon](id-horizon.md): Ids that need no history
 - [idle-compiler](idle-compiler.md): The optimizing compiler on one core
@@ -148,11 +150,9 @@ One file per design decision: the problem, the options with their numbers, the f
 ## Open bugs
 
 - [depositions-leave-no-candidate](bugs/depositions-leave-no-candidate.md): After many depositions, one dead node stalls every ledger
-- [feed-flood-refuses-view-keys](bugs/feed-flood-refuses-view-keys.md): A flood of feeds refuses other wallets' new view keys
 - [forwards-gain-lead](bugs/forwards-gain-lead.md): A member gains a quiet ledger's lead by forwarding requests
 - [gap-blocks-rotation-to-existing-key](bugs/gap-blocks-rotation-to-existing-key.md): After a permanent gap, a rotation to an existing key times out
 - [gap-blocks-statement](bugs/gap-blocks-statement.md): After a permanent gap, a statement of a later period can time out
-- [half-converted-store-stalls-recovery](bugs/half-converted-store-stalls-recovery.md): A recovery cannot read a store whose conversion did not finish
 - [history-gap-refuses-derived-ids](bugs/history-gap-refuses-derived-ids.md): A permanent gap refuses payment requests, named batches and key recovery
 - [history-page-livelock](bugs/history-page-livelock.md): On a slow link, duplicate reads keep a page of the history from arriving
 - [j17-minority-and-partitioned-member](bugs/j17-minority-and-partitioned-member.md): A dishonest minority and one partitioned member depose an honest operator (J17)
@@ -169,7 +169,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [j36-client-waits](bugs/j36-client-waits.md): Three kinds of call wait for members or the chain (J36)
 - [j37-missing-headroom](bugs/j37-missing-headroom.md): Missing headroom refunds or delays payments
 - [j40-large-peer-frame](bugs/j40-large-peer-frame.md): Large peer frames stop a node, and can cost it the lead
-- [j41-free-payouts](bugs/j41-free-payouts.md): Free payouts from many ledgers fill every block
 - [j41-paid-request-quota](bugs/j41-paid-request-quota.md): A flood of paid requests gets other payers refunded
 - [j43-voters-for-forged-delivery](bugs/j43-voters-for-forged-delivery.md): Members that vote for a forged delivery are not convicted (J43)
 - [j44-bearer-read-grant](bugs/j44-bearer-read-grant.md): A copied read grant opens the wallet
@@ -181,16 +180,12 @@ One file per design decision: the problem, the options with their numbers, the f
 - [overload-delays-other-ledgers](bugs/overload-delays-other-ledgers.md): An overloaded ledger delays the other ledgers of its machines
 - [payer-uses-guessed-capture-id](bugs/payer-uses-guessed-capture-id.md): A payer can use up a capture's id that it guesses
 - [payments-wait-for-backfilling-majority](bugs/payments-wait-for-backfilling-majority.md): Payments wait while most members fetch the history
-- [raised-failover-timeout-flaps](bugs/raised-failover-timeout-flaps.md): An operator that raises `failover_timeout_ms` keeps losing the lead of its idle ledger
 - [restarts-beside-dead-member-pause-ledger](bugs/restarts-beside-dead-member-pause-ledger.md): With one member down, a restart of all other participants pauses the ledger for up to 3 blocks
 - [revoked-key-at-partitioned-member](bugs/revoked-key-at-partitioned-member.md): A member that is cut off still accepts a revoked key
-- [rolling-start-freezes-ledger](bugs/rolling-start-freezes-ledger.md): A rolling start during a chain outage can freeze a ledger
 - [saturated-member-freezes-ledger](bugs/saturated-member-freezes-ledger.md): One dead member and one saturated member freeze a ledger
 - [silence-count-lost](bugs/silence-count-lost.md): Newcomers that miss the former members' counts time an operator's silence from zero
-- [successor-import-is-rationed](bugs/successor-import-is-rationed.md): A successor's import stops after 32,768 rows that its predecessor imported
 - [underscore-name-loses-host-header](bugs/underscore-name-loses-host-header.md): For a name with an underscore, Java sends the IP address as `Host`
 - [undetected-member-rollback](bugs/undetected-member-rollback.md): An honest member on an old disk signs twice if no answering peer shows it what it signed
-- [upgrade-forgets-resignation](bugs/upgrade-forgets-resignation.md): An operator that resigned under 0.3.0 wins a lottery after the upgrade
 - [vacancy-without-candidate](bugs/vacancy-without-candidate.md): A deposed operator gets no successor while every member operates 8 ledgers
 - [view-keys-multiply-update-cost](bugs/view-keys-multiply-update-cost.md): View keys multiply the cost of a full update
 
@@ -285,6 +280,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [expiry-chosen-without-header](bugs/expiry-chosen-without-header.md): A request or token that is prepared while a lagging ledger is unreachable is refused
 - [explorer-shows-stale-totals-as-current](bugs/explorer-shows-stale-totals-as-current.md): The explorer showed a cut-off operator's old totals as current
 - [failover-denies-completed-credit](bugs/failover-denies-completed-credit.md): After a leader's crash, clients denied a completed payment
+- [feed-flood-refuses-view-keys](bugs/feed-flood-refuses-view-keys.md): A flood of feeds refuses other wallets' new view keys
 - [finished-batch-keeps-row-claim](bugs/finished-batch-keeps-row-claim.md): A batch that was finished with an appended row counted as unfinished
 - [finished-batch-refuses-next-id](bugs/finished-batch-refuses-next-id.md): A finished batch refused the same rows under another id
 - [first-dns-address-only](bugs/first-dns-address-only.md): One dead address of a host name cut off nodes and clients
@@ -303,6 +299,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [gateway-code-counts-as-answer](bugs/gateway-code-counts-as-answer.md): A gateway's error with a known `code` passed for the chain's answer
 - [gateway-json-error-not-retried](bugs/gateway-json-error-not-retried.md): TypeScript's chain queries did not retry a gateway's JSON error
 - [grant-flood-fills-table](bugs/grant-flood-fills-table.md): A flood of grants refuses other wallets' grants and holds
+- [half-converted-store-stalls-recovery](bugs/half-converted-store-stalls-recovery.md): A recovery cannot read a store whose conversion did not finish
 - [health-serving-while-payments-wait](bugs/health-serving-while-payments-wait.md): A ledger reports `serving` while it refuses every new payment
 - [hidden-snapshot-strands-ledger](bugs/hidden-snapshot-strands-ledger.md): The repair of a chain fork left a ledger without any state
 - [history-gap-refuses-all-payments](bugs/history-gap-refuses-all-payments.md): A gap in every copy of the history locks a ledger's money
@@ -339,6 +336,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [j40-false-chain-heights](bugs/j40-false-chain-heights.md): False chain heights delayed a node that could not reach the chain
 - [j40-forged-submissions](bugs/j40-forged-submissions.md): Forged submissions from one address get other payments refused
 - [j40-handshake-eviction](bugs/j40-handshake-eviction.md): One address could keep new peers from connecting
+- [j41-free-payouts](bugs/j41-free-payouts.md): Free payouts from many ledgers fill every block
 - [j41-work-flood](bugs/j41-work-flood.md): A flood with proof of work keeps `Open` out
 - [j42-unbounded-growth](bugs/j42-unbounded-growth.md): A former member's disk only grew
 - [j43-censor-without-acknowledgements](bugs/j43-censor-without-acknowledgements.md): A censor that acknowledges no heartbeat keeps its stake (J43)
@@ -427,6 +425,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [prevotes-bypass-leader](bugs/prevotes-bypass-leader.md): A member that keeps its prevotes from the leader holds a debit without its credit
 - [quarantined-fork-hides-update](bugs/quarantined-fork-hides-update.md): A fork in one replaced store hid the committed update in another
 - [queued-deposit-repeat-exits-1](bugs/queued-deposit-repeat-exits-1.md): The repeat of a queued deposit fails after a recovery, and the deposit applies
+- [raised-failover-timeout-flaps](bugs/raised-failover-timeout-flaps.md): An operator that raises `failover_timeout_ms` keeps losing the lead of its idle ledger
 - [raw-account-check-fails-in-outage](bugs/raw-account-check-fails-in-outage.md): A withdrawal to a raw key failed during an outage, and its repeat said that nothing was sent
 - [receipt-of-missing-ledger](bugs/receipt-of-missing-ledger.md): TypeScript threw `ProblemError` for a receipt of a missing ledger
 - [receipt-overwritten](bugs/receipt-overwritten.md): `--receipt` overwrote another payment's receipt
@@ -482,6 +481,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [review-hides-similar-payment-of-unknown-row](bugs/review-hides-similar-payment-of-unknown-row.md): A review with only paid and `unknown` rows hid a payment by hand
 - [revoked-view-key-returns](bugs/revoked-view-key-returns.md): A delayed request undid a later key change
 - [rolling-restores-lose-history](bugs/rolling-restores-lose-history.md): Rolling restores of old backups lost a ledger's history
+- [rolling-start-freezes-ledger](bugs/rolling-start-freezes-ledger.md): A rolling start during a chain outage can freeze a ledger
 - [rotation-during-command-exits-1](bugs/rotation-during-command-exits-1.md): A credited deposit exited with 1 if the key was rotated during it
 - [rotation-timeout-exits-1](bugs/rotation-timeout-exits-1.md): A rotation that timed out exited with 1
 - [second-address-drops-credentials](bugs/second-address-drops-credentials.md): Java sent no credentials or cookies to a name's later address
@@ -514,6 +514,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [status-ignores-diverged-channel](bugs/status-ignores-diverged-channel.md): `operator status` exited with 0 beside a diverged channel
 - [status-overlooks-last-copy](bugs/status-overlooks-last-copy.md): `operator status` allowed deleting a store that held the last copy
 - [success-before-effect](bugs/success-before-effect.md): `liquidity add` reported success before the ledger had booked it
+- [successor-import-is-rationed](bugs/successor-import-is-rationed.md): A successor's import stops after 32,768 rows that its predecessor imported
 - [text-that-starts-with-short-option](bugs/text-that-starts-with-short-option.md): A memo that started with `-h` or `-V` was refused
 - [token-ignores-ledger-lag](bugs/token-ignores-ledger-lag.md): Nodes without the chain refuse the tokens of `wallet token`
 - [token-needs-chain](bugs/token-needs-chain.md): `wallet token` failed while the chain was down
@@ -537,6 +538,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [unreadable-store-forks-chain](bugs/unreadable-store-forks-chain.md): An unreadable store counted as empty, and the chain forked
 - [unreadable-store-voids-payments](bugs/unreadable-store-voids-payments.md): An unreadable store counted as empty, and payments were voided
 - [unserved-update-never-repaired](bugs/unserved-update-never-repaired.md): An update that a node failed to serve was not repaired
+- [upgrade-forgets-resignation](bugs/upgrade-forgets-resignation.md): An operator that resigned under 0.3.0 wins a lottery after the upgrade
 - [upgrade-ignores-parameter-edit](bugs/upgrade-ignores-parameter-edit.md): The first start after an upgrade ignored an edit back to earlier parameters
 - [upgrade-steps-missing](bugs/upgrade-steps-missing.md): Intended changes had no upgrade step
 - [vault-event-during-branch-wait](bugs/vault-event-during-branch-wait.md): A vault event during the wait for a longer discarded branch loses payments

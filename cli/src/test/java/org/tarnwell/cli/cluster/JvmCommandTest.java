@@ -8,7 +8,7 @@ class JvmCommandTest {
   @Test
   void largeNodesWithSpareCoresGetTheSharedCompilerOptionsAndAParallelCollector() {
     assertThat(JvmCommand.createSharedHostFlags(8, 16, 128 << 10, 50_000, 30_000))
-        .contains("-XX:+UseParallelGC", "-Xmn768m")
+        .contains("-XX:+UseParallelGC", "-Xmn768m", "-Dtarnwell.optimizerNiceness=19")
         .anyMatch(flag -> flag.endsWith("/shared-compiler.options"))
         .doesNotContainAnyElementsOf(NodeJvmOptions.LIGHT_COMPILER_OPTIONS);
   }

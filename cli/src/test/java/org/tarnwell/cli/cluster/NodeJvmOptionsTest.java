@@ -23,4 +23,19 @@ class NodeJvmOptionsTest {
     assertThat(jvm.waitFor()).as(output).isZero();
     assertThat(output).contains("-XX:MaxHeapSize=" + (maxHeapMib << 20), "-XX:+UseCompressedOops");
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1,256,128,42",
+    "1,4096,512,128",
+    "2,8192,768,256",
+    "8,32768,3072,1024",
+    "64,262144,3072,1024",
+    "64,4096,512,170"
+  })
+  void initialHeapFollowsTheCoresWithinTheMemory(
+      int coreCount, long memoryMib, long initialMib, long youngMib) {
+    assertThat(NodeJvmOptions.listOptions(coreCount, memoryMib))
+        .contains("-Xms" + initialMib + "m", "-Xmn" + youngMib + "m");
+  }
 }
