@@ -119,7 +119,7 @@ A one-core machine sends 5,700 TCP segments a second, the tunnel's own included,
 - **The count understates the miss.** The check does not time from the submission on a ledger that answered `OVERLOADED`, unless a planned fault affected it. Operator 33 was among the 35 killed at 218 s, so its ledger was timed, from the start of the run.
   Ledgers 10, 15 and 28 were slower. That they were exempt follows from the code; the report does not list the exempt ledgers.
 
-Such a leader [now yields](unreachable-leader.md). The cascade is [reproduced and open](bugs/saturated-member-freezes-ledger.md).
+Such a leader [now yields](unreachable-leader.md). The cascade has [its own entry](cascade.md).
 
 ### Unanimity timeouts
 

@@ -1,6 +1,6 @@
 # One dead member and one saturated member freeze a ledger
 
-**Status:** open
+**Status:** fixed.
 
 ## How it shows
 
@@ -32,11 +32,10 @@ With 4 ms on member 4, the stall timeout (`isStalled`, one block) accuses first,
 A quorum of 5 commits without its slowest member, so no window limits that member's queue. Its heartbeats and votes wait in that queue. When another member dies, the ledger needs it at once,
 and a member that is seconds behind looks like a second dead one.
 
-## Why it is not fixed
+## Fix
 
-The ledger has really stopped committing, so the timers are right, and they accept no excuse because a dishonest member could give it too. A longer timeout would delay the freeze after two real deaths.
-The fix is to bound a member's lag before it is needed, or to make its messages cheaper. Neither was tried. Nothing is lost.
+The leader [paces by its slowest busy member](../cascade.md), so that member's queue is short when it is needed. Any message of a member now shows that it runs. No timeout changed.
 
 ## Test
 
-`SaturatedQuorumTest.deadMemberBesideASaturatedOneCausesNoFreeze` is marked as expected to fail.
+`SaturatedQuorumTest.deadMemberBesideASaturatedOneCausesNoFreeze`

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -171,11 +172,16 @@ final class Mempool {
   List<Transaction> applyTransactions() {
     int capacity = state.parameters.blockCapacity();
     List<Transaction> applied = new ArrayList<>();
+    // A conviction promotes the handovers of its operator's ledgers.
+    applyInOrder(sortEntries(Priority.EVIDENCE::equals), capacity, applied);
+    if (!applied.isEmpty()) {
+      revalidateEntries();
+    }
     // Urgent transactions enable and promote others: reports open a window for a certificate.
     int previousCount;
     do {
       previousCount = applied.size();
-      applyInOrder(sortEntries(Priority::isUrgent), capacity, applied);
+      applyInOrder(sortUrgentEntries(), capacity, applied);
       if (applied.size() > previousCount) {
         revalidateEntries();
       }
@@ -195,6 +201,25 @@ final class Mempool {
   private int countReservedSlots(int freeSlotCount) {
     return (freeSlotCount + Math.floorMod(state.getHeight(), RESERVED_SLOT_RATIO))
         / RESERVED_SLOT_RATIO;
+  }
+
+  /** A handover precedes the reports of its own ledger, which it makes unnecessary. */
+  private List<Queued> sortUrgentEntries() {
+    List<Queued> urgent = sortEntries(Priority::isUrgent);
+    Set<Integer> reportedLedgers =
+        urgent.stream()
+            .filter(entry -> entry.effect().priority() == Priority.REPORT)
+            .flatMap(entry -> entry.effect().deferredLedgers().stream())
+            .collect(Collectors.toSet());
+    Function<Effect, Priority> getPriority =
+        effect ->
+            effect.priority() == Priority.BACKGROUND_HANDOVER
+                    && reportedLedgers.containsAll(effect.deferredLedgers())
+                ? Priority.HANDOVER
+                : effect.priority();
+    return urgent.stream()
+        .sorted(Comparator.comparing(getPriority.compose(Queued::effect)))
+        .toList();
   }
 
   private List<Queued> sortEntries(Predicate<Priority> filter) {

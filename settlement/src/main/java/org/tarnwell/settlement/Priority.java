@@ -4,10 +4,13 @@ package org.tarnwell.settlement;
 enum Priority {
   /** Precedes reports, because a conviction changes their verdict and window. */
   EVIDENCE,
+  /** A handover for which a freeze may wait. */
   HANDOVER,
   REPORT,
   /** Certificates for an open window, presences, reveals and redemptions. */
   DEADLINE,
+  /** Any other handover. Its ledger already serves in the next epoch. */
+  BACKGROUND_HANDOVER,
   /** Accusations, successions, epoch requests, top-ups and the seats of a new ledger. */
   ROTATION,
   /** An anchor that takes more from the pool than it pays in. */
@@ -21,7 +24,7 @@ enum Priority {
 
   /** Returns whether no aged transaction may precede it. Only faults create such transactions. */
   boolean isUrgent() {
-    return compareTo(DEADLINE) <= 0;
+    return compareTo(BACKGROUND_HANDOVER) <= 0;
   }
 
   /**

@@ -31,7 +31,20 @@ final class Removals {
       return null;
     }
     return Effect.createEffect(
-        Priority.ROTATION, ledger.removals.size(), () -> requestRemoval(ledger, member));
+        Priority.ROTATION, ledger.removals.size(), () -> applyAccusation(ledger, member));
+  }
+
+  /**
+   * One presence cancels all of a member's removals, so one accusation starts them all, and a dead
+   * operator costs one slot in place of one per seat. A freeze or a formation has its own timers.
+   */
+  private void applyAccusation(LedgerState accuser, int member) {
+    requestRemoval(accuser, member);
+    if (state.requiresEndorsements()) {
+      state.ledgers.stream()
+          .filter(ledger -> !ledger.isForming() && !ledger.isFrozen())
+          .forEach(ledger -> requestRemoval(ledger, member));
+    }
   }
 
   void requestRemoval(LedgerState ledger, int member) {

@@ -1,7 +1,6 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -50,7 +49,6 @@ class SaturatedQuorumTest {
     assertThat(recordEventsUnderLoad(false)).doesNotContain("accusation", "freeze");
     List<String> events = recordEventsUnderLoad(true);
 
-    expectFailure(
-        "saturated-member-freezes-ledger", () -> assertThat(events).doesNotContain("freeze"));
+    assertThat(events).doesNotContain("freeze");
   }
 }

@@ -2,6 +2,7 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -13,6 +14,7 @@ import org.tarnwell.lab.byzantine.Records;
 import org.tarnwell.lab.simulator.coalition.Forger;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.SignedReport;
@@ -85,7 +87,7 @@ class WitnessTest {
     return IntStream.rangeClosed(1, memberCount).mapToObj(member -> signReport(member, 1)).toList();
   }
 
-  /** Returns the heights that the witness acknowledges, one per member. */
+  /** Returns the heights that the witness acknowledges, one per recipient. */
   private List<Long> writeLock(int sender, LockId lock) {
     acknowledgements.clear();
     scenario.injectMessage(sender, witness, new PeerMessage.WriteLock(0, lock));
@@ -112,9 +114,9 @@ class WitnessTest {
 
   @Test
   void keepsItsHighestLockAndItsFenceAcrossCrashes() {
-    assertThat(writeLock(0, createLock(7))).hasSize(5).containsOnly(7L);
+    assertThat(writeLock(0, createLock(7))).hasSize(4).containsOnly(7L);
     restartWitness();
-    assertThat(writeLock(MEMBER, createLock(6))).hasSize(5).containsOnly(7L);
+    assertThat(writeLock(MEMBER, createLock(6))).hasSize(2).containsOnly(7L);
     PeerMessage.LockRead expected = new PeerMessage.LockRead(0, 1, createLock(7));
     assertThat(readLock(MEMBER, signReports(3))).containsExactly(expected);
     restartWitness();
@@ -123,11 +125,36 @@ class WitnessTest {
   }
 
   @Test
+  void acknowledgesToTheSignersAndARepeatToItsWriterAndTheRemainingMember() {
+    List<Integer> recipients = new ArrayList<>();
+    scenario
+        .world
+        .getObservers()
+        .add(
+            new SimulationObserver() {
+              @Override
+              public void onSend(int sender, int recipient, PeerMessage message) {
+                if (message instanceof PeerMessage.LockWritten written && written.ledger() == 0) {
+                  recipients.add(recipient);
+                }
+              }
+            });
+    writeLock(MEMBER, createLock(7));
+    assertThat(recipients).containsExactly(1, 2, 3, 4);
+    recipients.clear();
+    writeLock(2, createLock(7));
+    assertThat(recipients).containsExactly(2, 5);
+    recipients.clear();
+    writeLock(0, createLock(7));
+    assertThat(recipients).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
   void answersNothingBeforeItsSync() {
     scenario.faults.slowDisk(witness, EventLoop.BLOCK_MICROS / 2, 1);
     assertSilent();
     scenario.simulation.runBlocks(0.6);
-    assertThat(acknowledgements).hasSize(5);
+    assertThat(acknowledgements).hasSize(4);
     assertThat(answers).hasSize(1);
   }
 
@@ -168,7 +195,7 @@ class WitnessTest {
       scenario.injectMessage(MEMBER, witness, new PeerMessage.WriteLock(0, createLock(7)));
     }
     assertThat(writeLock(0, createLock(8)))
-        .hasSize(5 * (Witness.MAX_REQUESTS_PER_SECOND + 1))
+        .hasSize(4 + 2 * (Witness.MAX_REQUESTS_PER_SECOND - 1) + 4)
         .endsWith(8L);
     scenario.simulation.runBlocks(0.1);
     assertThat(writeLock(MEMBER, createLock(9))).containsOnly(9L);

@@ -297,9 +297,14 @@ public final class PeerTable {
     return countMembers(this::isRecent) >= record.getThresholds().majority();
   }
 
-  /** Returns whether enough members to commit have a recent heartbeat. */
+  /**
+   * Returns whether enough members to commit have sent a message lately. A saturated one's timers
+   * run late, so its votes can be more recent than its heartbeats.
+   */
   boolean isVoteThresholdHeard() {
-    return countMembers(this::isRecent) >= record.getThresholds().voteThreshold();
+    long sinceMicros = clock.getTimeMicros() - timeouts.getActivityMicros();
+    return countMembers(peer -> isRecent(peer) || peer.messageAtMicros >= sinceMicros)
+        >= record.getThresholds().voteThreshold();
   }
 
   /** Returns whether a majority of the members has sent any message after timeMicros. */

@@ -134,6 +134,11 @@ final class LeaderSession implements Role {
   }
 
   @Override
+  public void onAttested(int member, long height) {
+    pacer.onAttested(member, height);
+  }
+
+  @Override
   public void onLocked() {
     path.onLocked();
   }

@@ -39,6 +39,25 @@ final class Pacer {
   /** A load that delays no commit, such as a false claim, adds no interval. */
   private static final int SATURATED_QUEUEING_FACTOR = 4;
 
+  /** A member whose signatures take longer than this has a queue, if the quorum is busy. */
+  private static final long TOLERATED_LAG_MICROS = 200_000;
+
+  private static final int LAG_FACTOR = 2;
+
+  /** The most that one member's lag can cost, which may be deliberate. */
+  private static final long MAX_LAG_INTERVAL_MICROS = 600_000;
+
+  /** The same for a lag that delays the commits. */
+  private static final long MAX_CONGESTED_INTERVAL_MICROS = 1_500_000;
+
+  /** A witnessed update takes six times the packets of a unanimous one. */
+  private static final long MAX_WITNESSED_INTERVAL_MICROS = 500_000;
+
+  /** Between these loads, the interval of witnessed updates grows to its maximum. */
+  private static final int MIN_WITNESSED_LOAD_PERCENT = 20;
+
+  private static final int MAX_WITNESSED_LOAD_PERCENT = 55;
+
   private static final int MIN_PERIODS_PER_TICK = 4;
   private static final long MAX_INTERVAL_MICROS = 300_000;
 
@@ -55,6 +74,7 @@ final class Pacer {
   private final long periodMicros;
   private final int memberCount;
   private final NavigableMap<Long, Long> proposedAtMicros = new TreeMap<>();
+  private final MemberLags lags = new MemberLags();
   private long lastProposedAtMicros;
   private long latencyMicros;
   private long lastSampleMicros;
@@ -107,7 +127,10 @@ final class Pacer {
             + queueingMicros * tuning.queueingPercent() / 100;
     // Falling back must not triple the packets of a member that is only overloaded.
     intervalMicros *= path.isLocking() ? 2 : 1;
-    intervalMicros = Math.min(intervalMicros, MAX_INTERVAL_MICROS);
+    intervalMicros =
+        Math.max(
+            Math.min(intervalMicros, MAX_INTERVAL_MICROS),
+            computeBackPressureMicros(queueingMicros, path));
     intervalMicros =
         intervalMicros
             * HALVING_QUEUE_LENGTH
@@ -119,6 +142,35 @@ final class Pacer {
     return queueLength < HALVING_QUEUE_LENGTH
         ? Math.max(delayMicros, path.getWriteDelayMicros())
         : delayMicros;
+  }
+
+  /**
+   * Returns the interval that keeps busy participants' queues short, also those that no commit
+   * waits for until another member fails (journal/cascade.md).
+   */
+  private long computeBackPressureMicros(long queueingMicros, PathPolicy path) {
+    long witnessedMicros =
+        path.isBypassLasting()
+            ? scaleByLoad(
+                MAX_WITNESSED_INTERVAL_MICROS,
+                loadPercent,
+                MIN_WITNESSED_LOAD_PERCENT,
+                MAX_WITNESSED_LOAD_PERCENT)
+            : 0;
+    if (loadPercent < HIGH_LOAD_PERCENT) {
+      return witnessedMicros;
+    }
+    long lagMicros =
+        lags.getMaxLagMicros(context.getTimeMicros(), member -> !path.isBypassed(member));
+    return Math.max(
+        witnessedMicros,
+        Math.max(
+            convertLag(lagMicros, MAX_LAG_INTERVAL_MICROS),
+            convertLag(queueingMicros, MAX_CONGESTED_INTERVAL_MICROS)));
+  }
+
+  private static long convertLag(long lagMicros, long maxIntervalMicros) {
+    return Math.clamp(LAG_FACTOR * (lagMicros - TOLERATED_LAG_MICROS), 0, maxIntervalMicros);
   }
 
   /** Returns the least interval, which no queue below UNPACED_QUEUE_LENGTH shortens. */
@@ -147,6 +199,11 @@ final class Pacer {
   void onProposed(long height) {
     lastProposedAtMicros = context.getTimeMicros();
     proposedAtMicros.put(height, lastProposedAtMicros);
+    lags.onProposed(height, lastProposedAtMicros);
+  }
+
+  void onAttested(int member, long height) {
+    lags.onAttested(member, height, context.getTimeMicros());
   }
 
   /** Returns the commit latency that load added, or 0 for another leader's update. */

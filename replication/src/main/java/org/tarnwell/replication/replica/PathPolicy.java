@@ -23,6 +23,9 @@ final class PathPolicy {
    */
   private static final long PROBATION_MICROS = 2_000_000;
 
+  /** A fallback that outlasts this is no short pause of a member. */
+  private static final long LASTING_BYPASS_MICROS = 1_000_000;
+
   private static final int NO_MEMBER = -1;
 
   private final NodeContext context;
@@ -41,6 +44,9 @@ final class PathPolicy {
   private long earlyFallbackDueMicros = Long.MIN_VALUE;
   private int probationMember = NO_MEMBER;
   private long probationEndMicros;
+
+  /** Since when every proposed update has needed the witnesses. */
+  private long witnessingSinceMicros = Long.MAX_VALUE;
 
   PathPolicy(
       NodeContext context,
@@ -92,6 +98,18 @@ final class PathPolicy {
     if (isLocking) {
       requestLock(height);
     }
+    witnessingSinceMicros =
+        isWitnessing() ? Math.min(witnessingSinceMicros, context.getTimeMicros()) : Long.MAX_VALUE;
+  }
+
+  private boolean isWitnessing() {
+    return isLocking && witnessPolicy.getMaxWriteDelayMicros() > 0;
+  }
+
+  /** Returns whether the updates have needed the witnesses for longer than a short pause. */
+  boolean isBypassLasting() {
+    return witnessingSinceMicros < context.getTimeMicros() - LASTING_BYPASS_MICROS
+        && isWitnessing();
   }
 
   void onProposalSent(long height) {

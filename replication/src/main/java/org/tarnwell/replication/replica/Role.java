@@ -16,6 +16,8 @@ sealed interface Role permits Role.AwaitingView, Role.Follower, LeaderSession {
 
   default void sendProposal(Update update) {}
 
+  default void onAttested(int member, long height) {}
+
   default void onLocked() {}
 
   default void onCertified(Certificate certificate) {}

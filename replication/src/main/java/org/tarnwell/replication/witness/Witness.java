@@ -11,6 +11,8 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.WitnessSet;
+import org.tarnwell.protocol.update.NodeSignature;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.message.LockId;
@@ -124,8 +126,8 @@ public final class Witness {
   }
 
   /**
-   * Stores lock if it is the highest, and acknowledges the highest to the members. After a fence it
-   * answers as to a read, so that the writer does not take it for unavailable.
+   * Stores lock if it is the highest, and acknowledges the highest. After a fence it answers as to
+   * a read, so that the writer does not take it for unavailable.
    */
   public void onWrite(int peer, LockId lock) {
     EpochRecord epoch = admitRequest(peer, lock.update().ledger(), lock.update().epoch());
@@ -142,19 +144,37 @@ public final class Witness {
       if (!lock.isValid(epoch, context.settings().verifier())) {
         return;
       }
-      highest = lock;
       rows.putRow(
           State.class, createKey(epoch), new State(epoch.ledger(), epoch.epoch(), lock, false));
+      // The signers exceed a majority. The remaining member is dead or has a queue.
+      acknowledgeLock(lock, listSigners(lock));
+    } else {
+      acknowledgeLock(highest, listRepeatRecipients(epoch, highest, peer));
     }
-    PeerMessage acknowledgement =
-        new PeerMessage.LockWritten(epoch.ledger(), epoch.epoch(), highest.update().height());
-    context
-        .host()
-        .syncStore(
-            () ->
-                epoch
-                    .listMembers()
-                    .forEach(member -> context.sendMessage(member, acknowledgement)));
+  }
+
+  /**
+   * Every member of a slow quorum repeats the write, so each needs only its own answer. The member
+   * that did not sign is included, because the first writer may have chosen whom to omit.
+   */
+  private static List<Integer> listRepeatRecipients(EpochRecord epoch, LockId highest, int writer) {
+    List<Integer> signers = listSigners(highest);
+    return epoch.listMembers().stream()
+        .filter(
+            member ->
+                member == writer || !signers.contains(member) || epoch.findSeat(writer) == null)
+        .toList();
+  }
+
+  private static List<Integer> listSigners(LockId lock) {
+    return lock.signatures().stream().map(NodeSignature::signer).toList();
+  }
+
+  private void acknowledgeLock(LockId lock, List<Integer> recipients) {
+    UpdateId update = lock.update();
+    PeerMessage written =
+        new PeerMessage.LockWritten(update.ledger(), update.epoch(), update.height());
+    context.host().syncStore(() -> recipients.forEach(peer -> context.sendMessage(peer, written)));
   }
 
   /** Stores a fence, and returns the highest lock. */

@@ -18,6 +18,9 @@ public final class WitnessWriter {
   /** After a pause this many writes need no interval, so that sparse updates never wait for one. */
   private static final int BURST_WRITES = 4;
 
+  /** A lock that is only slow to commit must not load the witnesses again at every timeout. */
+  private static final long REPEAT_INTERVAL_MICROS = 900_000;
+
   private final NodeContext context;
   private final SigningRules rules;
   private final WitnessReader reader;
@@ -26,6 +29,8 @@ public final class WitnessWriter {
   private long dueMicros;
 
   private boolean isScheduled;
+  private long writtenHeight;
+  private long writtenAtMicros;
 
   /** The oldest written lock that may lack a write quorum, and the time of its first write. */
   private long pendingHeight;
@@ -108,7 +113,11 @@ public final class WitnessWriter {
     if (set != null
         && !set.witnesses().isEmpty()
         && rules.isOpen()
-        && rules.getState().proof() instanceof QuorumProof.Lock lock) {
+        && rules.getState().proof() instanceof QuorumProof.Lock lock
+        && (lock.header().height() != writtenHeight
+            || context.getTimeMicros() - writtenAtMicros >= REPEAT_INTERVAL_MICROS)) {
+      writtenHeight = lock.header().height();
+      writtenAtMicros = context.getTimeMicros();
       dueMicros =
           Math.max(dueMicros, context.getTimeMicros() - (BURST_WRITES - 1) * INTERVAL_MICROS)
               + INTERVAL_MICROS;
