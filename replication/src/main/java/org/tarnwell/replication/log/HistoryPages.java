@@ -19,14 +19,11 @@ import org.tarnwell.replication.storage.Table;
 
 /** Reads the answers to a {@link PeerMessage.FetchHistory}. It hashes nothing. */
 public final class HistoryPages {
-  /** A page delays the messages behind it on the link, and the sync that follows it. */
-  public static final int MAX_PAGE_BYTES = 256 << 10;
-
   /**
-   * A page that has begun an update continues it up to this size, because the parts of one update
-   * are fetched one after another.
+   * A page delays the votes behind it, on the link and on the recipient's socket thread. It takes
+   * no further update beyond this size, and an update's part no further block.
    */
-  public static final int MAX_PART_BYTES = 1 << 20;
+  public static final int MAX_PAGE_BYTES = 256 << 10;
 
   public static final int MAX_PAGE_UPDATES = 1024;
 
@@ -99,7 +96,7 @@ public final class HistoryPages {
     List<Bytes> blocks = new ArrayList<>();
     long byteCount = (long) header.length + body.length;
     boolean hasResults = !decodeHeader(header).resultsRoot().equals(Hash.ZERO);
-    while (hasResults && (blocks.isEmpty() || byteCount < MAX_PART_BYTES)) {
+    while (hasResults && (blocks.isEmpty() || byteCount < MAX_PAGE_BYTES)) {
       int blockIndex = firstBlock + blocks.size();
       byte[] block = view.getValue(ResultStore.createBlockKey(ledger, height, blockIndex));
       if (block == null) {

@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.replication.log.HistoryPages;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.message.StoredUpdate;
 import org.tarnwell.replication.storage.GapWriter;
 import org.tarnwell.replication.storage.UpdatePart;
 
@@ -17,13 +18,19 @@ final class PageWindow {
   private static final int MAX_WINDOW = 24;
   private static final int MAX_RANGES = 32;
 
-  /** More pages that wait for the store would only be copied by the garbage collector. */
-  private static final int MAX_ANSWERED_RANGES = 6;
+  /**
+   * The parts of one update are fetched one after another, so this must hold several updates. More
+   * pages that wait for the store would only be copied by the garbage collector.
+   */
+  private static final int MAX_ANSWERED_BYTES = 4 << 20;
 
   private static final int INITIAL_RANGE_UPDATES = 64;
 
-  /** The window shrinks when a page takes this much longer than the fastest one. */
-  private static final long MAX_QUEUEING_MICROS = 10_000;
+  /**
+   * The window shrinks when a page takes longer than the fastest one by this much, and by a
+   * quarter.
+   */
+  private static final long MAX_QUEUEING_MICROS = 2000;
 
   /** The rows from the block firstBlock at throughHeight down to minHeight. */
   static final class Range {
@@ -34,6 +41,7 @@ final class PageWindow {
     private boolean isAnswered;
     private boolean isAbsent;
     private long requestedAtMicros;
+    private long answerBytes;
     private PageVerifier.@Nullable Page page;
 
     Range(long throughHeight, int firstBlock, long minHeight) {
@@ -79,7 +87,7 @@ final class PageWindow {
     boolean hasRoom =
         !isSequential
             && pendingCount < window
-            && ranges.stream().filter(range -> range.isAnswered).count() < MAX_ANSWERED_RANGES;
+            && ranges.stream().mapToLong(range -> range.answerBytes).sum() < MAX_ANSWERED_BYTES;
     for (int index = 0; index < Math.min(ranges.size(), MAX_RANGES); index++) {
       Range range = ranges.get(index);
       // Nothing can be stored without the first range.
@@ -105,6 +113,7 @@ final class PageWindow {
           && range.firstBlock == history.firstBlock()) {
         if (!range.isAnswered) {
           range.isAnswered = true;
+          range.answerBytes = history.updates().stream().mapToLong(StoredUpdate::countBytes).sum();
           adjustWindow(nowMicros - range.requestedAtMicros);
         }
         return range;
@@ -115,7 +124,8 @@ final class PageWindow {
 
   private void adjustWindow(long latencyMicros) {
     minLatencyMicros = Math.min(minLatencyMicros, latencyMicros);
-    int change = latencyMicros - minLatencyMicros > MAX_QUEUEING_MICROS ? -1 : 1;
+    long maxQueueingMicros = Math.max(MAX_QUEUEING_MICROS, minLatencyMicros / 4);
+    int change = latencyMicros - minLatencyMicros > maxQueueingMicros ? -1 : 1;
     window = Math.clamp(window + change, 1, MAX_WINDOW);
   }
 
@@ -137,6 +147,10 @@ final class PageWindow {
     long height = last.getHeader().height() - (last.getNextBlock() == 0 ? 1 : 0);
     if (height >= range.minHeight) {
       ranges.add(index + 1, new Range(height, last.getNextBlock(), range.minHeight));
+    }
+    // The rest of a large update may be small. A range of several such would be fetched serially.
+    if (range.firstBlock > 0) {
+      return;
     }
     // Three quarters of a page, so that few ranges need a second one.
     long fittingCount =

@@ -59,9 +59,12 @@ final class UpdateRepair {
       nextHeight--;
     }
     peer = holders.get((holders.indexOf(peer) + 1) % holders.size());
-    if (pacer.isDeferred(peer)) {
-      return;
+    if (!pacer.isDeferred(peer)) {
+      requestPage();
     }
+  }
+
+  private void requestPage() {
     pacer.recordRequest(peer, nextHeight);
     failedAttemptCount++;
     context.sendMessage(
@@ -126,6 +129,9 @@ final class UpdateRepair {
     }
     if (nextHeight < targetHeight) {
       targetHeight = 0;
+    } else if (nextBlock > 0 && !replaced.isEmpty()) {
+      // The parts of a large update would otherwise take a tick each.
+      requestPage();
     }
   }
 }

@@ -161,7 +161,7 @@ class ArchiveTest {
           HistoryPages.listPages(store, new PeerMessage.FetchHistory(0, 1, blockCount, 1))
               .getFirst();
       assertThat(Encoding.encodeValue(PeerMessage.class, page))
-          .hasSizeLessThan(2 * HistoryPages.MAX_PART_BYTES);
+          .hasSizeLessThan(2 * HistoryPages.MAX_PAGE_BYTES);
       part = UpdatePart.verifyPart(page.updates().getFirst(), blockCount, index, _ -> true);
       assertThat(part).isNotNull();
       blockCount += page.updates().getFirst().blocks().size();
