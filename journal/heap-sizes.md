@@ -15,7 +15,7 @@ cost about 4 ms of page faults within the pause. The parallel collector extends 
 
 ## Decision
 
-Per core, up to 8, a node gets 128 MiB of young generation and 384 MiB of initial heap. The initial heap is at least 512 MiB, and otherwise at most an eighth of the memory.
+Per core, up to 8, a node of more than two cores gets 128 MiB of young generation and 384 MiB of initial heap. The initial heap is at least 512 MiB, and otherwise at most an eighth of the memory.
 The nodes of a cluster on one host keep their own rule, which follows their wallets.
 
 `one-ledger.json` with 5 operators, 800,000 wallets, a round trip of 150 ms and 12,000 transfers/s for 22 s, on 12 cores of a busy machine. One run each, of the node with the longest pauses, including the final check:
@@ -26,6 +26,17 @@ The nodes of a cluster on one host keep their own rule, which follows their wall
 | **1,024; 3,072** | 10 | 188 | 19; 33 | 74 | 838; 1,097 |
 
 Neither run outgrew its initial heap, so they show only the first cause.
+
+## Small machines keep 48 MiB
+
+`e236101d` gave them 128 MiB per core too, and was reverted for them. Their pauses copy mostly long-lived data, and so grow with the interval. `tiny-updates` on six one-core nodes, one run each:
+
+| Young, MiB | Pauses per node | Their sum, ms | Their median, ms | p99 of a transfer, ms |
+| --- | --- | --- | --- | --- |
+| **48** | 18 to 20 | 126 to 158 | 5 to 6 | 289 |
+| 128 | 7 to 8 | 83 to 127 | 10 to 20 | 298 |
+
+In the national run their median pause was already 23 ms, half of it a wait for the core, and a leader waits only 30 ms for a slow member.
 
 ## Not built
 

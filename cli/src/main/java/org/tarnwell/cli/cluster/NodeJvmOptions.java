@@ -17,7 +17,9 @@ public final class NodeJvmOptions {
    */
   private static final int YOUNG_MIB_PER_CORE = 128;
 
-  private static final int INITIAL_HEAP_MIB_PER_CORE = 3 * YOUNG_MIB_PER_CORE;
+  /** One thread collects a small machine's, and its pauses would grow in proportion. */
+  private static final int SMALL_YOUNG_MIB = 48;
+
   private static final int MIN_INITIAL_HEAP_MIB = 512;
 
   /** A larger machine is likely to be shared, and every node touches its initial heap. */
@@ -83,14 +85,13 @@ public final class NodeJvmOptions {
     // The other half is for the store, socket buffers and the page cache. Larger heaps lose
     // compressed pointers, and with them the AOT cache.
     long maxHeapMib = Math.min(memoryMib / 2, 30 << 10);
-    long sizedCoreCount = Math.min(coreCount, MAX_HEAP_SIZING_CORES);
+    long youngTargetMib =
+        isSmall ? SMALL_YOUNG_MIB : Math.min(coreCount, MAX_HEAP_SIZING_CORES) * YOUNG_MIB_PER_CORE;
     long initialHeapMib =
         Math.min(
             maxHeapMib,
-            Math.max(
-                MIN_INITIAL_HEAP_MIB,
-                Math.min(memoryMib / 8, sizedCoreCount * INITIAL_HEAP_MIB_PER_CORE)));
-    long youngMib = Math.min(initialHeapMib / 3, sizedCoreCount * YOUNG_MIB_PER_CORE);
+            Math.max(MIN_INITIAL_HEAP_MIB, Math.min(memoryMib / 8, 3 * youngTargetMib)));
+    long youngMib = Math.min(initialHeapMib / 3, youngTargetMib);
     List<String> options =
         new ArrayList<>(
             List.of(
