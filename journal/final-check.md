@@ -42,6 +42,20 @@ under an older header, or that no replica serves, is finished through the SDK, w
 update that earned a fee. Now only the cheaters' wallets and their counterparties are read, once. A transfer counts only
 if a cheater sent it, so no other history could excuse a difference. This was not timed.
 
+## On 487 machines: 316 s
+Each of 11 shards read 8.8 million entries. The last 150 s went to ledger 5 alone, whose six replicas served 200,000 entries a second with their core threads 52 to 79% busy, and their other cores idle.
+The first guess was that the limit of 4,096 entries in background reads sent the rest to the core thread. A profile showed that a ledger without traffic never used the background: its head is certified, so each page was built within the call.
+
+Four nodes and four shards on 12 cores, 3.8 million entries:
+
+| version | check, s | core threads' CPU, s | background threads' |
+| --- | --- | --- | --- |
+| Before | 23.9, 29.5 | 66, 81 | 20, 32 |
+| Long pages may wait behind 32,768 entries; three bursts per ledger, each read to the replica with the fewest open | 20.6 | 56 | 21 |
+| **The same, and a page of over 32 entries leaves the core thread on an idle ledger too** | 14.0, 14.4, 22.9 | 35, 33, 55 | 43, 41, 72 |
+
+The last figures of the first and the third row are one pair on a busier host. The same entries are read and checked. The choice of replica is for machines of unequal speed, which this test lacks.
+
 ## Not built
 
 | option | why not |

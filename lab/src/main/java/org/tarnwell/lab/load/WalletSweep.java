@@ -19,14 +19,14 @@ import org.tarnwell.lab.record.Tasks;
 
 /**
  * Reads many wallets in bursts per ledger, so that hundreds of reads share one update, one
- * certificate check and one HTTP request. A ledger has one burst outstanding, whose size follows
- * its latency, so a slow node gets less work. See journal/final-check.md.
+ * certificate check and one HTTP request. Each range of a ledger has one burst outstanding, whose
+ * size follows its latency, so a slow node gets less work. See journal/final-check.md.
  */
 final class WalletSweep {
   /** Costs are in history entries. This is the cost of a read that returns none. */
   static final int READ_COST = 16;
 
-  private static final int MAX_CONCURRENT_LEDGERS = 128;
+  private static final int MAX_CONCURRENT_RANGES = 192;
 
   /**
    * The bounds of a burst's cost, and the latency that it aims at. One node's answers stay near or
@@ -34,19 +34,24 @@ final class WalletSweep {
    */
   enum Pacing {
     /** The target is a quarter of the time after which the SDK escalates a read. */
-    OPERATOR(1024, 16_384, 0.05),
+    OPERATOR(1024, 16_384, 0.05, 1),
 
-    /** A member answers when it next gets a certificate, which takes up to 0.1 blocks. */
-    REPLICAS(8192, 98_304, 0.25);
+    /**
+     * A member answers when it next gets a certificate, which takes up to 0.1 blocks. Several
+     * ranges keep the faster replicas busy while a burst waits for the slowest.
+     */
+    REPLICAS(4096, 32_768, 0.25, 3);
 
     private final int minCost;
     private final int maxCost;
     private final double targetBlocks;
+    private final int rangesPerLedger;
 
-    Pacing(int minCost, int maxCost, double targetBlocks) {
+    Pacing(int minCost, int maxCost, double targetBlocks, int rangesPerLedger) {
       this.minCost = minCost;
       this.maxCost = maxCost;
       this.targetBlocks = targetBlocks;
+      this.rangesPerLedger = rangesPerLedger;
     }
   }
 
@@ -72,7 +77,7 @@ final class WalletSweep {
   }
 
   /**
-   * Runs a job for each selected wallet. A failure skips the rest of its ledger, whose index is
+   * Runs a job for each selected wallet. A failure skips the rest of its range, whose ledger is
    * passed to onFailure. The arguments are called from several threads.
    */
   void runJobs(
@@ -80,25 +85,34 @@ final class WalletSweep {
       IntFunction<Job> jobFactory,
       BiConsumer<Integer, Throwable> onFailure)
       throws InterruptedException {
-    AtomicInteger nextLedger = new AtomicInteger();
+    AtomicInteger nextRange = new AtomicInteger();
+    int rangeCount = layout.getLedgerCount() * pacing.rangesPerLedger;
     Tasks.Step worker =
         () -> {
-          for (int ledger = nextLedger.getAndIncrement();
-              ledger < layout.getLedgerCount();
-              ledger = nextLedger.getAndIncrement()) {
+          for (int range = nextRange.getAndIncrement();
+              range < rangeCount;
+              range = nextRange.getAndIncrement()) {
             try {
               runBursts(
-                  IntStream.range(layout.getFirstWallet(ledger), layout.getFirstWallet(ledger + 1))
+                  IntStream.range(getFirstWallet(range), getFirstWallet(range + 1))
                       .filter(isSelected)
                       .iterator(),
                   jobFactory);
             } catch (ExecutionException exception) {
-              onFailure.accept(ledger, Objects.requireNonNullElse(exception.getCause(), exception));
+              onFailure.accept(
+                  range / pacing.rangesPerLedger,
+                  Objects.requireNonNullElse(exception.getCause(), exception));
             }
           }
         };
-    Tasks.runAll(
-        Collections.nCopies(Math.min(MAX_CONCURRENT_LEDGERS, layout.getLedgerCount()), worker));
+    Tasks.runAll(Collections.nCopies(Math.min(MAX_CONCURRENT_RANGES, rangeCount), worker));
+  }
+
+  private int getFirstWallet(int range) {
+    int ledger = range / pacing.rangesPerLedger;
+    int part = range % pacing.rangesPerLedger;
+    return layout.getFirstWallet(ledger)
+        + (part == 0 ? 0 : layout.getLedgerSize(ledger) * part / pacing.rangesPerLedger);
   }
 
   private void runBursts(PrimitiveIterator.OfInt wallets, IntFunction<Job> jobFactory)

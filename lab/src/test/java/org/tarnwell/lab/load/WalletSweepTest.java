@@ -7,17 +7,20 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.tarnwell.lab.network.WalletLayout;
 
 class WalletSweepTest {
-  @Test
-  void finishesSelectedWalletsAndReportsFailedLedger() throws InterruptedException {
+  @ParameterizedTest
+  @EnumSource
+  void finishesSelectedWalletsAndReportsFailedLedger(WalletSweep.Pacing pacing)
+      throws InterruptedException {
     WalletLayout layout = new WalletLayout(200, 50_000, 0.8);
     AtomicIntegerArray stepCounts = new AtomicIntegerArray(layout.getWalletCount());
     Map<Integer, Throwable> failures = new ConcurrentHashMap<>();
     IOException failure = new IOException("no answer");
-    new WalletSweep(layout, 10_000, WalletSweep.Pacing.OPERATOR)
+    new WalletSweep(layout, 10_000, pacing)
         .runJobs(
             wallet -> wallet % 2 == 0,
             wallet ->

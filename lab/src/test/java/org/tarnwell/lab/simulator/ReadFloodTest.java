@@ -77,6 +77,38 @@ class ReadFloodTest {
         .allMatch(page -> page.entries().getFirst().wallet().equals(page.state().key()));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,40", "4,0"})
+  void longPageOfAnIdleLedgerIsReadOnASpareCore(int coreCount, int firstEntryCount) {
+    Scenario scenario = new Scenario(3, 1);
+    for (int index = 0; index < 40; index++) {
+      scenario.awaitOutcome(scenario.payLocally(), 2);
+    }
+    SimulatedNode member = scenario.world.getNode(1);
+    member.setCoreCount(coreCount);
+    List<Answer.WalletPage> pages = new ArrayList<>();
+    Consumer<Answer> reply = answer -> pages.add((Answer.WalletPage) answer);
+    PublicKey wallet = scenario.getWallet(0).key();
+    LedgerCall longRead = new LedgerCall(0, true, new Call.Read(wallet, null, 0, 40));
+    // The first such read starts the sync that background reads require.
+    member.receiveCall(longRead, reply);
+    scenario.simulation.runUntil("the first page", 1, () -> !pages.isEmpty());
+    scenario.simulation.runBlocks(0.2);
+    Answer.WalletPage expected = pages.removeFirst();
+
+    member.postInput(
+        node -> {
+          node.onCall(longRead, reply);
+          node.onCall(new LedgerCall(0, true, new Call.Read(wallet, null, 0, 0)), reply);
+        });
+    scenario.simulation.runUntil("both pages", 1, () -> pages.size() == 2);
+
+    assertThat(pages)
+        .map(page -> page.entries().size())
+        .containsExactly(firstEntryCount, 40 - firstEntryCount);
+    assertThat(pages).map(Answer.WalletPage::entries).contains(expected.entries());
+  }
+
   @Test
   void balanceDoesNotWaitForEarlierPagesOfItsWallet() {
     Scenario scenario = new Scenario(3, 1);

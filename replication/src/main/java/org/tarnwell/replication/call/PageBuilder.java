@@ -26,6 +26,11 @@ final class PageBuilder {
   /** Further pages are built on the node's thread, so no page waits long behind a flood. */
   private static final int MAX_LOADING_ENTRIES = 4096;
 
+  /** A longer page would hold the node's thread for milliseconds, so it may wait behind more. */
+  private static final int MAX_SHORT_PAGE_ENTRIES = 32;
+
+  private static final int MAX_LOADING_ENTRIES_FOR_LONG_PAGE = 32_768;
+
   /** A smaller machine has no idle core, and a background read costs a third more in total. */
   private static final int MIN_CORE_COUNT = 4;
 
@@ -78,7 +83,7 @@ final class PageBuilder {
   }
 
   /** Returns the page, after reading its entries on this thread. */
-  Answer buildPage(CapturedRead capture) {
+  private Answer buildPage(CapturedRead capture) {
     return log.getDamagedUpdates()
         .readOrDefault(() -> createPage(capture, readRows(capture)), PendingCalls.DAMAGED_UPDATE);
   }
@@ -101,10 +106,24 @@ final class PageBuilder {
     }
   }
 
+  /** Answers a read that is not part of a batch. Only a long page is worth a task of its own. */
+  void answerSingleRead(CapturedRead capture, Consumer<Answer> reply) {
+    if (capture.getEntryCount() > MAX_SHORT_PAGE_ENTRIES) {
+      answerRead(capture, reply);
+      startLoads();
+    } else {
+      reply.accept(buildPage(capture));
+    }
+  }
+
   private boolean mayLoadInBackground(CapturedRead capture) {
+    int maxLoadingCount =
+        capture.getEntryCount() > MAX_SHORT_PAGE_ENTRIES
+            ? MAX_LOADING_ENTRIES_FOR_LONG_PAGE
+            : MAX_LOADING_ENTRIES;
     if (capture.getEntryCount() == 0
         || context.host().getCoreCount() < MIN_CORE_COUNT
-        || loadingEntryCount + capture.getEntryCount() > MAX_LOADING_ENTRIES) {
+        || loadingEntryCount + capture.getEntryCount() > maxLoadingCount) {
       return false;
     }
     long removalCount = getRemovalCount();

@@ -155,7 +155,7 @@ public final class PendingCalls {
     long height = log.getHeight();
     CapturedRead capture = new CapturedRead(height, read, state, statePath, noncePath, grants);
     if (height <= log.getCertifiedHeight()) {
-      reply.accept(pages.buildPage(capture));
+      pages.answerSingleRead(capture, reply);
     } else {
       captured.addWaiter(
           height,
