@@ -1,6 +1,6 @@
 # On a slow link, duplicate reads keep a page of the history from arriving
 
-**Status:** open. The page's recovery of a key is fixed.
+**Status:** fixed
 
 **Found by** an independent tester of the clients.
 
@@ -12,7 +12,12 @@ The page's recovery failed alike, so a stolen key kept paying. By the source, th
 **Fixed: the recovery.** It searched the history for its new key. It now passes `isNewKey`. Each submission of the form generates a key, and the key of an interrupted recovery can only be saved and imported, so no repeat reinstalls a replaced one.
 In the tester's scenario the recovery takes 2.7 s and 45 kB. "a recovery needs no page of the history" in `web/test/wallet-key-retention.ts` failed before the fix.
 
-**Not built: the rest.** A timeout that counts only silence is not enough: six copies take 63 s, and the call has 60. Not escalating while bytes arrive would let a leader that trickles bytes delay the escalation.
-Halving the page after a timeout is the likeliest fix. There was no time to build and test it in both SDKs.
+**Fixed: the rest.** Both SDKs cancel a read of over 16 entries after one block. They then read the state, linearizably if the page was, and the entries in cached parts of an eighth of the size. A part that is late shrinks again.
+That alone failed at 200 kbit/s, where each part arrived, but only after its escalation. So the next part is halved after such a one.
+The caller gets the same page, so every reader of the history has the fix.
 
-**Test.** "an answer that takes 10 s to download arrives within the timeout of 60 s" in `sdk-typescript/test/slow-link.test.ts` is marked as expected to fail. It runs on a mock clock, and passes on a link that is four times as fast.
+A timeout that counts only silence is not enough: six copies take 63 s, and the call has 60. Not escalating while bytes arrive would let a leader that trickles bytes delay the escalation.
+
+**Cost.** Each large page on a slow link first wastes one block. During an outage, a large read restarts its escalation once, and then arrives in parts. Pages of a feed, which have about 256 items, are not split.
+
+**Tests.** `sdk-typescript/test/slow-link.test.ts` shares a link among the responses, on a mock clock, down to 200 kbit/s. It was an expected failure at 400. Java's `SlowPageTest` withholds large pages. The tester's real link was not run again.

@@ -6,10 +6,20 @@ import { normalizeRecord } from "./json.js";
 import type { NetworkClient } from "./network-client.js";
 import type { Credential, ProblemCode, WalletKeys } from "./schema.generated.js";
 import { addAbortCallback, runWithTimeout, waitForDelay } from "./timeouts.js";
-import { checkEntryLink, getProvenHeader, type WalletEntry } from "./verification.js";
+import {
+  checkEntryLink,
+  getProvenHeader,
+  NEWEST_ENTRIES,
+  type WalletEntry,
+} from "./verification.js";
 
 const POLLS_PER_BLOCK = 5;
 export const MAX_PAGE_ENTRIES = 1000;
+/** A read of at most this many entries is never split. */
+const MIN_PART_ENTRIES = 16;
+const PART_DIVISOR = 8;
+const MIN_PART_TIMEOUT_MS = 2000;
+const MAX_PART_TIMEOUT_MS = 10_000;
 
 export interface HistoryPage {
   balance: bigint;
@@ -39,7 +49,7 @@ export class HistoryReader {
 
   /** Reads linearizably. The cursor of another wallet or network would skip the entries up to it. */
   async readPage(after: bigint, limit: number, signal: AbortSignal): Promise<HistoryPage> {
-    const page = await this.#sendRead(after, limit, createReadNonce(), signal);
+    const page = await this.#assemblePage(after, limit, createReadNonce(), signal);
     if (after > page.sequence) {
       throw new RangeError(
         `after=${after} exceeds the wallet's sequence=${page.sequence}, so it is no cursor of this wallet`,
@@ -50,7 +60,7 @@ export class HistoryReader {
 
   /** Reads entries that are known to exist. They never change, so a cached read suffices. */
   async readEntries(after: bigint, count: number, signal: AbortSignal): Promise<WalletEntry[]> {
-    return (await this.#sendRead(after, count, undefined, signal)).entries;
+    return (await this.#assemblePage(after, count, undefined, signal)).entries;
   }
 
   /** Halves an unavailable page, because a period may end before its lost entry. */
@@ -97,7 +107,7 @@ export class HistoryReader {
    */
   async #findEntries(after: bigint, count: number, signal: AbortSignal): Promise<WalletEntry[]> {
     try {
-      return (await this.#sendRead(after, count, undefined, signal, ["unavailable"])).entries;
+      return (await this.#assemblePage(after, count, undefined, signal, ["unavailable"])).entries;
     } catch (error) {
       if (hasProblemCode(error, "unavailable")) return [];
       throw error;
@@ -145,12 +155,69 @@ export class HistoryReader {
     }
   }
 
-  async #sendRead(
+  /**
+   * Reads a page in smaller parts if it does not arrive in time. On a slow link, the escalated
+   * copies of a large answer would otherwise keep each other from completing.
+   */
+  async #assemblePage(
     after: bigint,
     limit: number,
     nonce: string | undefined,
     signal: AbortSignal,
     finalCodes: ProblemCode[] = [],
+  ): Promise<HistoryPage> {
+    const whole = await this.#readUnlessSlow(after, limit, nonce, signal, finalCodes);
+    if (whole) return whole;
+    const state = await this.#sendRead(NEWEST_ENTRIES, 0, nonce, signal, finalCodes);
+    const start =
+      after === NEWEST_ENTRIES ? BigInt(Math.max(0, Number(state.sequence) - limit)) : after;
+    const entryCount =
+      nonce === undefined ? limit : Math.min(limit, Number(state.sequence - start));
+    const reduceLimit = (count: number, divisor: number) =>
+      Math.max(MIN_PART_ENTRIES, Math.floor(count / divisor));
+    const entries: WalletEntry[] = [];
+    for (let partLimit = reduceLimit(limit, PART_DIVISOR); entries.length < entryCount; ) {
+      const count = Math.min(partLimit, entryCount - entries.length);
+      const cursor = start + BigInt(entries.length);
+      const startMs = performance.now();
+      const part = await this.#readUnlessSlow(cursor, count, undefined, signal, finalCodes);
+      if (!part) partLimit = reduceLimit(count, PART_DIVISOR);
+      // Such a part was escalated, and shared the link with its copies.
+      else if (performance.now() - startMs > this.client.network.blockIntervalMs / 5)
+        partLimit = reduceLimit(count, 2);
+      const [previous, next] = [entries.at(-1), part?.entries[0]];
+      if (previous && next) checkEntryLink(previous, next);
+      entries.push(...(part?.entries ?? []));
+    }
+    return { ...state, entries };
+  }
+
+  async #readUnlessSlow(
+    after: bigint,
+    limit: number,
+    nonce: string | undefined,
+    parent: AbortSignal,
+    finalCodes: ProblemCode[],
+  ): Promise<HistoryPage | undefined> {
+    const sendRead = (signal: AbortSignal) =>
+      this.#sendRead(after, limit, nonce, signal, finalCodes);
+    if (limit <= MIN_PART_ENTRIES) return sendRead(parent);
+    const { blockIntervalMs } = this.client.network;
+    const timeoutMs = Math.min(Math.max(blockIntervalMs, MIN_PART_TIMEOUT_MS), MAX_PART_TIMEOUT_MS);
+    try {
+      return await runWithTimeout(timeoutMs, parent, sendRead);
+    } catch (error) {
+      if (error instanceof TimeoutError && !parent.aborted) return undefined;
+      throw error;
+    }
+  }
+
+  async #sendRead(
+    after: bigint,
+    limit: number,
+    nonce: string | undefined,
+    signal: AbortSignal,
+    finalCodes: ProblemCode[],
   ): Promise<HistoryPage> {
     const { dispatcher, verifier, chain } = this.client;
     const ledger = this.#ledger;

@@ -46,8 +46,7 @@ final class HistoryReader {
     Call.Read read =
         new Call.Read(
             wallet.address().key(), linearizable ? UUID.randomUUID() : null, after, limit);
-    CompletableFuture<WalletView> page =
-        startRead(wallet, read, deadlineNs, answer -> verifyRead(wallet, read, answer));
+    CompletableFuture<WalletView> page = startRead(wallet, read, deadlineNs, true);
     return linearizable && after > 0 ? page.thenApply(view -> requireCursor(view, after)) : page;
   }
 
@@ -67,17 +66,35 @@ final class HistoryReader {
     return view;
   }
 
+  /** Unless isRequired, it fails with UNAVAILABLE if a majority of the members answers that. */
   private CompletableFuture<WalletView> startRead(
-      WalletReader wallet, Call.Read read, long deadlineNs, AnswerHandler<WalletView> handler) {
+      WalletReader wallet, Call.Read read, long deadlineNs, boolean isRequired) {
+    PageAssembler.ReadSender sender =
+        (part, partDeadlineNs) -> sendRead(wallet, part, partDeadlineNs, isRequired);
+    if (read.limit() <= PageAssembler.MIN_PART_ENTRIES) {
+      return sender.sendRead(read, deadlineNs);
+    }
+    PageAssembler assembler = new PageAssembler(sender, caller.getTiming().blockNs(), deadlineNs);
+    return caller.getScheduler().runBlocking(() -> assembler.readPage(read));
+  }
+
+  private CompletableFuture<WalletView> sendRead(
+      WalletReader wallet, Call.Read read, long deadlineNs, boolean isRequired) {
+    AnswerHandler<WalletView> verifier = answer -> verifyRead(wallet, read, answer);
+    AnswerHandler<WalletView> handler =
+        verifier.withDisposition(
+            AnswerHandler.Disposition.FAIL_IF_CONFIRMED,
+            ProblemCode.NOT_FOUND,
+            ProblemCode.UNAUTHORIZED);
     return caller.startCall(
         wallet.address().ledger(),
         read,
         wallet.credentials(),
         deadlineNs,
-        handler.withDisposition(
-            AnswerHandler.Disposition.FAIL_IF_CONFIRMED,
-            ProblemCode.NOT_FOUND,
-            ProblemCode.UNAUTHORIZED));
+        isRequired
+            ? handler
+            : handler.withDisposition(
+                AnswerHandler.Disposition.FAIL_IF_CONFIRMED, ProblemCode.UNAVAILABLE));
   }
 
   /** Returns the state and the newest entries, or no entries if one of those is unavailable. */
@@ -85,8 +102,7 @@ final class HistoryReader {
     Call.Read read =
         new Call.Read(
             wallet.address().key(), UUID.randomUUID(), Call.Read.LATEST, LATEST_PAGE_ENTRIES);
-    Optional<WalletView> latest =
-        readIfAvailable(wallet, read, deadlineNs, answer -> verifyRead(wallet, read, answer));
+    Optional<WalletView> latest = readIfAvailable(wallet, read, deadlineNs);
     return latest.isPresent() ? latest.get() : Scheduler.awaitResult(readState(wallet, deadlineNs));
   }
 
@@ -94,15 +110,10 @@ final class HistoryReader {
    * Returns nothing if a majority of the members answers UNAVAILABLE, as for a page with a lost
    * entry. That proves nothing, so it may only select the next read.
    */
-  private Optional<WalletView> readIfAvailable(
-      WalletReader wallet, Call.Read read, long deadlineNs, AnswerHandler<WalletView> handler)
+  private Optional<WalletView> readIfAvailable(WalletReader wallet, Call.Read read, long deadlineNs)
       throws InterruptedException {
-    AnswerHandler<WalletView> failingHandler =
-        handler.withDisposition(
-            AnswerHandler.Disposition.FAIL_IF_CONFIRMED, ProblemCode.UNAVAILABLE);
     return Scheduler.awaitResult(
-        Scheduler.mapFailure(
-            startRead(wallet, read, deadlineNs, failingHandler), ProblemCode.UNAVAILABLE));
+        Scheduler.mapFailure(startRead(wallet, read, deadlineNs, false), ProblemCode.UNAVAILABLE));
   }
 
   /**
@@ -338,20 +349,9 @@ final class HistoryReader {
       return latest.entries().subList((int) offset, (int) offset + count);
     }
     Call.Read read = new Call.Read(wallet.address().key(), null, after, count);
-    AnswerHandler<WalletView> handler =
-        answer -> {
-          WalletView page = verifyRead(wallet, read, answer);
-          if (page.entries().size() < count) {
-            throw new ClientException(
-                ProblemCode.UNAVAILABLE, "the cached page ends before sequence=" + (after + count));
-          }
-          return page;
-        };
     return isRequired
-        ? Scheduler.awaitResult(startRead(wallet, read, deadlineNs, handler)).entries()
-        : readIfAvailable(wallet, read, deadlineNs, handler)
-            .map(WalletView::entries)
-            .orElse(List.of());
+        ? Scheduler.awaitResult(startRead(wallet, read, deadlineNs, true)).entries()
+        : readIfAvailable(wallet, read, deadlineNs).map(WalletView::entries).orElse(List.of());
   }
 
   /** Implements {@link NetworkClient#followHistory}. */
@@ -454,7 +454,14 @@ final class HistoryReader {
   private WalletView verifyRead(WalletReader wallet, Call.Read read, Answer answer) {
     Answer.WalletPage page = AnswerHandler.requireType(Answer.WalletPage.class, answer);
     PageChecks.verifyRead(proofs, wallet.address().ledger(), read, page);
-    return createView(page, read.after(), read.nonce() != null);
+    WalletView view = createView(page, read.after(), read.nonce() != null);
+    // A cached read asks only for entries that are known to exist.
+    if (read.nonce() == null && page.entries().size() < read.limit()) {
+      throw new ClientException(
+          ProblemCode.UNAVAILABLE,
+          "the cached page ends before sequence=" + (read.after() + read.limit()));
+    }
+    return view;
   }
 
   private WalletView createView(Answer.WalletPage page, long after, boolean linearizable) {
