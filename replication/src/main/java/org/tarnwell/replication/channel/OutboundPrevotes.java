@@ -68,14 +68,21 @@ public final class OutboundPrevotes {
     byHeight.headMap(height, true).clear();
   }
 
-  /** Sends a durable prevote. One of members, in turn, adds the messages. */
+  /**
+   * Sends a durable prevote. One of members, in turn, adds the messages.
+   *
+   * @param peerLoadPercent the highest load that another member has reported
+   */
   public void sendPrevote(
-      SignedAttestation prevote, List<ChannelTags> tags, List<Integer> members) {
+      SignedAttestation prevote,
+      List<ChannelTags> tags,
+      List<Integer> members,
+      int peerLoadPercent) {
     UpdateId update = prevote.attestation().update();
     List<Appended> heads = byHeight.remove(update.height());
     if (heads == null
         || !update.equals(heads.getFirst().execution().id())
-        || context.host().getLoadPercent() > MAX_LOAD_PERCENT) {
+        || Math.max(context.host().getLoadPercent(), peerLoadPercent) > MAX_LOAD_PERCENT) {
       return;
     }
     Map<Integer, Bytes> tagsByDestination = new HashMap<>();
