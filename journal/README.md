@@ -17,6 +17,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [call-pipeline](call-pipeline.md): The path of a call through a node
 - [capacity-benchmarks](capacity-benchmarks.md): Comparing capacity between releases
 - [capacity-classes](capacity-classes.md): Capacity classes
+- [cascade](cascade.md): The cascade after a mass failure
 - [chain-archive](chain-archive.md): The chain's old records live on disk
 - [chain-deadlines](chain-deadlines.md): Chain deadlines
 - [chain-migration](chain-migration.md): Opening a chain of format 1
@@ -154,7 +155,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [gap-blocks-rotation-to-existing-key](bugs/gap-blocks-rotation-to-existing-key.md): After a permanent gap, a rotation to an existing key times out
 - [gap-blocks-statement](bugs/gap-blocks-statement.md): After a permanent gap, a statement of a later period can time out
 - [history-gap-refuses-derived-ids](bugs/history-gap-refuses-derived-ids.md): A permanent gap refuses payment requests, named batches and key recovery
-- [history-page-livelock](bugs/history-page-livelock.md): On a slow link, duplicate reads keep a page of the history from arriving
 - [j17-minority-and-partitioned-member](bugs/j17-minority-and-partitioned-member.md): A dishonest minority and one partitioned member depose an honest operator (J17)
 - [j21-payments-lock-operator-funds](bugs/j21-payments-lock-operator-funds.md): Payments lock the funds of the destination's operator (J21)
 - [j22-successive-dishonest-leaders](bugs/j22-successive-dishonest-leaders.md): Successive dishonest leaders keep a transfer open for over 3 blocks
@@ -182,7 +182,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [payments-wait-for-backfilling-majority](bugs/payments-wait-for-backfilling-majority.md): Payments wait while most members fetch the history
 - [restarts-beside-dead-member-pause-ledger](bugs/restarts-beside-dead-member-pause-ledger.md): With one member down, a restart of all other participants pauses the ledger for up to 3 blocks
 - [revoked-key-at-partitioned-member](bugs/revoked-key-at-partitioned-member.md): A member that is cut off still accepts a revoked key
-- [saturated-member-freezes-ledger](bugs/saturated-member-freezes-ledger.md): One dead member and one saturated member freeze a ledger
 - [silence-count-lost](bugs/silence-count-lost.md): Newcomers that miss the former members' counts time an operator's silence from zero
 - [underscore-name-loses-host-header](bugs/underscore-name-loses-host-header.md): For a name with an underscore, Java sends the IP address as `Host`
 - [undetected-member-rollback](bugs/undetected-member-rollback.md): An honest member on an old disk signs twice if no answering peer shows it what it signed
@@ -303,6 +302,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [health-serving-while-payments-wait](bugs/health-serving-while-payments-wait.md): A ledger reports `serving` while it refuses every new payment
 - [hidden-snapshot-strands-ledger](bugs/hidden-snapshot-strands-ledger.md): The repair of a chain fork left a ledger without any state
 - [history-gap-refuses-all-payments](bugs/history-gap-refuses-all-payments.md): A gap in every copy of the history locks a ledger's money
+- [history-page-livelock](bugs/history-page-livelock.md): On a slow link, duplicate reads keep a page of the history from arriving
 - [history-page-starvation](bugs/history-page-starvation.md): One client starves the others' history reads
 - [history-read-drops-every-store](bugs/history-read-drops-every-store.md): One client's reads made every node drop its store
 - [hung-disk-forfeits-stake](bugs/hung-disk-forfeits-stake.md): Under load, a hung disk cost the operator its stake
@@ -484,6 +484,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [rolling-start-freezes-ledger](bugs/rolling-start-freezes-ledger.md): A rolling start during a chain outage can freeze a ledger
 - [rotation-during-command-exits-1](bugs/rotation-during-command-exits-1.md): A credited deposit exited with 1 if the key was rotated during it
 - [rotation-timeout-exits-1](bugs/rotation-timeout-exits-1.md): A rotation that timed out exited with 1
+- [saturated-member-freezes-ledger](bugs/saturated-member-freezes-ledger.md): One dead member and one saturated member freeze a ledger
 - [second-address-drops-credentials](bugs/second-address-drops-credentials.md): Java sent no credentials or cookies to a name's later address
 - [second-address-loses-host-header](bugs/second-address-loses-host-header.md): With a dead first address, Java sends the IP address as `Host`
 - [second-rename-hides-store](bugs/second-rename-hides-store.md): A second `mv` to `store-corrupt-1` hid the store

@@ -11,6 +11,17 @@ Once half of the capacity is used, each source ledger gets 4,096 requests. Furth
 
 Forgetting a request early would let it be paid twice. A share per wallet fails because wallets are cheap. A storage fee that is burned would work, but changes the execution rules, the format and every wallet's arithmetic, and was not built.
 
+## Argument that it is a limit
+
+It awaits an independent review. [Grants](grant-flood-fills-table.md) and feeds were fixed by rows that only their own wallet can use. A paid request has no such owner:
+
+- The merchant signs nothing, by the released format of a request. So anyone can use up a merchant's rows, with payments of 1.
+- The payer may be on any ledger, and the destination cannot bound the number of such wallets.
+
+So on a ledger without fees, a flood and the same payments by honest customers are the same entries. With bounded state, the ledger must at some point refuse one, or forget one and let it be paid twice.
+Reserving rows for large amounts fails, since a flood pays its own wallets. Reserving them for short lifetimes fails, since 23 payments a second refill half of the table daily.
+What is left is a burned fee, which changes what released wallets are debited, or an unbounded set on disk, which every member would have to hold in full before it executes a delivery.
+
 ## Test
 
 `PaymentRequestTest.floodOfPaidRequestsRefusesNoOtherPayer` of the `ledger` module is marked as expected to fail.

@@ -16,6 +16,10 @@ A limit on links would be a validity rule that depends on the state. The rules t
 Both would have to change, and a delivery would have to be split by its recipients' keys. Fewer than 16 view keys per wallet would break programs of release 0.3.
 A separate action for at most two keys with a feed would bound the cost, but changes the actions, both SDKs and the command line, and was not built.
 
+A limit that only the leader applies needs no change of the format, so the end of format 4 does not rule it out. It is simple for requests, but deliveries are the larger part. Members excuse a waiting delivery only after an update
+that is half full of messages, which a limit on links would prevent. So a flood from many ledgers could then get an honest operator accused, unless members add up the work of several updates. That was not built.
+Feeds for only a wallet's first four view keys would bound the cost, but a follower would silently miss wallets.
+
 ## Test
 
 `FeedsTest.viewKeysDoNotMultiplyTheWorkOfAFullUpdate` of the `ledger` module is marked as expected to fail.

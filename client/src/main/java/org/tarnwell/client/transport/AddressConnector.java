@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.URI;
 import java.net.URL;
+import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.util.List;
 import javax.net.ssl.HttpsURLConnection;
@@ -49,6 +50,9 @@ final class AddressConnector extends SSLSocketFactory {
       // This sends the target in absolute form. nginx refuses one with an underscore.
       return (HttpURLConnection) url.openConnection(new Proxy(Proxy.Type.HTTP, address));
     }
+    if (isDefaultAddress(url.getHost())) {
+      return (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+    }
     String literal = address.getHostString();
     String host = literal.contains(":") ? "[" + literal + "]" : literal;
     URI target = URI.create("http://" + host + ":" + address.getPort() + url.getFile());
@@ -56,6 +60,15 @@ final class AddressConnector extends SSLSocketFactory {
         (HttpURLConnection) target.toURL().openConnection(Proxy.NO_PROXY);
     connection.setRequestProperty("Host", url.getAuthority());
     return connection;
+  }
+
+  /** Returns whether the JDK itself connects to this address for host, and so keeps the name. */
+  private boolean isDefaultAddress(String host) {
+    try {
+      return InetAddress.getByName(host).equals(address.getAddress());
+    } catch (UnknownHostException _) {
+      return false;
+    }
   }
 
   /** Returns a plain socket, over which HttpsURLConnection layers TLS once it is connected. */

@@ -22,6 +22,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
@@ -51,9 +52,9 @@ class JdkTransportTest {
   @TempDir Path directory;
 
   @Test
-  void reachesAHostWithAnUnderscore() throws IOException {
+  void reachesTheSecondAddressOfAHostWithAnUnderscore() throws IOException {
     HttpServer server = HttpServer.create(new InetSocketAddress(LISTENING, 0), 8);
-    int status = fetchStatus(server, "http", "node_1", null, LISTENING);
+    int status = fetchStatus(server, "http", "node_1", null, REFUSING, LISTENING);
     assertThat(status).isIn(204, WRONG_HOST_STATUS);
     expectFailure("underscore-name-loses-host-header", () -> assertThat(status).isEqualTo(204));
   }
@@ -66,10 +67,22 @@ class JdkTransportTest {
 
   @Test
   void everyAddressGetsTheHostNameIfTheJvmAllowsTheHeader() throws Exception {
+    assertBothNamesArrive("-Dsun.net.http.allowRestrictedHeaders=true", "127.0.0.2");
+  }
+
+  @Test
+  void firstAddressGetsAHostNameWithAnUnderscore() throws Exception {
+    assertBothNamesArrive("-Dsun.net.http.allowRestrictedHeaders=false", "127.0.0.1");
+  }
+
+  private void assertBothNamesArrive(String jvmOption, String firstAddress) throws Exception {
+    Path hostsFile =
+        Files.writeString(directory.resolve("hosts"), firstAddress + " node.test node_1\n");
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Dsun.net.http.allowRestrictedHeaders=true",
+                jvmOption,
+                "-Djdk.net.hosts.file=" + hostsFile,
                 "-cp",
                 System.getProperty("java.class.path"),
                 StatusPrinter.class.getName())
@@ -79,13 +92,18 @@ class JdkTransportTest {
     assertThat(process.waitFor()).isZero();
   }
 
-  /** Runs in its own JVM, because the JDK reads allowRestrictedHeaders once. */
+  /**
+   * Runs in its own JVM, because the JDK reads allowRestrictedHeaders and the hosts file's name
+   * once.
+   */
   static final class StatusPrinter {
     public static void main(String[] args) throws IOException {
       for (String host : List.of("node.test", "node_1")) {
         HttpServer server = HttpServer.create(new InetSocketAddress(LISTENING, 0), 8);
         System.out.println(
-            host + "=" + fetchStatus(server, "http", host, null, REFUSING, LISTENING));
+            host
+                + "="
+                + fetchStatus(server, "http", host, null, InetAddress.getByName(host), LISTENING));
       }
     }
   }
