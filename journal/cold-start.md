@@ -42,6 +42,19 @@ p99 in ms of the first 2 s at 2,500/s, on 16 cores of a virtual machine whose ho
 Only the niceness was better in every run, and the large nodes of a shared host now have it. Optimizing before the traffic does not work: with `optimizeEarly` and `SkipTier2IfPossible`,
 C2 still took 30 core-seconds in the first 8 s of traffic, against 38, and the start took 19 s instead of 11.
 
+## Both changes
+
+`16d4a8f2` with and without them, alternately, on 12 cores of a busy machine with the options of 16. Every promise check passed. The host withheld 26 core-seconds in the first run, and at most 4 in the others.
+
+| | p50; p99 in ms of 4 s at 2,000/s | p99 of the next 3 s at 6,000/s |
+| --- | --- | --- |
+| Before | 2,177; 6,808 and 606; 6,775 and 641; 6,906 | 3,764; 3,494; 3,635 |
+| **After** | 296; 809 and 562; 1,697 and 334; 1,452 | 1,383; 680; 1,649 |
+
+**Not measured:** the same against `0d0bfe35` on a quiet machine, the window's gain alone, and what the niceness does to the saturated rate. The window's first rule alone did not help one run on a slow host, which led to the second.
+
+One saturated profile, without the niceness, offered no cheap gain: signature checks took 28% of two nodes, C2 11%, SHA-256 10%, and nothing else 3%.
+
 ## At national size
 
 - **The leader changes of the first minute** preceded the traffic by two minutes. In the 10 s after the first block, members logged 1,545 suspicions for a timeout or a disconnection.
