@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.runtime.CpuCosts;
-import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.ChannelMessage;
@@ -152,23 +151,6 @@ class DirectPrevoteTest {
               payment.prevotes.forEach(node::onPeerMessage);
             });
     payment.assertCreditedAmount(100);
-  }
-
-  @Test
-  void noMemberSendsPrevotesWhileOneIsBusy() {
-    LatencyNetwork network = new LatencyNetwork(5);
-    SimulatedNode member =
-        network.scenario.world.getNode(network.scenario.listMembers().getFirst());
-    member.setCpuCosts(new CpuCosts(4000, 0, 0));
-    network.measureWaits(30, 4_000_000);
-    network.messageCounts.clear();
-    network.measureWaits(30, 1_000_000);
-    assertThat(member.getLoadPercent()).isGreaterThan(70);
-    assertThat(network.messageCounts).containsKey("Deliver").doesNotContainKey("DirectPrevote");
-
-    member.setCpuCosts(CpuCosts.ZERO);
-    network.measureWaits(5, 4_000_000);
-    assertThat(network.messageCounts).containsKey("DirectPrevote");
   }
 
   @Test

@@ -68,21 +68,14 @@ public final class OutboundPrevotes {
     byHeight.headMap(height, true).clear();
   }
 
-  /**
-   * Sends a durable prevote. One of members, in turn, adds the messages.
-   *
-   * @param peerLoadPercent the highest load that another member has reported
-   */
+  /** Sends a durable prevote. One of members, in turn, adds the messages. */
   public void sendPrevote(
-      SignedAttestation prevote,
-      List<ChannelTags> tags,
-      List<Integer> members,
-      int peerLoadPercent) {
+      SignedAttestation prevote, List<ChannelTags> tags, List<Integer> members) {
     UpdateId update = prevote.attestation().update();
     List<Appended> heads = byHeight.remove(update.height());
     if (heads == null
         || !update.equals(heads.getFirst().execution().id())
-        || Math.max(context.host().getLoadPercent(), peerLoadPercent) > MAX_LOAD_PERCENT) {
+        || context.host().getLoadPercent() > MAX_LOAD_PERCENT) {
       return;
     }
     Map<Integer, Bytes> tagsByDestination = new HashMap<>();

@@ -101,19 +101,8 @@ final class MemberSession {
         new PeerMessage.Attest(log.getLedgerId(), signed, created));
     if (kind == Attestation.Kind.PREVOTE) {
       sendToBackfillingMembers(signed);
-      prevotes.sendPrevote(signed, created, members, getPeerLoadPercent());
+      prevotes.sendPrevote(signed, created, members);
     }
-  }
-
-  private int getPeerLoadPercent() {
-    int loadPercent = 0;
-    for (int member : members) {
-      PeerMessage.Status status = peers.findRecentStatus(member);
-      if (status != null) {
-        loadPercent = Math.max(loadPercent, status.capacity().otherLoadPercent());
-      }
-    }
-    return loadPercent;
   }
 
   /** Returns the members and the leader, each of which assembles locks. */
