@@ -214,7 +214,6 @@ public final class NodeServer {
             new RocksStore(dataDirectory.resolve(STORE_DIRECTORY), getLimits(), loop);
         NodeRuntime runtime = new NodeRuntime(loop, configFile, config, settings, store, factory)) {
       loop.setMinWakeInterval(Duration.ofMillis(periodMs).dividedBy(WAKES_PER_UPDATE_PERIOD));
-      loop.setMinWakeInterval(Duration.ofNanos(1000 * Long.getLong("wake", 0)));
       List<Update> genesis = store.isEmpty() ? GenesisFiles.readUpdates(dataDirectory) : List.of();
       new IndexMigration(store, store::syncBlocking).migrateStore(new SecureRandom().nextLong());
       try {

@@ -261,7 +261,7 @@ final class LeaderSession implements Role {
   }
 
   private long getLingerUnitMicros() {
-    return isEmptyUpdateDue || pacer.hasPeriod() || Long.getLong("grid", 0) > 0 ? 0 : pacer.getUnloadedLatencyMicros();
+    return isEmptyUpdateDue || pacer.hasPeriod() ? 0 : pacer.getUnloadedLatencyMicros();
   }
 
   private boolean canPropose() {

@@ -109,10 +109,6 @@ final class Pacer {
     if (hasPeriod()) {
       return periodMicros - Math.floorMod(context.getTimeMicros(), periodMicros);
     }
-    long grid = Long.getLong("grid", 0);
-    if (grid > 0) {
-      return grid - Math.floorMod(context.getTimeMicros(), grid);
-    }
     if (isFull || queueLength >= UNPACED_QUEUE_LENGTH) {
       return 0;
     }
