@@ -21,6 +21,15 @@ public final class Backfill {
   /** The delay of the next page while the store or the index is behind. */
   private static final long RETRY_MICROS = 2000;
 
+  /**
+   * About 115,000 transfers a second. The copy shares the votes' links and disk, so its requests
+   * are spread evenly at this rate, unless payments wait for it.
+   */
+  private static final int MAX_BYTES_PER_MICROSECOND = 76;
+
+  /** A copy that has fallen behind that rate catches up by at most this much. */
+  private static final long MAX_BURST_MICROS = 10_000;
+
   /** Formats 1 to 3 hold a certificate for each update; checking all would double the work. */
   private static final int CERTIFICATE_STRIDE = 12;
 
@@ -57,6 +66,7 @@ public final class Backfill {
   private long updatesWithoutCertificate;
   private long progressAtMicros;
   private long resumeAtMicros;
+  private long lastPageBytes;
   private boolean isStepScheduled;
   private long startMicros;
   private long startHeight;
@@ -124,10 +134,8 @@ public final class Backfill {
     if (window == null && current.getHeight() > 0 && failedTurnCount <= holderCount) {
       startTurn(current);
     }
+    sendRequests();
     long pauseMicros = resumeAtMicros - context.getTimeMicros();
-    if (pauseMicros <= 0) {
-      sendRequests();
-    }
     if (current.isRunDue() || (window != null && window.hasNextPage())) {
       scheduleStep(current.isRunDue() || context.store().isBacklogged() ? RETRY_MICROS : 0);
     } else if (pauseMicros > 0) {
@@ -184,10 +192,17 @@ public final class Backfill {
 
   private void sendRequests() {
     boolean isSequential = mustYield();
+    long nowMicros = context.getTimeMicros();
     PeerMessage.FetchHistory fetch;
     while (window != null
-        && (fetch = window.takeRequest(context.getTimeMicros(), isSequential)) != null) {
+        && resumeAtMicros <= nowMicros
+        && (fetch = window.takeRequest(nowMicros, isSequential)) != null) {
       context.sendMessage(peer, fetch);
+      if (!isUrgent.getAsBoolean()) {
+        resumeAtMicros =
+            Math.max(resumeAtMicros, nowMicros - MAX_BURST_MICROS)
+                + lastPageBytes / MAX_BYTES_PER_MICROSECOND;
+      }
     }
   }
 
@@ -218,6 +233,7 @@ public final class Backfill {
       return;
     }
     source.addPage(range, page);
+    lastPageBytes = page.byteCount();
     if (mustYield()) {
       long nowMicros = context.getTimeMicros();
       resumeAtMicros =

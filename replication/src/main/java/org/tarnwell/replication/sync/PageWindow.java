@@ -26,11 +26,8 @@ final class PageWindow {
 
   private static final int INITIAL_RANGE_UPDATES = 64;
 
-  /**
-   * The window shrinks when a page takes longer than the fastest one by this much, and by a
-   * quarter.
-   */
-  private static final long MAX_QUEUEING_MICROS = 2000;
+  /** The window shrinks when a page takes this much longer than the fastest one. */
+  private static final long MAX_QUEUEING_MICROS = 10_000;
 
   /** The rows from the block firstBlock at throughHeight down to minHeight. */
   static final class Range {
@@ -124,8 +121,7 @@ final class PageWindow {
 
   private void adjustWindow(long latencyMicros) {
     minLatencyMicros = Math.min(minLatencyMicros, latencyMicros);
-    long maxQueueingMicros = Math.max(MAX_QUEUEING_MICROS, minLatencyMicros / 4);
-    int change = latencyMicros - minLatencyMicros > maxQueueingMicros ? -1 : 1;
+    int change = latencyMicros - minLatencyMicros > MAX_QUEUEING_MICROS ? -1 : 1;
     window = Math.clamp(window + change, 1, MAX_WINDOW);
   }
 
