@@ -187,6 +187,7 @@ class UnreachableLeaderTest {
         });
 
     assertThat(Collections.frequency(leaders, member)).isLessThanOrEqualTo(leaders.size() / 3);
-    expectFailure("forwards-gain-lead", () -> assertThat(leaders).doesNotContain(member));
+    expectFailure(
+        "forwards-gain-lead", () -> assertThat(Set.copyOf(leaders)).doesNotContain(member));
   }
 }
