@@ -23,3 +23,22 @@ which is shown and never continued. Keeping the first record would have paid a r
 
 **Time.** `time-batch.ts 20000 2000`, once per version, on 3 cores shared with 7 nodes: three batches took 23.8 to 25.4 s, against 24.6 to 33.1 s with claims,
 and the repeat 18.7 s against 25.4 s. The client's CPU is the limit, because it still fetches and verifies each row's receipt.
+
+## Memory
+
+`sendBatch` of 20,000 rows peaked at 488 to 601 MiB, mostly for the receipts that it returns. `streamBatch` keeps none, as in Java.
+The indexes took another 1,290 bytes per row, and now 860: V8 stores a template's result as a tree of strings, and reserves 17 elements at an array's first `push`.
+200,000 rows then peaked at 433 MiB with a heap limit of 307 MiB. They took 517 s of CPU time, 2.2 to 2.9 times as much per row as 20,000 rows without a limit, probably for garbage collection.
+Unlike Java's, the review reads the history forwards and keeps every debit that resembles a row, so a wallet with earlier payrolls of that size needs more.
+
+## Size of the SDKs
+
+The goal was that both become smaller than in `0d0bfe35`, and it is missed. Lines without generated files:
+
+| | `0d0bfe35` | 0.4.0 | without the files of the feed, grants, holds and tags | also without those of statements and earnings |
+| --- | --- | --- | --- | --- |
+| Java | 12,342 | 14,388 | 13,600 | 13,182 |
+| TypeScript | 7,998 | 9,313 | 8,612 | 8,259 |
+
+About 110 and 90 further lines of shared files name those features or splits. Batches shrank by only about 180 lines in each SDK, because parts still read older rows and append a claim, without which a client of 0.3.0 could pay a row again.
+A search for unreferenced members found only public API, and one for copied code a single function.

@@ -8,7 +8,9 @@ import { readKeyFile } from "../src/node.js";
 
 /** The first round warms up. */
 const ROUND_COUNT = 4;
-const ROUND_MS = 4000;
+/** Short turns expose both kinds of ids to the same load of the host. */
+const TURN_COUNT = 8;
+const TURN_MS = 1000;
 const [networkFile = "", keyFile = "", to = "", workerCount = 256] = process.argv.slice(2);
 const client = NetworkClient.parseNetworkFile(readFileSync(networkFile, "utf8"));
 const funder = new Wallet(client, await readKeyFile(keyFile));
@@ -24,22 +26,25 @@ async function measureRate(wallets: Wallet[], chooseId: () => string | undefined
   const startedAtMs = performance.now();
   let paymentCount = 0;
   const runWorker = async (wallet: Wallet) => {
-    for (; performance.now() - startedAtMs < ROUND_MS; paymentCount++) {
+    for (; performance.now() - startedAtMs < TURN_MS; paymentCount++) {
       const { status, isRepeat } = await wallet.sendPayment({ id: chooseId(), to, amount: 1n });
       assert.deepEqual([status, isRepeat], ["completed", undefined]);
     }
   };
   await Promise.all(wallets.map(runWorker));
-  return Math.round((paymentCount * 1000) / (performance.now() - startedAtMs));
+  return (paymentCount * 1000) / (performance.now() - startedAtMs);
 }
 
 const sharedWallets = Array<Wallet>(Number(workerCount)).fill(funder);
 for (const wallets of [sharedWallets, await Promise.all(sharedWallets.map(createFundedWallet))]) {
   for (let round = 0; round < ROUND_COUNT; round++) {
-    const sdkRate = await measureRate(wallets, () => undefined);
-    const chosenRate = await measureRate(wallets, () => createRequestId());
+    let [sdkRate, chosenRate] = [0, 0];
+    for (let turn = 0; turn < TURN_COUNT; turn++) {
+      sdkRate += (await measureRate(wallets, () => undefined)) / TURN_COUNT;
+      chosenRate += (await measureRate(wallets, () => createRequestId())) / TURN_COUNT;
+    }
     console.log(
-      `wallets=${new Set(wallets).size} round=${round} sdk_per_s=${sdkRate} chosen_per_s=${chosenRate}`,
+      `wallets=${new Set(wallets).size} round=${round} sdk_per_s=${Math.round(sdkRate)} chosen_per_s=${Math.round(chosenRate)}`,
     );
   }
 }

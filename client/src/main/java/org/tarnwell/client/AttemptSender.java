@@ -228,7 +228,7 @@ final class AttemptSender {
   }
 
   /** Returns the debited or rejected payment of result, or null if it has none to recipient. */
-  private static @Nullable Payment findPayment(RequestResult result, Address recipient) {
+  static @Nullable Payment findPayment(RequestResult result, Address recipient) {
     return switch (Objects.requireNonNull(result.outcome()).result()) {
       case Result.Posting debit
           when debit.type() == EntryType.DEBIT && recipient.equals(debit.counterparty()) ->

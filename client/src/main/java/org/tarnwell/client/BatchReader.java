@@ -337,19 +337,8 @@ final class BatchReader {
   }
 
   private void addLegacySlot(Address recipient, RequestResult result) {
-    ResultProof outcome = Objects.requireNonNull(result.outcome());
-    recordTime(outcome);
-    Payment payment =
-        switch (outcome.result()) {
-          case Result.Posting entry
-              when entry.type() == EntryType.DEBIT && recipient.equals(entry.counterparty()) ->
-              new Payment(recipient, entry.amount(), entry.memo());
-          case Result.Rejection rejection
-              when rejection.request().action() instanceof Action.Transfer transfer
-                  && recipient.equals(transfer.recipient()) ->
-              new Payment(recipient, transfer.amount(), transfer.memo());
-          default -> null;
-        };
+    recordTime(Objects.requireNonNull(result.outcome()));
+    Payment payment = AttemptSender.findPayment(result, recipient);
     if (payment == null) {
       plan.addSlot(result.id(), null);
     } else {
