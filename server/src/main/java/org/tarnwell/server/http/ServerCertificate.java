@@ -10,7 +10,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,7 +30,7 @@ public final class ServerCertificate {
   /** The content of both files, in ISO 8859-1. */
   private record PemFiles(String certificateChain, String privateKey) {}
 
-  private record Identity(PemFiles files, SslContext context, X509Certificate certificate) {}
+  private record Identity(PemFiles files, SslContext context, List<X509Certificate> chain) {}
 
   private final Path certificateFile;
   private final Path privateKeyFile;
@@ -65,7 +64,7 @@ public final class ServerCertificate {
   }
 
   public Instant getExpiry() {
-    return identity.certificate.getNotAfter().toInstant();
+    return identity.chain.getFirst().getNotAfter().toInstant();
   }
 
   public boolean isExpiryNear() {
@@ -101,7 +100,8 @@ public final class ServerCertificate {
       if (isStable && !files.equals(identity.files)) {
         requireWholeBlocks(files.certificateChain);
         Identity renewed = createIdentity(files);
-        renewed.certificate.checkValidity();
+        renewed.chain.getFirst().checkValidity();
+        TlsCheck.requireKnownAuthority(renewed.chain, identity.chain);
         identity = renewed;
         Log.logInfo(
             "certificate_reloaded",
@@ -136,13 +136,8 @@ public final class ServerCertificate {
           SslContextBuilder.forServer(
                   openStream(files.certificateChain), openStream(files.privateKey))
               .build();
-      TlsCheck.requireHandshake(context);
-      CertificateFactory factory = CertificateFactory.getInstance("X.509");
-      return new Identity(
-          files,
-          context,
-          (X509Certificate) factory.generateCertificate(openStream(files.certificateChain)));
-    } catch (RuntimeException | CertificateException invalid) {
+      return new Identity(files, context, TlsCheck.runHandshake(context));
+    } catch (RuntimeException invalid) {
       throw new IOException("cannot load TLS files: " + invalid.getMessage(), invalid);
     }
   }

@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.server.config.TlsConfig;
@@ -18,30 +20,28 @@ class ServerCertificateTest {
   private record PemPair(String certificate, String key) {}
 
   private PemPair createPair(String startDate, int validDayCount) throws Exception {
-    Path storeFile = directory.resolve(validDayCount + ".p12");
-    String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
-    Process process =
-        new ProcessBuilder(
-                keytool,
-                "-genkeypair",
-                "-keyalg",
-                "EC",
-                "-dname",
-                "CN=test",
-                "-startdate",
-                startDate,
-                "-validity",
-                "" + validDayCount,
-                "-storepass",
-                "password",
-                "-keystore",
-                storeFile.toString())
-            .start();
-    assertThat(process.waitFor()).isZero();
+    return generatePair(
+        "days-" + validDayCount,
+        "-dname",
+        "CN=test",
+        "-startdate",
+        startDate,
+        "-validity",
+        "" + validDayCount);
+  }
+
+  private PemPair generatePair(String name, String... options) throws Exception {
+    Path storeFile = directory.resolve("store.p12");
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-alias", name));
+    command.addAll(List.of("-storepass", "password", "-keystore", storeFile.toString()));
+    command.addAll(List.of(options));
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
     KeyStore store = KeyStore.getInstance(storeFile.toFile(), "password".toCharArray());
     return new PemPair(
-        formatPem("CERTIFICATE", store.getCertificate("mykey").getEncoded()),
-        formatPem("PRIVATE KEY", store.getKey("mykey", "password".toCharArray()).getEncoded()));
+        formatPem("CERTIFICATE", store.getCertificate(name).getEncoded()),
+        formatPem("PRIVATE KEY", store.getKey(name, "password".toCharArray()).getEncoded()));
   }
 
   private static String formatPem(String label, byte[] content) {
@@ -61,6 +61,38 @@ class ServerCertificateTest {
     server.pollFiles();
     assertThat(server.pollFiles()).as("%s%s", certificate, key).contains(cause);
     assertThat(server.getExpiry()).isEqualTo(expiry);
+  }
+
+  @Test
+  void chainThatIsCutBetweenTwoCertificatesIsRefused() throws Exception {
+    PemPair root = generatePair("root", "-dname", "CN=root", "-ext", "bc:c");
+    PemPair intermediate =
+        generatePair(
+            "intermediate", "-dname", "CN=intermediate", "-signer", "root", "-ext", "bc:c");
+    PemPair first = generatePair("first", "-dname", "CN=test", "-signer", "root", "-validity", "5");
+    PemPair renewed = generatePair("renewed", "-dname", "CN=test", "-signer", "intermediate");
+    PemPair foreign = createPair("-1d", 6);
+    writeFiles(first.certificate, first.key);
+    ServerCertificate server =
+        new ServerCertificate(
+            directory.resolve("config.json"), new TlsConfig("tls.crt", "tls.key"));
+    String chain = renewed.certificate + intermediate.certificate;
+
+    assertRefused(server, renewed.certificate, renewed.key, "certificate of CN=intermediate");
+    assertReloaded(server, chain, renewed.key);
+    assertRefused(server, renewed.certificate, renewed.key, "certificate of CN=intermediate");
+    assertReloaded(server, foreign.certificate, foreign.key);
+    assertRefused(server, chain, renewed.key, "certificate of CN=root");
+    assertReloaded(server, chain + root.certificate, renewed.key);
+  }
+
+  private void assertReloaded(ServerCertificate server, String certificate, String key)
+      throws IOException {
+    Instant expiry = server.getExpiry();
+    writeFiles(certificate, key);
+    server.pollFiles();
+    assertThat(server.pollFiles()).isNull();
+    assertThat(server.getExpiry()).isNotEqualTo(expiry);
   }
 
   @Test
