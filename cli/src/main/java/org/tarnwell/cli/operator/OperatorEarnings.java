@@ -16,9 +16,11 @@ import org.tarnwell.protocol.chain.EpochRecord;
 /**
  * The fees that one operator has earned on the ledgers that it runs or has run.
  *
+ * @param sinceRelease the first release whose ledgers sum the fees
  * @param total null if the amount of a ledger is; saturates at Long.MAX_VALUE
  */
-record OperatorEarnings(@Nullable Long total, List<LedgerAmount> ledgers) {
+record OperatorEarnings(String sinceRelease, @Nullable Long total, List<LedgerAmount> ledgers) {
+  private static final String FIRST_RELEASE = "0.4.0";
   private static final int CONCURRENT_LEDGERS = 64;
 
   /** The status of a stalled ledger must not wait for that ledger. */
@@ -45,11 +47,11 @@ record OperatorEarnings(@Nullable Long total, List<LedgerAmount> ledgers) {
     long total = 0;
     for (LedgerAmount ledger : ledgers) {
       if (ledger.amount == null) {
-        return new OperatorEarnings(null, ledgers);
+        return new OperatorEarnings(FIRST_RELEASE, null, ledgers);
       }
       total += Math.min(ledger.amount, Long.MAX_VALUE - total);
     }
-    return new OperatorEarnings(total, ledgers);
+    return new OperatorEarnings(FIRST_RELEASE, total, ledgers);
   }
 
   /** One call to the ledger costs less than a query for each of its epochs. */

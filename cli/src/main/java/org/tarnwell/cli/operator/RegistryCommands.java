@@ -258,7 +258,7 @@ final class RegistryCommands {
         names = "--fee",
         paramLabel = "N",
         converter = Arguments.Amount.class,
-        description = "The fee per transfer, fixed for the ledger's lifetime. Default: 1.")
+        description = "The fee per transfer, until set-fee changes it. Default: 1.")
     private @Nullable Long fee;
 
     @Option(names = "--quorum-size", paramLabel = "N", description = "3, 5 or 7. Default: 5.")

@@ -262,6 +262,8 @@ final class StatusCommand extends NetworkSubcommand {
             "earnings on ledger " + ledger.ledger(),
             Objects.toString(ledger.amount(), "unknown: the ledger does not answer"));
       }
+      summary.addRow(
+          "earnings exclude", "any fees from before the upgrade to " + earnings.sinceRelease());
     }
     CapacityStatus.OperatorUsage capacity = status.capacity();
     if (capacity != null) {
