@@ -61,6 +61,8 @@ export class RequestSender {
   readonly #ledger: number;
   readonly #publicKey: string;
   readonly #canCancel: boolean;
+  /** A lookup throws for a replaced key, whereas a submission stays unknown however often it repeats. */
+  #wasUnauthorized = false;
 
   /** With grantId, every request is signed under that grant. */
   constructor(
@@ -142,7 +144,7 @@ export class RequestSender {
   async submitOnce(submission: Submission, signal: AbortSignal): Promise<RequestResult> {
     const { id, action, isNewId, onSigned } = submission;
     // The members refuse the repeat of an id. onSigned must get no request for a used one.
-    const allowsNonce = !isNewId && !onSigned && id[14] === "7";
+    const allowsNonce = !isNewId && !onSigned && !this.#wasUnauthorized && id[14] === "7";
     let signedOrSaved: SignedRequest | Answer_Outcome;
     try {
       signedOrSaved = await this.signIfUnused(submission, signal, allowsNonce);
@@ -261,6 +263,7 @@ export class RequestSender {
             startExpiryCheck();
         };
         const handleUnauthorized = () => {
+          this.#wasUnauthorized = true;
           const signer = signed.signer ?? parseAddress(this.#address).key;
           if (signer !== this.#publicKey && this.#canCancel && action.kind !== "open")
             resolve(undefined);

@@ -372,6 +372,14 @@ test("the repeat of any client's payment has its outcome while no node answers a
   }
 });
 
+test("the repeats of a payment by a replaced key end with an error", async () => {
+  const { wallet } = await createFundedWallet(0);
+  await wallet.rotateKey(createKeyForWallet(wallet.address, "signing"));
+  const payment = { id: createRequestId(), to: treasury.address, amount: 1n };
+  assert.equal((await wallet.sendPayment(payment)).status, "unknown");
+  await assert.rejects(wallet.sendPayment(payment), { code: "unauthorized" });
+});
+
 test("a batch row whose id has the form of a request's has a status", async () => {
   const { wallet } = await createFundedWallet(0);
   let index = 0;
