@@ -22,9 +22,25 @@ A boundary's balance comes from the entry after it, and not the one before, beca
 Limits:
 
 - A row of an earlier release has no stored name.
-- The payer's `request` rests on its own reserved ids, so that a statement needs no other ledger. One in 65,536 rows that 0.3.0 sent in a batch named by a UUID has the form of a first attempt, and gets a request that does not exist.
 - A client that pays a request under another id than an attempt's breaks the client rules, and its credit gets no `request`.
-- Two credits with one payer, id and time, which only a dishonest source can send, both get the request.
+
+## Review
+
+A model that wrote none of it attacked the statements on real processes.
+
+| fault | fix |
+| --- | --- |
+| **A payer could make any payee's statement fail for good.** It pays a request, which anyone can create, and then sends a refund's memo that names the request's lookup id. Nodes answer that id with the `RequestPayment`, which never verified as an outcome. | A lookup accepts both kinds of result. The page's history no longer waits a whole timeout for such a memo. |
+| One in 65,536 rows that were sent as plain transfers, in a batch named by a UUID, showed the payer a request that does not exist. | The recipient's ledger must prove a first attempt. |
+| Two credits with one payer, id and time both got the request. | The entry must have the hash of the credit directly before the `RequestPayment`, which costs a second lookup. If a dishonest source has used the id earlier, no credit gets the request, as its status is a conflict. |
+| After a permanent gap, a node answered `UNAVAILABLE` for the batch of a later plain debit. One in 256 has the mark, so any longer statement failed. | The debit's own update decides, and the answer is `NOT_FOUND`. |
+| Earnings did not say that they start at the upgrade. | The text and the JSON do. |
+
+No proof of a first attempt is on the payer's ledger. A mark in the salt would miss all of format 3 and every redacted debit. The batch's claims share the row's first 48 bits, but their ids need the whole UUID.
+So the payer's statement now depends on the ledgers whose requests it has paid, as a receipt does. It fails without them, because a field that is omitted after a timeout would be a silent error.
+A refusal for `UNKNOWN_RECIPIENT` or `NO_HEADROOM` proves no terms, so such a debit has its request only after a second attempt.
+
+On a ledger with a permanent gap, no id can be proven absent. So a credit that imitates a refund or an attempt still fails its period's statement there, and `wallet history` remains.
 
 ## Earnings
 

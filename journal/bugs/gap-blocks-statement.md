@@ -7,6 +7,8 @@
 **How it shows.** Every copy of some of a wallet's entries is lost. `wallet history --from` a later day exits with 1.
 By the code, the repeat of an older deposit exits with 4 if the entry before it or one of the next 1,000 is lost, and a period between two gaps can time out. The web page lists only the entries since its unlock while one of the 25 before is lost.
 
+`wallet statement` also fails for a later period with a credit that imitates a refund or an attempt, since the ledger can prove no id absent.
+
 **Cause.** A node refuses a page with a lost entry. The command began with the wallet's first entry, the search for a period's start read older entries, and the last page read later ones.
 
 **Fix.** The command reads no first entry. If a majority of the members answers `UNAVAILABLE`, both SDKs search after that entry and then before it, and halve a page that may pass the period's end. A statement still starts only after a verified entry that precedes the period.

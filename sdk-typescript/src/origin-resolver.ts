@@ -1,6 +1,7 @@
 // Finds the origins of one page of a wallet's entries (docs/client-operations.md, "Statements"). A
 // payer chooses a credit's id and memo, so those only select a lookup.
 import { predatesFormatThree } from "./batch-history.js";
+import { hashResult } from "./hashing.js";
 import { computeBatchUuid, isNamedId } from "./ids.js";
 import { getAttemptId, isAttemptId } from "./payment-request.js";
 import { isRefundId } from "./refunds.js";
@@ -31,15 +32,15 @@ export interface StatementRow extends EntryOrigin {
   entry: WalletEntry;
 }
 
-/** Verified results of the wallet. Each method returns undefined for a confirmed absence. */
+/** Verified results. Each method returns undefined for a confirmed absence. */
 export interface OriginLookups {
   findOutcome(id: string): Promise<Result | undefined>;
   /** Returns the request whose multi_transfer debited rowId. */
   findRowRequest(rowId: string): Promise<Request | undefined>;
-  /** timeMillis is that of the payment's update. */
-  findRequestPayment(
-    requestId: string,
-  ): Promise<{ payer: string; paymentId: string; timeMillis?: bigint } | undefined>;
+  /** Returns the credit that paid the wallet's request, unless an earlier one has its id. */
+  findRequestCredit(requestId: string): Promise<Posting | undefined>;
+  /** Returns whether the recipient's ledger proves that the debit had the terms of a request. */
+  hasTerms(debit: Posting, requestId: string): Promise<boolean>;
 }
 
 function getRequestId(attemptId: string): string {
@@ -100,8 +101,10 @@ export class OriginResolver {
   async #findDebitOrigin(debit: Posting): Promise<EntryOrigin> {
     const recipient = debit.counterparty as string;
     const refundedId = parseRefundedId(debit, recipient);
-    if (refundedId)
-      return createRefundOrigin(await this.#findPaidRequest(refundedId, recipient), refundedId);
+    if (refundedId) {
+      const isMatch = (credit: Posting) => credit.counterparty === recipient;
+      return createRefundOrigin(await this.#findPaidRequest(refundedId, isMatch), refundedId);
+    }
     const batch = await this.#findBatch(debit);
     if (batch) return batch;
     return (await this.#isAttempt(debit)) ? { request: getRequestId(debit.id) } : {};
@@ -112,7 +115,10 @@ export class OriginResolver {
     const debit = refundedId && (await this.#findDebit(refundedId, credit.counterparty));
     if (debit) return createRefundOrigin(await this.#findDebitOrigin(debit), debit.id);
     if (predatesFormatThree(credit)) return {};
-    return this.#findPaidRequest(credit.id, credit.counterparty, credit.timeMillis);
+    return this.#findPaidRequest(
+      credit.id,
+      (paying) => hashResult(paying as Result) === hashResult({ ...credit, kind: "wallet_entry" }),
+    );
   }
 
   async #findDebit(id: string, recipient?: string): Promise<Posting | undefined> {
@@ -122,25 +128,26 @@ export class OriginResolver {
       : undefined;
   }
 
-  /** timeMillis is that of the credit, if it is known: a dishonest leader can use an id again. */
-  async #findPaidRequest(id: string, payer?: string, timeMillis?: bigint): Promise<EntryOrigin> {
+  /** A dishonest source can use an id again, so isMatch tests the credit that paid the request. */
+  async #findPaidRequest(id: string, isMatch: (credit: Posting) => boolean): Promise<EntryOrigin> {
     if (!isAttemptId(id)) return {};
     const request = getRequestId(id);
-    const payment = await this.lookups.findRequestPayment(request);
-    const isMatch =
-      payment?.paymentId === id &&
-      payment.payer === payer &&
-      (timeMillis === undefined || timeMillis === payment.timeMillis);
-    return isMatch ? { request } : {};
+    const credit = await this.lookups.findRequestCredit(request);
+    return credit?.id === id && isMatch(credit) ? { request } : {};
   }
 
-  /** A debit does not show a request's terms, but no client signs another under a reserved id. */
+  /**
+   * A debit does not show a request's terms, and a row that was sent as a plain transfer can have
+   * the form of an attempt. But no two derived ids differ only in their last byte.
+   */
   async #isAttempt(debit: Posting): Promise<boolean> {
     const { id } = debit;
     if (!isAttemptId(id) || isNamedId(id) || ("sequence" in debit && predatesFormatThree(debit)))
       return false;
-    const firstId = getAttemptId(getRequestId(id), 0);
-    return id === firstId || (await this.lookups.findOutcome(firstId)) !== undefined;
+    const requestId = getRequestId(id);
+    const isFirst = id === getAttemptId(requestId, 0);
+    if (isFirst && (await this.lookups.hasTerms(debit, requestId))) return true;
+    return (await this.lookups.findOutcome(getAttemptId(requestId, isFirst ? 1 : 0))) !== undefined;
   }
 
   async #findBatch(debit: Posting): Promise<EntryOrigin | undefined> {

@@ -134,6 +134,20 @@ export class OutcomeReader {
     return this.#findAnswer(id, bound, verifyAnswer, signal);
   }
 
+  /**
+   * Returns the id's outcome, the request's payment that nodes index under it, or undefined if a
+   * majority of the members has neither. Use it for an id that a payer can choose.
+   */
+  async findIndexedResult(id: string, signal: AbortSignal): Promise<ResultProof | undefined> {
+    const verifyAnswer = (outcome: Answer_Outcome) => {
+      const { result } = outcome.proof;
+      return result.kind === "request_payment" && getLookupId(result.requestId) === id
+        ? this.#verifyRequestPayment(result.requestId, outcome.proof)
+        : this.client.verifier.verifyOutcome(this.address, id, outcome);
+    };
+    return (await this.#findAnswer(id, "confirmed", verifyAnswer, signal))?.proof;
+  }
+
   /** Returns an outcome that is known to exist, so that not_found only means that a node is behind. */
   fetchOutcome(id: string, signal: AbortSignal): Promise<Answer_Outcome> {
     const call: Call = { kind: "get_outcome", wallet: this.#walletKey, id };
@@ -167,19 +181,21 @@ export class OutcomeReader {
 
   /** Returns undefined only on proof that this wallet's request is unpaid through `bound`. */
   async findRequestPayment(requestId: string, bound: AbsenceBound, signal: AbortSignal) {
-    const verifyAnswer = async ({ proof }: Answer_Outcome) => {
-      const { result } = proof;
-      requireProof(
-        result.kind === "request_payment" &&
-          result.wallet === this.#walletKey &&
-          result.requestId === requestId,
-        `result is not the payment of request id=${requestId}`,
-      );
-      await this.client.verifier.verifyResult(this.#ledger, proof);
-    };
-    const id = getLookupId(requestId);
-    const outcome = await this.#findAnswer(id, bound, verifyAnswer, signal);
+    const verifyAnswer = ({ proof }: Answer_Outcome) =>
+      this.#verifyRequestPayment(requestId, proof);
+    const outcome = await this.#findAnswer(getLookupId(requestId), bound, verifyAnswer, signal);
     return outcome?.proof;
+  }
+
+  async #verifyRequestPayment(requestId: string, proof: ResultProof): Promise<void> {
+    const { result } = proof;
+    requireProof(
+      result.kind === "request_payment" &&
+        result.wallet === this.#walletKey &&
+        result.requestId === requestId,
+      `result is not the payment of request id=${requestId}`,
+    );
+    await this.client.verifier.verifyResult(this.#ledger, proof);
   }
 
   #findAnswer(
@@ -340,12 +356,10 @@ export class OutcomeReader {
     if (attempt.status !== "completed") return { ...attempt, id: requestId };
     const debit = attempt.receipt && getDebit(attempt.receipt.debit);
     try {
-      if (debit) {
-        await this.#fetchRequestPayment(requestId, debit, signal);
+      if (debit && (await this.isRequestPayment(requestId, debit, signal)))
         return { ...attempt, id: requestId };
-      }
     } catch (cause) {
-      if (!hasProblemCode(cause, "not_found")) return { id: requestId, status: "unknown", cause };
+      return { id: requestId, status: "unknown", cause };
     }
     const cause = new ProblemError(
       "not_found",
@@ -354,8 +368,19 @@ export class OutcomeReader {
     return { id: requestId, status: "unknown", cause };
   }
 
-  #fetchRequestPayment(requestId: string, debit: ReturnType<typeof getDebit>, signal: AbortSignal) {
-    const { ledger, key: wallet } = parseAddress(debit.counterparty);
+  /** Returns whether the recipient's ledger has committed the debit as the request's payment. */
+  async isRequestPayment(requestId: string, debit: Posting, signal: AbortSignal): Promise<boolean> {
+    try {
+      await this.#fetchRequestPayment(requestId, debit, signal);
+      return true;
+    } catch (error) {
+      if (hasProblemCode(error, "not_found")) return false;
+      throw error;
+    }
+  }
+
+  #fetchRequestPayment(requestId: string, debit: Posting, signal: AbortSignal) {
+    const { ledger, key: wallet } = parseAddress(debit.counterparty as string);
     const credential = createPaymentCredential(this.#ledger, debit);
     return this.client.dispatcher.sendUntilVerified(
       {

@@ -1,21 +1,28 @@
 // Reads one wallet's entries by period, and its statements (docs/client-operations.md, "Statements").
 import type { ChainClient } from "./chain-client.js";
 import { EntryTimes } from "./entry-times.js";
-import { FormatError, OpenPeriodError } from "./errors.js";
+import { ConflictError, FormatError, OpenPeriodError } from "./errors.js";
 import { type HistoryPage, type HistoryReader, MAX_PAGE_ENTRIES } from "./history-reader.js";
 import { type OriginLookups, OriginResolver, type StatementRow } from "./origin-resolver.js";
 import type { OutcomeReader } from "./outcome-reader.js";
-import type { Result_RequestPayment } from "./schema.generated.js";
+import { getLookupId } from "./payment-request.js";
+import type { Reason } from "./schema.generated.js";
 import { type CallOptions, DEFAULT_TIMEOUT_MS, runWithOptions, waitForDelay } from "./timeouts.js";
 import {
   checkEntryLink,
   getBalanceChange,
-  getProvenHeader,
   NEWEST_ENTRIES,
   type WalletEntry,
 } from "./verification.js";
 
 const MIN_POLL_INTERVAL_MS = 100;
+/** A ledger refuses only a credit with terms for these. */
+const REQUEST_REASONS: Reason[] = [
+  "request_expired",
+  "expiry_too_far",
+  "already_paid",
+  "ledger_full",
+];
 
 /** The timeout applies to each page. */
 export interface StatementOptions extends CallOptions {
@@ -109,14 +116,24 @@ export class StatementReader {
   #createLookups(signal: AbortSignal): OriginLookups {
     const { outcomes } = this;
     return {
-      findOutcome: async (id) =>
-        (await outcomes.findOutcome(id, "confirmed", signal))?.proof.result,
+      findOutcome: async (id) => (await outcomes.findIndexedResult(id, signal))?.result,
       findRowRequest: (rowId) => outcomes.findRowRequest(rowId, signal),
-      async findRequestPayment(requestId) {
-        const proof = await outcomes.findRequestPayment(requestId, "confirmed", signal);
-        if (!proof) return undefined;
-        const { timeMillis } = getProvenHeader(proof.header);
-        return { ...(proof.result as Result_RequestPayment), timeMillis };
+      async findRequestCredit(requestId) {
+        const proof = await outcomes.findIndexedResult(getLookupId(requestId), signal);
+        if (proof?.result.kind !== "request_payment") return undefined;
+        return outcomes.fetchRequestCredit(proof, signal).catch((error) => {
+          if (error instanceof ConflictError) return undefined;
+          throw error;
+        });
+      },
+      async hasTerms(debit, requestId) {
+        if (await outcomes.isRequestPayment(requestId, debit, signal)) return true;
+        // The recipient's ledger may have refused the credit, or not yet received it.
+        const outcome = await outcomes.fetchOutcome(debit.id, signal);
+        const result = await outcomes.completeOutcome(debit.id, outcome, signal);
+        return result.status === "refunded"
+          ? REQUEST_REASONS.includes(result.reason)
+          : outcomes.isRequestPayment(requestId, debit, signal);
       },
     };
   }

@@ -541,6 +541,35 @@ test("a statement has exactly the entries of its period", async () => {
   await assert.rejects(readStatement({ from: new Date("x") }), /not a valid Date/);
 });
 
+test("no id or memo makes a statement fail, or show a request that was not paid", async () => {
+  const { wallet: payer, key } = await cluster.createWallet(client, 0, 1000n);
+  const [shop, rival] = await Promise.all([createFundedWallet(1, 9n), createFundedWallet(2, 99n)]);
+  const createRequest = (to = shop.address) => createPaymentRequest({ to, amount: 5n });
+  const [paid, taken, unpaid] = [createRequest(), createRequest(), createRequest()];
+  const undeliverable = createRequest(getKeyAddress(createKey(1)));
+  await rival.payRequest(taken);
+  for (const request of [paid, taken, undeliverable, undeliverable])
+    await payer.payRequest(request);
+  const payment = { to: shop.address, amount: 1n };
+  await sendRawTransfer(client, key, { ...payment, id: getAttemptId(unpaid.id, 0) });
+  await shop.sendPayment({ id: getLookupId(unpaid.id), to: rival.address, amount: 1n });
+  const lookupId = getLookupId(paid.id);
+  const id = computeRefundId(shop.address, lookupId, 0);
+  await payer.sendPayment({ ...payment, id, memo: `refund ${lookupId}` });
+
+  const listRequests = async (wallet: Wallet) => {
+    const requests = [];
+    for await (const { request } of wallet.readStatementRows(await wallet.getStatement()))
+      requests.push(request);
+    return requests.slice(2);
+  };
+  assert.deepEqual(await listRequests(shop), [taken.id, paid.id, ...Array(3).fill(undefined)]);
+  assert.deepEqual(await listRequests(payer), [
+    ...[paid.id, taken.id, taken.id, ...Array(4).fill(undeliverable.id)],
+    ...[undefined, undefined],
+  ]);
+});
+
 test("a statement waits for the end of its period, or ends with an error", async () => {
   const { wallet } = await cluster.createWallet(client, 5, 100n);
   const listMemos = async (options: StatementOptions, memos: string[] = []) => {

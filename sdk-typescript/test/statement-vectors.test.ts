@@ -2,16 +2,19 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import type { Request, Result, WalletEntry } from "../src/index.js";
+import { redactResult } from "../src/hashing.js";
+import { parseAddress, type Request, type Result, type WalletEntry } from "../src/index.js";
 import { type EntryOrigin, OriginResolver } from "../src/origin-resolver.js";
 import { getStateBefore } from "../src/statement-reader.js";
+import type { Posting } from "../src/verification.js";
 
 interface OriginCase {
   name: string;
   entry: WalletEntry;
   outcomes: WalletEntry[];
   parts: { id: string; batchId?: string; rowIds: string[] }[];
-  requestPayments: { requestId: string; payer: string; paymentId: string; timeMillis: bigint }[];
+  requestCredits: WalletEntry[];
+  idsWithTerms: string[];
   origin: EntryOrigin;
   lookupCount: number;
 }
@@ -27,6 +30,18 @@ const vectors: {
   ),
   (_, value) => (typeof value === "string" && /^\d+$/.test(value) ? BigInt(value) : value),
 );
+
+function createEntry(transfer: WalletEntry) {
+  const { key: wallet } = parseAddress(vectors.wallet);
+  const position = {
+    sequence: 5n,
+    previous: "00".repeat(32),
+    chainHeight: 1n,
+    channelSequence: 0n,
+  };
+  const amounts = { amount: 1n, fee: 0n, balance: 0n };
+  return { ...transfer, kind: "wallet_entry" as const, wallet, ...position, ...amounts };
+}
 
 async function assertOrigins(vector: OriginCase, entryCount: number) {
   let lookupCount = 0;
@@ -44,12 +59,17 @@ async function assertOrigins(vector: OriginCase, entryCount: number) {
       const action = { kind: "multi_transfer", rows, batchId: part.batchId };
       return { id: part.id, action } as Request;
     },
-    async findRequestPayment(id) {
+    async findRequestCredit(requestId) {
       lookupCount++;
-      return vector.requestPayments.find(({ requestId }) => requestId === id);
+      const credit = vector.requestCredits.find(({ id }) => id.startsWith(requestId.slice(0, -2)));
+      return credit && (redactResult(createEntry(credit)) as Posting);
+    },
+    async hasTerms({ id }) {
+      lookupCount++;
+      return vector.idsWithTerms.includes(id);
     },
   });
-  const entry = { ...vector.entry, sequence: 5n };
+  const entry = createEntry(vector.entry);
   assert.deepEqual(
     await resolver.createRows(Array(entryCount).fill(entry)),
     Array(entryCount).fill({ entry, ...vector.origin }),

@@ -28,7 +28,8 @@ export class RefundOrigins {
     memo,
   }: WalletEntry): Promise<string | undefined> {
     const id = REFUND_MEMO.exec(memo)?.[1];
-    if (!id) return undefined;
+    // Under a version 15 id nodes index the payment of a request, so its status would take the whole timeout.
+    if (!id || id[14] === "f") return undefined;
     const isIncoming = type !== "credit";
     const knownMemo = this.#memos.get(`${isIncoming ? "credit" : "debit"}/${counterparty}/${id}`);
     if (knownMemo !== undefined) return knownMemo;

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVRecord;
 import org.junit.jupiter.api.AfterAll;
@@ -23,10 +24,15 @@ import org.tarnwell.cli.cluster.ManagedProcess;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Payment;
+import org.tarnwell.client.PaymentRequest;
+import org.tarnwell.client.RequestIds;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.client.StatementRow;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.client.WalletStatement;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.RequestTerms;
 
 /** Statements and an operator's earnings. The last test kills an operator. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -202,6 +208,60 @@ class AccountingIT {
     }
   }
 
+  @Test
+  void noIdOrMemoMakesAStatementFailOrShowAnUnpaidRequest() throws Exception {
+    try (NetworkClient client = cluster.openClient()) {
+      Wallet payer = cluster.openWallet(client, 0, 1000);
+      Wallet shop = cluster.openWallet(client, 1, 9);
+      Wallet rival = cluster.openWallet(client, 0, 99);
+      PaymentRequest paid = createRequest(shop.getAddress());
+      PaymentRequest taken = createRequest(shop.getAddress());
+      PaymentRequest undeliverable = createRequest(KeyFile.generateKey(1).getAddress());
+      rival.payRequest(taken).join();
+      for (PaymentRequest request : List.of(paid, taken, undeliverable, undeliverable)) {
+        payer.payRequest(request).join();
+      }
+      UUID unpaidId = createRequest(shop.getAddress()).id();
+      UUID rowId =
+          new UUID(unpaidId.getMostSignificantBits(), unpaidId.getLeastSignificantBits() + 1);
+      sendTransfer(client, payer, rowId, shop, "");
+      sendTransfer(client, shop, RequestTerms.computeLookupId(unpaidId), rival, "");
+      UUID lookupId = RequestTerms.computeLookupId(paid.id());
+      UUID refundId = RequestIds.deriveRefundId(lookupId, shop.getAddress(), 0);
+      sendTransfer(client, payer, refundId, shop, "refund " + lookupId);
+
+      assertThat(shop.getStatementRows(2, 100).join())
+          .map(row -> row.origin().request())
+          .containsExactly(taken.id(), paid.id(), null, null, null);
+      UUID returnedId = undeliverable.id();
+      assertThat(payer.getStatementRows(2, 100).join())
+          .map(row -> row.origin().request())
+          .containsExactly(
+              paid.id(),
+              taken.id(),
+              taken.id(),
+              returnedId,
+              returnedId,
+              returnedId,
+              returnedId,
+              null,
+              null);
+    }
+  }
+
+  private static PaymentRequest createRequest(Address recipient) {
+    return PaymentRequest.createRequest(recipient, 5, "", null);
+  }
+
+  /** Skips the SDK's check of reserved ids, as a batch of 0.3.0 does for its rows. */
+  private static void sendTransfer(
+      NetworkClient client, Wallet payer, UUID id, Wallet recipient, String memo) {
+    long expiry = client.chooseExpiry(payer.getAddress().ledger()).join();
+    Action transfer = new Action.Transfer(recipient.getAddress(), 1, 1, memo);
+    assertThat(client.sendRequest(payer.signRequest(id, expiry, transfer)).join().status())
+        .isEqualTo(Status.COMPLETED);
+  }
+
   private static CommandRun runOperator(ManagedProcess node, String command, Object... options)
       throws Exception {
     return cluster.runJoined(
@@ -233,7 +293,10 @@ class AccountingIT {
     TestCluster.waitUntil(() -> runOperator(node, "status"), run -> run.exitCode() == 0);
     assertThat(runOperator(node, "status").output())
         .containsPattern("earnings +2\n")
-        .containsPattern("earnings on ledger 3 +2\n");
+        .containsPattern("earnings on ledger 3 +2\n")
+        .containsPattern("earnings exclude +any fees from before the upgrade to 0.4.0\n");
+    assertThat(runOperator(node, "status", "--json").getString("earnings", "since_release"))
+        .isEqualTo("0.4.0");
 
     node.killProcess();
     CommandRun takenOver =

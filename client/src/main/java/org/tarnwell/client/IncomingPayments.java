@@ -145,19 +145,29 @@ final class IncomingPayments {
     if (outcome.isEmpty()) {
       return null;
     }
-    Result.RequestPayment payment = (Result.RequestPayment) outcome.get().proof().result();
-    ResultProof credit =
-        Scheduler.awaitResult(
-            fetchCredit(
-                payment.paymentId(), payment.payer(), deadlineNs, ProblemCode.UNAUTHORIZED));
-    // A payer with a dishonest leader can apply an id twice, and its other credit has any amount.
-    if (!isDirectlyBefore(credit, outcome.get().proof())) {
+    Result.Posting credit = findPayingCredit(outcome.get().proof(), deadlineNs);
+    if (credit == null) {
+      Result.RequestPayment payment = (Result.RequestPayment) outcome.get().proof().result();
       throw new ClientException(
           ProblemCode.CONFLICT,
           "request id=%s is paid, but payer=%s used id=%s for several payments; take the credit from the history"
               .formatted(requestId, payment.payer(), payment.paymentId()));
     }
-    return (Result.Posting) credit.result();
+    return credit;
+  }
+
+  /**
+   * Returns the credit of a verified RequestPayment, or null if an earlier one has its payer and
+   * id. A payer with a dishonest leader can apply an id twice, and its other credit has any amount.
+   */
+  Result.@Nullable Posting findPayingCredit(ResultProof proof, long deadlineNs)
+      throws InterruptedException {
+    Result.RequestPayment payment = (Result.RequestPayment) proof.result();
+    ResultProof credit =
+        Scheduler.awaitResult(
+            fetchCredit(
+                payment.paymentId(), payment.payer(), deadlineNs, ProblemCode.UNAUTHORIZED));
+    return isDirectlyBefore(credit, proof) ? (Result.Posting) credit.result() : null;
   }
 
   private static boolean isDirectlyBefore(ResultProof first, ResultProof second) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
@@ -25,20 +26,19 @@ final class OriginResolver {
   private static final Pattern REFUND_MEMO =
       Pattern.compile("refund ([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})(?: |\\z)");
 
-  /**
-   * Verified results of the wallet. Each method blocks, and returns null for a confirmed absence.
-   */
+  /** Verified results. Each method blocks, and returns null for a confirmed absence. */
   interface Lookups {
     @Nullable Result findOutcome(UUID id);
 
     /** Returns the request whose MultiTransfer debited rowId. */
     @Nullable Request findRowRequest(UUID rowId);
 
-    @Nullable TimedPayment findRequestPayment(UUID requestId);
-  }
+    /** Returns the credit that paid the wallet's request, unless an earlier one has its id. */
+    Result.@Nullable Posting findRequestCredit(UUID requestId);
 
-  /** The payment of a request, with the time of its update. */
-  record TimedPayment(Address payer, UUID paymentId, long timeMillis) {}
+    /** Returns whether the recipient's ledger proves that debit had the terms of a request. */
+    boolean hasTerms(Result.Posting debit, UUID requestId);
+  }
 
   private final Address wallet;
   private final Lookups lookups;
@@ -77,7 +77,7 @@ final class OriginResolver {
     Address recipient = getCounterparty(debit);
     UUID refundedId = parseRefundedId(debit, recipient);
     if (refundedId != null) {
-      return EntryOrigin.createForRequest(findPaidRequest(refundedId, recipient, null))
+      return findPaidRequest(refundedId, credit -> recipient.equals(credit.counterparty()))
           .createRefundOrigin(refundedId);
     }
     EntryOrigin batch = findBatch(debit);
@@ -98,7 +98,7 @@ final class OriginResolver {
     }
     return credit.predatesFormatThree()
         ? EntryOrigin.NONE
-        : EntryOrigin.createForRequest(findPaidRequest(credit.id(), payer, credit.timeMillis()));
+        : findPaidRequest(credit.id(), paying -> paying.computeHash().equals(credit.computeHash()));
   }
 
   /** Returns the id of payer's payment, if transfer has both the memo and an id of its refund. */
@@ -118,22 +118,22 @@ final class OriginResolver {
         : null;
   }
 
-  /** timeMillis is that of the credit, if it is known: a dishonest leader can use an id again. */
-  private @Nullable UUID findPaidRequest(UUID paymentId, Address payer, @Nullable Long timeMillis) {
+  /** A dishonest source can use an id again, so isMatch tests the credit that paid the request. */
+  private EntryOrigin findPaidRequest(UUID paymentId, Predicate<Result.Posting> isMatch) {
     if (RequestIds.getAttemptNumber(paymentId) < 1) {
-      return null;
+      return EntryOrigin.NONE;
     }
     UUID requestId = RequestIds.removeAttemptNumber(paymentId);
-    TimedPayment payment = lookups.findRequestPayment(requestId);
-    return payment != null
-            && payment.payer.equals(payer)
-            && payment.paymentId.equals(paymentId)
-            && (timeMillis == null || timeMillis == payment.timeMillis)
-        ? requestId
-        : null;
+    Result.Posting credit = lookups.findRequestCredit(requestId);
+    return credit != null && credit.id().equals(paymentId) && isMatch.test(credit)
+        ? EntryOrigin.createForRequest(requestId)
+        : EntryOrigin.NONE;
   }
 
-  /** A debit does not show a request's terms, but no client signs another under a reserved id. */
+  /**
+   * A debit does not show a request's terms, and a row that was sent as a plain transfer can have
+   * the form of an attempt. But no two derived ids differ only in their last byte.
+   */
   private boolean isAttempt(Result.Posting debit) {
     UUID id = debit.id();
     int attemptNumber = RequestIds.getAttemptNumber(id);
@@ -142,8 +142,10 @@ final class OriginResolver {
         || (debit instanceof Result.WalletEntry entry && entry.predatesFormatThree())) {
       return false;
     }
-    UUID firstId = RequestIds.deriveAttemptId(RequestIds.removeAttemptNumber(id), 0);
-    return attemptNumber == 1 || lookups.findOutcome(firstId) != null;
+    UUID requestId = RequestIds.removeAttemptNumber(id);
+    boolean isFirst = attemptNumber == 1;
+    return (isFirst && lookups.hasTerms(debit, requestId))
+        || lookups.findOutcome(RequestIds.deriveAttemptId(requestId, isFirst ? 1 : 0)) != null;
   }
 
   private @Nullable EntryOrigin findBatch(Result.Posting debit) {

@@ -378,9 +378,17 @@ final class RequestTracker {
     if (debit.type() != EntryType.DEBIT) {
       return CompletableFuture.completedFuture(unconfirmed);
     }
+    return isRequestPayment(payer, requestId, debit, deadlineNs)
+        .thenApply(isPayment -> isPayment ? attempt.withId(requestId) : unconfirmed)
+        .exceptionally(failure -> createUnknown(requestId, attempt.outcome(), failure));
+  }
+
+  /** Returns whether the recipient's ledger has committed debit as the payment of requestId. */
+  CompletableFuture<Boolean> isRequestPayment(
+      Address payer, UUID requestId, Result.Posting debit, long deadlineNs) {
     Address recipient = OutcomeChecks.getRecipient(debit);
     Credential token = Credential.Payment.findCredential(payer.ledger(), debit);
-    AnswerHandler<RequestResult> handler =
+    AnswerHandler<ResultProof> handler =
         answer -> {
           ResultProof proof = AnswerHandler.requireType(Answer.Outcome.class, answer).proof();
           VerificationException.requireEqual(
@@ -388,7 +396,7 @@ final class RequestTracker {
               new Result.RequestPayment(recipient.key(), requestId, payer, debit.id()),
               proof.result());
           caller.getProofs().verifyResult(recipient.ledger(), proof);
-          return attempt.withId(requestId);
+          return proof;
         };
     return Scheduler.mapNotFound(
             caller.startCall(
@@ -397,8 +405,7 @@ final class RequestTracker {
                 (_, _) -> token,
                 deadlineNs,
                 handler.withDisposition(Disposition.FAIL_IF_CONFIRMED, ProblemCode.NOT_FOUND)))
-        .thenApply(confirmed -> confirmed.orElse(unconfirmed))
-        .exceptionally(failure -> createUnknown(requestId, attempt.outcome(), failure));
+        .thenApply(Optional::isPresent);
   }
 
   /**

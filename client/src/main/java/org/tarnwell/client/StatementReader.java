@@ -2,7 +2,10 @@ package org.tarnwell.client;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -13,12 +16,19 @@ import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.OutcomeChecks;
+import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
 
 /** Reads the statements of one wallet. Its methods block a virtual thread. */
 final class StatementReader implements OriginResolver.Lookups {
+  /** A ledger refuses only a credit with terms for these. */
+  private static final Set<Reason> REQUEST_REASONS =
+      Set.of(
+          Reason.REQUEST_EXPIRED, Reason.EXPIRY_TOO_FAR, Reason.ALREADY_PAID, Reason.LEDGER_FULL);
+
   /** The wallet's state after the entry with sequence. */
   record Boundary(long sequence, long balance) {
     /**
@@ -108,9 +118,27 @@ final class StatementReader implements OriginResolver.Lookups {
 
   @Override
   public @Nullable Result findOutcome(UUID id) {
+    ResultProof proof = findIndexedResult(id);
+    return proof == null ? null : proof.result();
+  }
+
+  /**
+   * Nodes index a request's payment among the wallet's outcomes, and a payer can choose id. So
+   * either kind of result is a valid answer.
+   */
+  private @Nullable ResultProof findIndexedResult(UUID id) {
     return findAnswer(
         new Call.GetOutcome(key, id),
-        outcome -> caller.verifyOutcome(wallet.address(), id, outcome).proof().result());
+        outcome -> {
+          if (outcome.proof().result() instanceof Result.RequestPayment payment
+              && RequestTerms.computeLookupId(payment.requestId()).equals(id)) {
+            OutcomeChecks.verifyRequestPayment(
+                caller.getProofs(), wallet.address(), payment.requestId(), outcome.proof());
+          } else {
+            caller.verifyOutcome(wallet.address(), id, outcome);
+          }
+          return outcome.proof();
+        });
   }
 
   @Override
@@ -123,16 +151,42 @@ final class StatementReader implements OriginResolver.Lookups {
   }
 
   @Override
-  public OriginResolver.@Nullable TimedPayment findRequestPayment(UUID requestId) {
-    return findAnswer(
-        new Call.GetOutcome(key, RequestTerms.computeLookupId(requestId)),
-        outcome -> {
-          Result.RequestPayment payment =
-              OutcomeChecks.verifyRequestPayment(
-                  caller.getProofs(), wallet.address(), requestId, outcome.proof());
-          long timeMillis = outcome.proof().header().getHeader().timeMillis();
-          return new OriginResolver.TimedPayment(payment.payer(), payment.paymentId(), timeMillis);
-        });
+  public Result.@Nullable Posting findRequestCredit(UUID requestId) {
+    ResultProof proof = findIndexedResult(RequestTerms.computeLookupId(requestId));
+    if (proof == null || !(proof.result() instanceof Result.RequestPayment)) {
+      return null;
+    }
+    IncomingPayments incoming = client.createIncomingPayments(wallet);
+    return client
+        .runBlocking(
+            () -> Optional.ofNullable(incoming.findPayingCredit(proof, client.computeDeadlineNs())))
+        .join()
+        .orElse(null);
+  }
+
+  @Override
+  public boolean hasTerms(Result.Posting debit, UUID requestId) {
+    RequestTracker tracker = client.getRequestTracker();
+    long deadlineNs = client.computeDeadlineNs();
+    BooleanSupplier isRequestPayment =
+        () -> tracker.isRequestPayment(wallet.address(), requestId, debit, deadlineNs).join();
+    if (isRequestPayment.getAsBoolean()) {
+      return true;
+    }
+    // The recipient's ledger may have refused the credit, or not yet received it.
+    RequestResult result =
+        tracker
+            .fetchOutcome(wallet, debit.id(), deadlineNs)
+            .thenCompose(outcome -> tracker.finishOutcome(wallet, debit.id(), outcome, deadlineNs))
+            .join();
+    if (result.status() == RequestResult.Status.UNKNOWN) {
+      throw new ClientException(ProblemCode.TIMEOUT, result.detail());
+    }
+    ResultProof decision = result.decision();
+    if (decision != null && decision.result() instanceof Result.Refusal refusal) {
+      return REQUEST_REASONS.contains(refusal.reason());
+    }
+    return isRequestPayment.getAsBoolean();
   }
 
   /** Returns null if a majority of the members answers NOT_FOUND. */

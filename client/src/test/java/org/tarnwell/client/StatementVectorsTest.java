@@ -32,7 +32,8 @@ class StatementVectorsTest {
       Transfer entry,
       List<Transfer> outcomes,
       List<Part> parts,
-      List<PaidRequest> requestPayments,
+      List<Transfer> requestCredits,
+      List<UUID> idsWithTerms,
       EntryOrigin origin,
       int lookupCount) {}
 
@@ -45,8 +46,6 @@ class StatementVectorsTest {
       @Nullable UUID salt) {}
 
   record Part(UUID id, @Nullable String batchId, List<UUID> rowIds) {}
-
-  record PaidRequest(UUID requestId, Address payer, UUID paymentId, long timeMillis) {}
 
   record BalanceCase(EntryType type, long amount, long fee, long balance, long balanceBefore) {}
 
@@ -77,13 +76,19 @@ class StatementVectorsTest {
     }
 
     @Override
-    public OriginResolver.@Nullable TimedPayment findRequestPayment(UUID requestId) {
+    public Result.@Nullable Posting findRequestCredit(UUID requestId) {
       lookupCount.incrementAndGet();
-      return vector.requestPayments.stream()
-          .filter(paid -> paid.requestId.equals(requestId))
-          .map(paid -> new OriginResolver.TimedPayment(paid.payer, paid.paymentId, paid.timeMillis))
+      return vector.requestCredits.stream()
+          .filter(credit -> RequestIds.removeAttemptNumber(credit.id).equals(requestId))
+          .map(credit -> createEntry(wallet, credit, 1, 0, 0).redact())
           .findFirst()
           .orElse(null);
+    }
+
+    @Override
+    public boolean hasTerms(Result.Posting debit, UUID requestId) {
+      lookupCount.incrementAndGet();
+      return vector.idsWithTerms.contains(debit.id());
     }
   }
 

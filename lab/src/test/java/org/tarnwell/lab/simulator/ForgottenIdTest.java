@@ -314,6 +314,40 @@ class ForgottenIdTest {
         "history-gap-refuses-derived-ids", () -> assertThat(isDerivedIdRefused).isFalse());
   }
 
+  /** A statement asks this for one in 256 plain debits, and for each returned one. */
+  @Test
+  void permanentGapLeavesALaterOutcomeWithoutABatch() {
+    Scenario scenario = new Scenario(3, 1);
+    SignedRequest lost = signPayment(scenario);
+    scenario.awaitOutcome(scenario.wallets.submitRequest(lost), 5);
+    loseHistory(scenario);
+    scenario.world.skipTime(Duration.ofHours(25));
+    scenario.simulation.runBlocks(10);
+    SignedRequest later =
+        scenario.wallets.signRequest(
+            scenario.getWallet(0),
+            createDatedId(scenario, Duration.ZERO),
+            lost.request().action(),
+            30);
+    assertThat(scenario.awaitOutcome(scenario.wallets.submitRequest(later), 5))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+
+    List<Answer> answers = new ArrayList<>();
+    for (Request request : List.of(later.request(), lost.request())) {
+      Call call = new Call.GetRowOutcomes(request.wallet().key(), request.id());
+      int answerCount = answers.size();
+      scenario
+          .world
+          .getNode(scenario.simulation.findLeader(0))
+          .receiveCall(new LedgerCall(0, false, call), answers::add);
+      scenario.simulation.runUntil("an answer", 1, () -> answers.size() > answerCount);
+    }
+
+    assertThat(answers)
+        .map(answer -> ((Answer.Problem) answer).code())
+        .containsExactly(ProblemCode.NOT_FOUND, ProblemCode.UNAVAILABLE);
+  }
+
   private static void loseHistory(Scenario scenario) {
     scenario.simulation.runBlocks(BLOCKS_PAST_REPLAY_WINDOW);
     scenario.dropMessages((_, _, message) -> message instanceof PeerMessage.History);

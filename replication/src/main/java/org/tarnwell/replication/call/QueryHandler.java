@@ -112,11 +112,7 @@ final class QueryHandler {
         }
       }
       case Call.GetIncoming get -> reply.accept(getIncoming(get));
-      case Call.GetRowOutcomes get ->
-          reply.accept(
-              findRowOutcomes(get) != null
-                  ? NO_CERTIFICATE
-                  : createNotFound("this node holds no debited row with id=" + get.rowId()));
+      case Call.GetRowOutcomes get -> reply.accept(getRowOutcomes(get));
       case Call.GetFeedPage get -> pendingCalls.getFeeds().awaitPage(get, reply);
       case Call.GetFeedHead get -> {
         pendingCalls.getFeeds().awaitHead(get, reply);
@@ -151,6 +147,18 @@ final class QueryHandler {
     return log.getStorage().getIndex().findIncoming(get) != null
         ? CallGate.createUnavailable("this node holds no certificate yet for id=" + get.id())
         : createNotFound("this node holds no committed " + get.type() + " with id=" + get.id());
+  }
+
+  /** An outcome's own update shows that it is no row, even if the history before it has a gap. */
+  private Answer getRowOutcomes(Call.GetRowOutcomes get) {
+    if (findRowOutcomes(get) != null) {
+      return NO_CERTIFICATE;
+    }
+    String detail = "this node holds no debited row with id=" + get.rowId();
+    RequestKey key = new RequestKey(get.wallet(), get.rowId());
+    return log.getStorage().getIndex().findRequest(key) == null
+        ? createNotFound(detail)
+        : Answer.Problem.createProblem(ProblemCode.NOT_FOUND, detail);
   }
 
   private @Nullable Location findRowOutcomes(Call.GetRowOutcomes get) {
