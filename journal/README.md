@@ -92,6 +92,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [open-periods](open-periods.md): Reads beyond what the ledger has
 - [outdated-clients](outdated-clients.md): Refusing an outdated client before its debit
 - [overload](overload.md): Overload
+- [packets](packets.md): The packets of a small node
 - [parallel-hashing](parallel-hashing.md): Hashing an update on several cores
 - [payment-requests](payment-requests.md): Payment requests that the ledger enforces
 - [payouts](payouts.md): Payouts, orders and block space

@@ -1,7 +1,14 @@
 # The CPU cost of tiny updates
 
 **Status: the target is missed.** It is 0.75 times the server CPU per transfer of `0d0bfe35`. `2429e507` takes 0.90 times in the benchmark's seconds 15 to 35, and 0.73 times without its compiler thread.
-`f17e1c7e` took 1.08 times, at the same p99.
+`f17e1c7e` took 1.08 times, at the same p99. The newest measurement, of `7ff35d76`, is **0.94 times**, and 0.71 without that thread. [Fewer packets and wake-ups](packets.md#what-failed) gained nothing here.
+
+| Three alternating pairs on 32 quiet cores; all promise checks passed | Server µs per transfer | Of which C2 | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| `0d0bfe35` | 6,227; 5,898; 5,480 | | 179; 176; 173 | 207; 200; 198 |
+| `7ff35d76` | 5,871; 5,535; 5,206 | 1,425; 1,346; 1,182 | 219; 218; 217 | 269; 273; 264 |
+
+Two pairs with `95035747` on a loaded machine, where two nodes shared a core, gave 1.25 and 1.23 times: the compiler took 2,100 µs there.
 
 ## With the optimizing compiler
 
