@@ -14,7 +14,7 @@
 | Witness duties | 6 to 27 epochs per operator | Constant | Measured |
 | Health polls | 700 requests a second on the core loop, and 4 a second for each dead or stalled node | Linear | Read |
 
-Block space is the first limit. Its remedies are a larger `block_capacity`, or one transaction that carries many acceptances or accusations.
+Block space is the first limit. Its remedies are a larger `block_capacity`, or one transaction that carries many acceptances or accusations. [One accusation now covers all seats of an operator](cascade.md#slots).
 
 ## A node
 | what | at 700 | source |
