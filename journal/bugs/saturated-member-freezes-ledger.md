@@ -1,6 +1,6 @@
 # One dead member and one saturated member freeze a ledger
 
-**Status:** fixed.
+**Status:** open, and rarer.
 
 ## How it shows
 
@@ -32,10 +32,13 @@ With 4 ms on member 4, the stall timeout (`isStalled`, one block) accuses first,
 A quorum of 5 commits without its slowest member, so no window limits that member's queue. Its heartbeats and votes wait in that queue. When another member dies, the ledger needs it at once,
 and a member that is seconds behind looks like a second dead one.
 
-## Fix
+## Partial fix
 
 The leader [paces by its slowest busy member](../cascade.md), so that member's queue is short when it is needed. Any message of a member now shows that it runs. No timeout changed.
 
+We first called it fixed, on the test's one seed. An unrelated change of the direct prevotes then made that seed fail, so we ran twelve: seeds 5 and 6 still freeze.
+In both, three members accuse within 2.6 s of each other. Which timer expires was not traced.
+
 ## Test
 
-`SaturatedQuorumTest.deadMemberBesideASaturatedOneCausesNoFreeze`
+`SaturatedQuorumTest.deadMemberBesideASaturatedOneCausesNoFreeze` passes with seed 1. `noSeedFreezesBesideASaturatedMember` is marked as expected to fail.

@@ -1,8 +1,10 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.simulator.runtime.CpuCosts;
@@ -17,11 +19,11 @@ class SaturatedQuorumTest {
   private static final int TRANSFERS_PER_SECOND = 10;
 
   /** Returns the events of ledger 0 in the 2 blocks after the first block of load. */
-  private static List<String> recordEventsUnderLoad(boolean killsMember) {
+  private static List<String> recordEventsUnderLoad(long seed, boolean killsMember) {
     Scenario scenario =
         new Scenario(
             Topology.createTopology(OPERATOR_COUNT, 5).withEncoding(false).withLinkLatency(20_000),
-            1);
+            seed);
     scenario.simulation.runBlocks(1);
     scenario
         .world
@@ -46,9 +48,19 @@ class SaturatedQuorumTest {
 
   @Test
   void deadMemberBesideASaturatedOneCausesNoFreeze() {
-    assertThat(recordEventsUnderLoad(false)).doesNotContain("accusation", "freeze");
-    List<String> events = recordEventsUnderLoad(true);
+    assertThat(recordEventsUnderLoad(1, false)).doesNotContain("accusation", "freeze");
+    List<String> events = recordEventsUnderLoad(1, true);
 
     assertThat(events).doesNotContain("freeze");
+  }
+
+  @Test
+  void noSeedFreezesBesideASaturatedMember() {
+    OptionalInt frozenSeed =
+        IntStream.rangeClosed(2, 12)
+            .filter(seed -> recordEventsUnderLoad(seed, true).contains("freeze"))
+            .findFirst();
+
+    expectFailure("saturated-member-freezes-ledger", () -> assertThat(frozenSeed).isEmpty());
   }
 }
