@@ -10,7 +10,7 @@ After a freeze had seated two newcomers of three, payments once waited 9 s for 5
 
 | Step | Thread | Why |
 | --- | --- | --- |
-| Read the stored rows: 256 KiB per page, or up to 1 MiB more to finish an update | The holder's background threads | Nothing is decoded but the header, and nothing is hashed |
+| Read the stored rows: 256 KiB per page, or a part of that size of a larger update | The holder's background threads | Nothing is decoded but the header, and nothing is hashed |
 | Check bodies, result blocks, the page's hash chain and certificates; compute index entries | The newcomer's background threads | Pages are independent, so they run in parallel |
 | Compare the first hash, and put the same bytes into the store | Core | One call per 32 results |
 | Sort 131,072 index entries into a run, and merge runs | Background | Merges alone would have taken half the core thread at the target rate. The live index now merges there too |
@@ -83,7 +83,52 @@ A one-core node paused 15 times as long as it worked once its load passed 10%, w
 Below a load of 70% it now works for the square of the idle share, which is half of the time at a load of 30%.
 With every node on one core and 300 payments a second, one run copied 15,500 transfers/s at 1.52 times the p99. Six million would take 6.5 minutes. The earlier rule was not run in that set-up.
 
+## Pages in front of votes
+
+A temporary trace of core events, syncs, collections and messages showed three causes of the remaining rise.
+
+1. The benchmark itself. It asked the newcomer for its status 20 times a second, only during the copy, and each call took the core thread for 1.3 to 6 ms. It now reads the node's log.
+2. A page of about 850 KB took 2.5 ms from its sender's core thread to its recipient's, and the proposals and votes behind it waited, on the link and on the recipient's socket thread.
+3. The newcomer's collections, of 2 to 8 ms about twice a second, and its flusher's 40 syncs a second. These remain.
+
+On a tmpfs, which removes the disk; one run each:
+
+| Parts of | Transfers/s | p99 of a proposal's and a vote's way to the newcomer, ms | p99 before; during, ms |
+| --- | --- | --- | --- |
+| 1 MiB | 109,000 | 3.1; 3.6 | 10.9; 15.9 |
+| 256 KiB | 164,000 | 1.4; 2.1 | 8.8; 10.2 |
+| 128 KiB | 71,000 | | 11.6; 17.2 |
+
+The host was faster during the second run, as its baseline shows. An earlier run of the first row had 2.12 times. Parts had been small before, and slow, because only 6 pages could wait for the store.
+That limit is now 4 MiB, so the parts of several updates are in flight together. A repair requests an update's next part at once, and not at the next tick.
+
+The first version (`05c6c22a`) also shrank the window at 2 ms of queueing in place of 10. That was wrong. Alternating runs on 12 cores of a quiet machine with slower syncs, of 2.5 million transfers:
+
+| Code | Transfers/s | p99 during the copy, over that before it |
+| --- | --- | --- |
+| Parts of 1 MiB, without the status calls | 145,000; 110,000; 120,000 | 1.63; 1.64; 1.62 |
+| Parts of 256 KiB, and 2 ms | 79,000; 80,000; 81,000 | 2.03; 1.35; 1.42 |
+
+The likely cause is that a full page alone takes 2 ms longer than the smallest one, which keeps the window at 1. `830dc92e` restores the 10 ms, and spreads the requests evenly at 76 MB/s instead.
+Its runs had 12 cores of a busy host, and a disk that other jobs used:
+
+| Transfers/s | p99 before; during, ms | Ratio |
+| --- | --- | --- |
+| 128,000 | 12.6; 16.8 | 1.33 |
+| 126,000 | 12.1; 29.4 | 2.44 |
+| 111,000 | 99.8; 157.9 | 1.58 |
+| 124,000 | 52.7; 50.8 | 0.96 |
+| 116,000 | 57.9; 25.3 | 0.44 |
+| 101,000 | 32.6; 50.0 | 1.54 |
+| 116,000 | 16.5; 31.4 | 1.91 |
+| 119,000 | 20.5; 30.6 | 1.49 |
+| 84,000 | 74.6; 105.5 | 1.42 |
+
+The baselines vary more than the effect, so **these runs do not confirm 1.5 times**. Two more ran while the host was so starved that a flush to a tmpfs took up to 0.8 s: 47,000 and 55,000 transfers/s, at 0.70 and 9.43 times.
+Unlogged buffers of 8 MiB in place of 2 changed nothing: 124,000/s at 1.34 times, right after the first row.
+
 ## Next steps
 
-- Trace the remaining rise of the p99, and try a limit on the rate, which has 40% to spare.
+- The index's pages still pass through the log, so a sixth of the newcomer's syncs carry over 100 KB, and take 1.3 ms in place of 0.6.
+- The newcomer allocates about 8 KB per transfer, as estimated from its collections.
 - Sparse histories were not timed on real processes.

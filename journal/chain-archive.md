@@ -19,4 +19,4 @@ The first snapshot after an upgrade moves everything in one write, which needs a
 `ChainPropertyTest` runs random and repeated transactions on a chain that archives and restarts after every block, and on one that never archives. They answer and sign the same.
 
 Accounts stayed in memory at first, one per key that ever held a balance, so payments to new keys grew the heap as before, and each block summed them all. They now move with the other records, and a running total replaces the sum.
-[checkpoints.md](../docs/checkpoints.md#measurements) has the memory over 20 million orders.
+[storage.md](../docs/storage.md#measurements) has the memory over 20 million orders.

@@ -44,6 +44,27 @@ The benchmark's own steps then ran on the two kept networks in turn, after their
 The ratios below 1 are the noise of a busy host, which could hide a rise of that size. After the operator had been killed, a new client verified the 12,693 credits of the offline wallet in 1.8 s.
 A restart right after the fill, with about 7 million unexpired ids, took 2.5 minutes on those two cores, which other networks shared.
 
+## 100 million entries
+
+Four replicas of 14 GB did not fit the disk, and single transfers filled only 11,000 to 18,000 a second on four shared cores. A quorum of 1 would have halved both, but no ledger may have one.
+
+- Requests of 49 rows, each followed by a single transfer, filled 17,000 to 48,000 transfers a second. A row has the same entries and index entries as a single transfer. The fill took 27 minutes.
+- After every 8 million transfers, each member's store was replaced by a checkpoint of the operator's, which shares its files by hard links. The member kept its own `NODE_STATE`, `EPOCH_STATE` and `WITNESS_STATE` rows.
+- The first attempt had eight operators. The idle ones starved, and the chain redrew seats of the other ledgers, so the stores were no longer interchangeable. With four no redraw is possible; a fifth joined before the takeover.
+
+Earlier comparisons in turn had drowned in the host's noise. The young and the aged network therefore ran at the same time, on 6 cores each, which were swapped for the second run. Their periods' p99 then moved together:
+
+| | Young | Aged |
+| --- | --- | --- |
+| p99 at 500 payments/s, ms | 27.7, 24.7, 18.7; 14.4, 15.1, 10.9 | 30.1, 25.9, 19.4; 16.5, 14.7, 12.3 |
+| Restart of all nodes, s | 7.8, 8.4, 7.0; 8.5, 7.9, 7.8 | 8.5, 8.0, 7.8; 8.5, 8.5, 8.3 |
+| Resident memory, MiB | 427; 436 | 442; 461 |
+| Median read of a wallet's newest 20 entries, ms | 6.9; 5.7 | 5.8; 5.7 |
+| And of its oldest 20, ms | 6.8; 4.7 | 7.4; 5.2 |
+
+The worst pair is 1.15 times, so nothing was changed. The shared disk also carries the aged network's reads to the young one's syncs, which would hide a part of a difference.
+The operator was then killed. After the takeover, a new client verified all 50,308 credits of the offline wallet in 10.2 s. The winner kept its seat, so no newcomer copied this history.
+
 ## A missing row
 
 A row that is absent without a failed checksum made the start throw for ever, was never repaired, and let a lookup take a used id for unused. It now counts as damage wherever the log's state shows that it must exist.

@@ -101,7 +101,17 @@ These found nothing, on four real nodes with quorums of 3:
 - Six kills of a member during its backfill, with an `archive_directory`. Its 288,000 results and their bodies then equaled a peer's, and its index found each request, credit and entry.
 - A start with flipped bits in the bulk files replaces the store. A backup refuses a truncated or deleted bulk file.
 
-A run of the upgrade at 2,000 transfers a second, beside a build, was overloaded: it missed P2 and P5, and no other promise. The order of syncs was only read, since a kill loses no written page.
+A run of the upgrade at 2,000 transfers a second, beside a build, was overloaded: it missed P2 and P5, and no other promise.
+
+## Power loss
+
+A kill loses no written page, so the order of syncs had only been read. `PowerLossTest` preloads a library that records each sync, and opens the disk that a power loss would leave before each one:
+only the synced bytes, under the synced names or the newest ones. A real file system would hide a missing sync of the directory, because ext4 commits all names together.
+
+It found no defect, and each of four planted ones: no sync of a bulk file, none of its name, its deletion before the batch that releases it, and no sync of a recovered log. It tears no write; `WriteAheadLogTest` does.
+
+Four real nodes with `memtable_mib` 1 then lost power together under saturating load, 8 times, which reverted bulk, archive and log files. In a second run their one disk filled up within a second, 4 times, and stayed full over a restart in 2 of those.
+The wallets' histories held exactly the 407,917 and 240,482 confirmed payments, no store was replaced, and both audits passed.
 
 ## What failed, and what remains
 

@@ -9,7 +9,7 @@ The documents named both as limits.
 - The chain kept every epoch, applied order and paid withdrawal in memory and in its snapshot. They are now [on its disk](../chain-archive.md).
 - A node kept the log and the snapshot of each ledger that it had left. It now [deletes them](../former-participants.md) once the members have verified their copies.
 
-`benchmarks/chain-age` [measures](../../docs/checkpoints.md#measurements) the memory of the chain, and of a node that follows it.
+`benchmarks/chain-age` [measures](../../docs/storage.md#measurements) the memory of the chain, and of a node that follows it.
 
 ## Why it stayed open for long
 
