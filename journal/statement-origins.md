@@ -42,6 +42,12 @@ A refusal for `UNKNOWN_RECIPIENT` or `NO_HEADROOM` proves no terms, so such a de
 
 On a ledger with a permanent gap, no id can be proven absent. So a credit that imitates a refund or an attempt still fails its period's statement there, and `wallet history` remains.
 
+Without a fault: holds, splits and payments to oneself; formulas in `batch_name`; `GetRowOutcomes` with a payee's or a grant's key; statements and earnings after a declared base; and 1,000 credits that imitate refunds and attempts (3 s).
+With 400 ledgers and no node running, `operator status` took 7.5 s. Hundreds of ledgers with a second epoch were not tried: each 64 silent ones add 5 s.
+
+The review also covered the certificate's reload, which took a chain that was cut between two certificates. A renewed chain must now reach the former chain's authority, one that the JVM trusts, or a root in the file.
+The API and admin listeners both followed certbot's swap of symbolic links.
+
 ## Earnings
 
 | option | result |
