@@ -132,6 +132,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [symmetric-quorum-draw](symmetric-quorum-draw.md): Every member draws the next quorum
 - [takeover-base](takeover-base.md): Where a ledger resumes after a takeover
 - [takeover-transactions](takeover-transactions.md): Transactions per takeover
+- [third-release-performance](third-release-performance.md): Performance of release 0.3
 - [tiny-updates](tiny-updates.md): The CPU cost of tiny updates
 - [transfer-cpu](transfer-cpu.md): CPU per transfer
 - [transport](transport.md): Transport and the core loop

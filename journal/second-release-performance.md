@@ -56,7 +56,7 @@ passes through a tunnel that uses their own cores.
 They are assigned with `--by-load`, in order of `openssl speed ed25519`, and none is left out. There are 8 load shards of
 8 cores, or 12 for `peak-triple.json`. The commands are those of [Several machines](../docs/lab.md#several-machines).
 
-The floor's commands are in [docs/performance.md](../docs/performance.md#methods).
+The floor's commands are in [third-release-performance.md](third-release-performance.md#methods).
 
 **B.** The workloads of `workloads/outage` on 24 or 40 machines, mostly of one core, 40 ms apart, at 50 transfers/s per
 operator and with 10 s blocks. The figure is the longest wait of any transfer. Power loss and partitions are real: the machine

@@ -8,7 +8,7 @@ Release 0.2 had a p99 of 429 ms on machines sorted by speed with mild skew, and 
 
 ## Runs
 
-All have a 40 ms round trip. [docs/performance.md](../docs/performance.md) has the results that are not repeated here.
+All have a 40 ms round trip. [third-release-performance.md](third-release-performance.md) has the results that are not repeated here.
 
 | commit | run | remarks |
 | --- | --- | --- |
@@ -64,7 +64,7 @@ The leader changes on that quorum's other ledgers came from the [rollback](rollb
 
 ## The runs with lingering
 
-[docs/performance.md](../docs/performance.md) has the results. The sections above describe the earlier figures: p99 430 ms, 56% busy and 7.1 ms of CPU.
+[third-release-performance.md](third-release-performance.md) has the results. The sections above describe the earlier figures: p99 430 ms, 56% busy and 7.1 ms of CPU.
 
 | commit | run | remarks |
 | --- | --- | --- |
