@@ -1,5 +1,6 @@
 package org.tarnwell.replication.context;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,12 @@ public final class StallWatcher {
   /** All participants are asked in the last 1/FINAL_PART_DIVISOR of the ticks before a verdict. */
   private static final int FINAL_PART_DIVISOR = 6;
 
+  /** The epoch counts first, because a declared base can be below a certificate that it voids. */
+  private static final Comparator<Position> POSITION_ORDER =
+      Comparator.comparingInt(Position::epoch).thenComparingLong(Position::height);
+
+  private record Position(int epoch, long height) {}
+
   private static final class Watch {
     int tickCount;
 
@@ -36,7 +43,7 @@ public final class StallWatcher {
 
   private final ChainView chain;
   private final Map<Integer, Watch> watches = new TreeMap<>();
-  private final Map<Integer, Long> certifiedHeights = new HashMap<>();
+  private final Map<Integer, Position> certifiedPositions = new HashMap<>();
 
   StallWatcher(ChainView chain, Timeouts timeouts) {
     // A watch begins between two ticks.
@@ -78,12 +85,14 @@ public final class StallWatcher {
     if (watch == null) {
       return;
     }
-    long knownHeight = certifiedHeights.getOrDefault(header.ledger(), 0L);
-    watch.hasBaseline |= header.height() == knownHeight;
-    if (header.height() > knownHeight && context.verifyProof(certificate)) {
-      certifiedHeights.put(header.ledger(), header.height());
+    Position position = new Position(header.epoch(), header.height());
+    Position known = certifiedPositions.get(header.ledger());
+    watch.hasBaseline |= position.equals(known);
+    if ((known == null || POSITION_ORDER.compare(position, known) > 0)
+        && context.verifyProof(certificate)) {
+      certifiedPositions.put(header.ledger(), position);
       watch.hasBaseline = true;
-      // The certificates before the second tick only give the height that later ones must pass.
+      // The certificates before the second tick only give the position that later ones must pass.
       if (watch.tickCount > 1) {
         watches.remove(header.ledger());
       }
