@@ -10,6 +10,6 @@ Renaming the same store before the upgrade recovered the last payment.
 **Cause.** Such a store has some updates in the old layout and some in the new one, and the reader of replaced stores knows only a store that is wholly in one.
 
 **Fix.** While a store has the old column family beside the new ones, a read tries the new layout and then the old one, and a scan visits both. The conversion moves each table in key order, so the two ranges do not interleave.
-Such a store is then judged like any other: it may have lost a write only if a row, a batch or a log record is unreadable. The tester's script was not run again.
+Such a store is then judged like any other: it may have lost a write only if a row, a batch or a log record is unreadable. The tester's script was not run again. A later tester found that [a lost log was not noticed](conversion-hides-lost-log.md).
 
 **Test.** `QuarantinedStoreTest.readsTheRowsOfAHalfConvertedStoreAsAfterItsConversion`, with and without moved rows. It replaces an expected failure.

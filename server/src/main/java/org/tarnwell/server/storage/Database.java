@@ -117,22 +117,23 @@ final class Database implements AutoCloseable {
       if (marker.isOldVersion()) {
         requireOldLog();
       }
-      if (!isReadOnly) {
-        marker.upgradeVersion();
-      }
       if (mode != Mode.DAMAGED) {
         requireTableFiles();
       }
       boolean checksFiles = hasPointerFamily && mode != Mode.DAMAGED;
-      batchCounter = checksFiles ? new BatchCounter(directory, rocks, families) : null;
+      batchCounter = checksFiles ? readBatchCounter() : null;
       archive =
           new ArchiveFiles(directory, checksFiles ? readFileRows(ARCHIVE_FILE_PREFIX) : Map.of());
       bulk = new BulkFiles(directory, checksFiles ? readFileRows(BULK_FILE_PREFIX) : Map.of());
       if (!isReadOnly) {
+        if (isConverting() && !marker.isCurrentVersion()) {
+          flushOldRows();
+        }
+        marker.upgradeVersion();
         archive.getFiles().deleteObsoleteFiles();
         bulk.getFiles().deleteUnknownFiles();
       }
-      if (families.size() > 2 && !isReadOnly) {
+      if (isConverting() && !isReadOnly) {
         migrateOldRows(families.getLast());
       }
     } catch (RocksDBException exception) {
@@ -193,10 +194,33 @@ final class Database implements AutoCloseable {
     }
   }
 
+  private boolean isConverting() {
+    return families.size() > 2;
+  }
+
+  /**
+   * The marker's upgrade drops the sequence number that proves RocksDB's old log complete. So its
+   * rows first move to table files, and a later one of the pointer family proves that the manifest
+   * lists those.
+   */
+  private void flushOldRows() throws IOException, RocksDBException {
+    flushFamilies();
+    try (Batch batch = createBatch()) {
+      batch.commitWrites(0);
+    }
+    flushFamilies();
+  }
+
+  private void flushFamilies() throws RocksDBException {
+    try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+      rocks.flush(flushOptions, families);
+    }
+  }
+
   /** Moves the updates of formats 1 and 2 into the archive. It resumes after a crash. */
   private void migrateOldRows(ColumnFamilyHandle oldFamily) throws IOException {
     Log.logInfo("store_migrating", "store=" + directory + " is converted to format 3");
-    try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+    try {
       for (Table table : Table.values()) {
         byte[] prefix = {(byte) table.ordinal()};
         if (Table.isArchiveKey(prefix)) {
@@ -205,7 +229,7 @@ final class Database implements AutoCloseable {
         }
       }
       // No sequence number of the log covers these writes, so they must not rely on RocksDB's.
-      rocks.flush(flushOptions, families);
+      flushFamilies();
       rocks.dropColumnFamily(oldFamily);
       families.removeLast().close();
     } catch (RocksDBException exception) {
@@ -266,11 +290,27 @@ final class Database implements AutoCloseable {
     if (marker.isOldVersion()) {
       return;
     }
+    if (isConverting() && !marker.isCurrentVersion()) {
+      throw new CorruptStoreException(
+          directory,
+          "an earlier release began its conversion, which may hide a loss; a start with it as data/store resumes that",
+          null);
+    }
     try {
-      var _ = new BatchCounter(directory, rocks, families);
+      var _ = readBatchCounter();
     } catch (RocksDBException exception) {
       throw translateException(exception);
     }
+  }
+
+  private BatchCounter readBatchCounter() throws RocksDBException {
+    if (isConverting()
+        && marker.isCurrentVersion()
+        && rocks.getColumnFamilyMetaData(families.get(1)).fileCount() == 0) {
+      throw new CorruptStoreException(
+          directory, "the MANIFEST file has lost the table files of its conversion", null);
+    }
+    return new BatchCounter(directory, rocks, families);
   }
 
   /** RocksDB opens only a few table files at a start, and each other one at its first read. */
@@ -315,7 +355,7 @@ final class Database implements AutoCloseable {
 
   /** Returns whether an interrupted conversion may have left key in its old column family. */
   private boolean mayBeUnconverted(byte[] key) {
-    return families.size() > 2 && Table.isArchiveKey(key);
+    return isConverting() && Table.isArchiveKey(key);
   }
 
   boolean isEmpty() {

@@ -112,9 +112,13 @@ final class SyncMarker implements AutoCloseable {
     return content.getInt(0) == OLD_VERSION;
   }
 
+  boolean isCurrentVersion() {
+    return content.getInt(0) == FORMAT_VERSION;
+  }
+
   /** Makes earlier releases refuse the store. */
   void upgradeVersion() throws IOException {
-    if (content.getInt(0) != FORMAT_VERSION) {
+    if (!isCurrentVersion()) {
       long sequence = isOldVersion() ? 0 : getSequence();
       content.putInt(0, FORMAT_VERSION).putInt(Integer.BYTES, computeCheckValue(FORMAT_VERSION));
       writeSequence(sequence);

@@ -2,9 +2,11 @@ package org.tarnwell.server.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -149,6 +152,8 @@ class QuarantinedStoreTest {
     Path old = createOldStore(3);
     if (hasMovedRows) {
       Database.openWritable(old, ResourceLimits.DEFAULTS).close();
+    } else {
+      interruptConversion(old);
     }
     List<ColumnFamilyHandle> families = new ArrayList<>();
     try (DBOptions options = new DBOptions().setCreateMissingColumnFamilies(true);
@@ -159,14 +164,74 @@ class QuarantinedStoreTest {
                 Stream.of("default", "archive", "pointers")
                     .map(name -> new ColumnFamilyDescriptor(name.getBytes(ISO_8859_1)))
                     .toList(),
-                families);
-        SyncMarker marker = new SyncMarker(old)) {
+                families)) {
       rocks.put(Table.HEADER.createKey(7, 2), createValue(4));
       rocks.put(families.get(1), createKey(2), createValue(5));
       families.forEach(ColumnFamilyHandle::close);
-      marker.upgradeVersion();
     }
     return old;
+  }
+
+  /** Starts a conversion that fails at its first archive file. */
+  private static void interruptConversion(Path old) throws IOException {
+    Path obstacle = Files.createDirectories(old.resolve("000001.archive/obstacle"));
+    assertThatThrownBy(() -> Database.openWritable(old, ResourceLimits.DEFAULTS))
+        .isInstanceOf(DirectoryNotEmptyException.class);
+    Files.delete(obstacle);
+    Files.delete(obstacle.getParent());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"*.log,false", "MANIFEST-*,false", "MANIFEST-*,true"})
+  void truncationDuringOrAfterAConversionHidesNoWrite(String glob, boolean isFinished)
+      throws IOException, RocksDBException {
+    Path old = createOldStore(3);
+    if (isFinished) {
+      Database.openWritable(old, ResourceLimits.DEFAULTS).close();
+    } else {
+      interruptConversion(old);
+    }
+    for (int percent = 0; percent < 100; percent += 10) {
+      Path damaged = Files.createDirectory(root.resolve("damaged-" + percent));
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(old)) {
+        for (Path file : files) {
+          byte[] content = Files.readAllBytes(file);
+          boolean isDamaged =
+              old.getFileSystem().getPathMatcher("glob:" + glob).matches(file.getFileName());
+          Files.write(
+              damaged.resolve(file.getFileName()),
+              isDamaged ? Arrays.copyOf(content, content.length * percent / 100) : content);
+        }
+      }
+      try (QuarantinedStore store = new QuarantinedStore(damaged)) {
+        if (!store.mayHaveLostWrite(STATE_KEY)) {
+          assertThat(store.getValue(STATE_KEY)).as("percent=%d", percent).isEqualTo(createValue(3));
+        }
+      }
+      try (Database database = Database.openWritable(damaged, ResourceLimits.DEFAULTS)) {
+        assertThat(database.readValue(STATE_KEY)).isEqualTo(createValue(3));
+        assertThat(database.readValue(createKey(1))).isEqualTo(createValue(2));
+      } catch (CorruptStoreException _) {
+        // The start has noticed the damage.
+      }
+    }
+  }
+
+  /** That release left the old rows in RocksDB's log, without a record of its length. */
+  @Test
+  void conversionThatFormatThreeStartedCountsAsIncompleteUntilItIsResumed()
+      throws IOException, RocksDBException {
+    Path old = createHalfConvertedStore(false);
+    Files.write(
+        old.resolve(SyncMarker.FILE_NAME),
+        ByteBuffer.allocate(16).putInt(3).putInt(SyncMarker.computeCheckValue(3)).array());
+    try (QuarantinedStore store = new QuarantinedStore(old)) {
+      assertThat(store.mayHaveLostWrite(STATE_KEY)).isTrue();
+      assertThat(store.getValue(createKey(2))).isEqualTo(createValue(5));
+    }
+
+    Database.openWritable(old, ResourceLimits.DEFAULTS).close();
+    assertHoldsAllOldRows(old);
   }
 
   @ParameterizedTest
