@@ -11,6 +11,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.FileTrees;
 import org.tarnwell.cli.cluster.ManagedProcess;
@@ -77,8 +78,9 @@ class DeclareLostIT {
   }
 
   /** Member 1 is gone, and member 2 has lost its disk. */
-  @Test
-  void ledgerWaitsForAMissingMemberUntilItIsDeclaredLost() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ledgerWaitsForAMissingMemberUntilItIsDeclaredLost(boolean namesLedger) throws Exception {
     try (TestCluster cluster = startCluster(6, 3)) {
       Path payer = directory.resolve("payer.key");
       Path payee = directory.resolve("payee.key");
@@ -108,7 +110,13 @@ class DeclareLostIT {
         CommandRun.runTarnwell(process == wiped ? "node" : "chain", "--config", outdated)
             .requireFailure("tarnwell chain declare-lost");
       }
-      cluster.runChain("declare-lost", 1, 2).requireSuccess();
+      if (namesLedger) {
+        cluster.runChain("declare-lost", 1, 5, "--ledger", 0).requireFailure("must be among");
+        cluster.runChain("declare-lost", 1, "--ledger", 0, "--withheld").requireFailure("excludes");
+        cluster.runChain("declare-lost", 1, 2, "--ledger", 0).requireSuccess();
+      } else {
+        cluster.runChain("declare-lost", 1, 2).requireSuccess();
+      }
 
       assertThat(waitForBalance(cluster, payee)).isIn("100", "110");
       cluster.runWallet("pay", payer, "--to", payeeAddress, "--amount", 1).requireSuccess();
