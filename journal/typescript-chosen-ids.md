@@ -62,7 +62,7 @@ As in Java, a call also looks its id up after 500 ms, because a frozen ledger an
 **Trap.** A `Rejection` holds its request, and released SDKs refuse an unknown field in it. So results hold the request without the nonce.
 `ChannelHistory` compares the two, and would have derived a credit for a rejected transfer. `RequestNonceTest` covers that.
 
-**Limit.** A debit that a repair repeats after a declared loss has no nonce. A call that is still waiting for it then reports `isRepeat`. The lookup had the opposite error: it found such an id absent, and reported no repeat.
+At first, a debit that a repair repeats [had no nonce](bugs/repeated-debit-lacks-nonce.md).
 
 Chosen ids' rate relative to generated ones, in the rounds after the warm-up, with 256 workers and 7 operators:
 

@@ -144,7 +144,13 @@ export class RequestSender {
   async submitOnce(submission: Submission, signal: AbortSignal): Promise<RequestResult> {
     const { id, action, isNewId, onSigned } = submission;
     // The members refuse the repeat of an id. onSigned must get no request for a used one.
-    const allowsNonce = !isNewId && !onSigned && !this.#wasUnauthorized && id[14] === "7";
+    // A repair repeats a withdrawal without its nonce.
+    const allowsNonce =
+      !isNewId &&
+      !onSigned &&
+      !this.#wasUnauthorized &&
+      id[14] === "7" &&
+      action.kind !== "withdraw";
     let signedOrSaved: SignedRequest | Answer_Outcome;
     try {
       signedOrSaved = await this.signIfUnused(submission, signal, allowsNonce);

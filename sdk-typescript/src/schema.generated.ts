@@ -926,6 +926,7 @@ export interface ChannelMessage_Credit {
   memo: string;
   chainHeight?: bigint;
   terms?: RequestTerms;
+  nonce?: string;
 }
 export type ChannelMessage_Payload =
   | ({ kind: "credit" } & ChannelMessage_Credit)
@@ -1825,7 +1826,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "ChannelCursor": {"domain":153,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["peer","peer","int"],["chainHeight","chain_height","long"],["inboundSequence","inbound_sequence","long"],["inboundHead","inbound_head","hash"],["acknowledgedSequence","acknowledged_sequence","long"],["acknowledgedHead","acknowledged_head","hash"]]},
   "ChannelMessage": {"domain":7,"fields":[["sequence","sequence","long"],["acknowledged","acknowledged","long"],["payload","payload","ChannelMessage.Payload"]]},
   "ChannelMessage.Acknowledgement": {"fields":[]},
-  "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"],["chainHeight","chain_height","long"],["terms","terms","RequestTerms?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2,3]},
+  "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"],["chainHeight","chain_height","long"],["terms","terms","RequestTerms?"],["nonce","nonce","uuid?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2,3,4]},
   "ChannelMessage.Payload": {"variants":[[1,"credit","ChannelMessage.Credit"],[2,"refund","ChannelMessage.Refund"],[3,"acknowledgement","ChannelMessage.Acknowledgement"]]},
   "ChannelMessage.Refund": {"fields":[["creditSequence","credit_sequence","long"]]},
   "Entry": {"variants":[[1,"submission","Entry.Submission"],[2,"delivery","Entry.Delivery"],[3,"acknowledge","Entry.Acknowledge"],[4,"allocation","Entry.Allocation"],[5,"pruned_delivery","Entry.PrunedDelivery"],[6,"channel_repair","Entry.ChannelRepair"]]},

@@ -57,6 +57,7 @@ const KEY_ENTRY_TYPES = {
   add_ledger_view_key: "view_key_added",
   remove_view_key: "view_key_removed",
 } as const;
+const LEDGER_VIEW_KEY_MEMO = "Reads all wallets";
 /** A credit carries an id that its sender chose, so it is never the outcome of a request. */
 export const OUTCOME_TYPES: EntryType[] = [
   "open",
@@ -111,7 +112,11 @@ function isEntryOfRequest(entry: Posting, { wallet, action }: RequestContent): b
   if (action.kind === "cancel" || action.kind === "multi_transfer") return false;
   if (action.kind === "create_grant" || action.kind === "end_grant") return false;
   if ("key" in action)
-    return entry.type === KEY_ENTRY_TYPES[action.kind] && counterpartyKey === action.key;
+    return (
+      entry.type === KEY_ENTRY_TYPES[action.kind] &&
+      counterpartyKey === action.key &&
+      entry.memo === (action.kind === "add_ledger_view_key" ? LEDGER_VIEW_KEY_MEMO : "")
+    );
   if (entry.amount !== action.amount) return false;
   switch (action.kind) {
     case "transfer":

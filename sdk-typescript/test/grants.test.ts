@@ -308,6 +308,26 @@ test("a feed yields each entry of its wallets once, resumes, and detects a gap",
   assert.ok(withheldEvents.slice(0, -1).every(({ entry }) => entry === undefined));
 });
 
+test("addLedgerViewKey is completed only if the key reads the ledger, also beside addViewKey", async () => {
+  const ledger = 4;
+  const { wallet } = await createFundedWallet(ledger, 10n);
+  const operatorKey = await readKeyFile(join(cluster.directory, `operators/${ledger}/key.json`));
+  const operator = new Wallet(client, operatorKey);
+  for (let round = 0; round < 4; round++) {
+    const key = createKeyForWallet(operator.address, "view");
+    const [, ledgerResult] = await Promise.allSettled([
+      operator.addViewKey(key),
+      operator.addLedgerViewKey(key),
+    ]);
+    if (ledgerResult.status === "rejected") {
+      assert.ok(ledgerResult.reason instanceof ConflictError);
+      assert.equal(await getSummary(operator.addLedgerViewKey(key)), "completed");
+    }
+    const reader = new WalletReader(client, { ...key, walletKey: wallet.publicKey });
+    assert.equal(await reader.getBalance(), 10n);
+  }
+});
+
 test("a grant, a hold, a split and both kinds of feed survive a leader's kill and a takeover", async () => {
   const ledger = 5;
   const [{ wallet, key: walletKey }, { wallet: shop }, { wallet: neighbor }] = await Promise.all([

@@ -350,6 +350,11 @@ test("a chosen id is submitted before any lookup, and one of its concurrent call
       `${status} repeat`,
     ]);
   }
+  // A repair would repeat it without a nonce.
+  callKinds.length = 0;
+  await wallets[0]?.withdrawFunds({ id: createRequestId(), amount: 5000n });
+  assert.notEqual(callKinds[0], '"submit"');
+  assert.ok(callKinds.includes('"submit"'));
 });
 
 test("the repeat of any client's payment has its outcome while no node answers a submission", async () => {

@@ -168,7 +168,8 @@ public record ChannelHistory(
               transfer.amount(),
               transfer.memo(),
               outcomes.chainHeight,
-              transfer.terms()));
+              transfer.terms(),
+              request.nonce()));
     }
     return request.listRowRequests().stream()
         .flatMap(row -> listCredits(row, peer, outcomes).stream())

@@ -26,6 +26,7 @@ public final class EntryChecks {
   private static final int MESSAGE_BYTES = 32;
   private static final int CREDIT_BYTES = 96;
   private static final int TERMS_BYTES = 32;
+  private static final int NONCE_BYTES = 20;
   private static final int ROW_BYTES = 64 + Limits.MAX_MEMO_BYTES;
   private static final int BATCHED_REQUEST_BYTES =
       REQUEST_BYTES + SignedRequest.MAX_PATH_LENGTH * Hash.LENGTH;
@@ -123,6 +124,7 @@ public final class EntryChecks {
             + CREDIT_BYTES
             + credit.memo().getBytes(StandardCharsets.UTF_8).length
             + (credit.terms() == null ? 0 : TERMS_BYTES)
+            + (credit.nonce() == null ? 0 : NONCE_BYTES)
         : MESSAGE_BYTES;
   }
 

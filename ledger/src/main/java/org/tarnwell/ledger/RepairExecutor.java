@@ -92,6 +92,7 @@ final class RepairExecutor {
     GrantExecutor.recordDebit(
         state, payerIndex, credit.id(), credit.amount(), fee, channel.peer, message.sequence());
     GrantExecutor.recordLostScope(state, payerIndex, credit.id());
+    context.log.appendNonce(credit.nonce());
     context.log.postEntry(
         payerIndex,
         EntryType.DEBIT,

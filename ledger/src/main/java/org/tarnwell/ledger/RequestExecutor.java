@@ -3,6 +3,7 @@ package org.tarnwell.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.ChannelMessage;
@@ -42,9 +43,7 @@ final class RequestExecutor {
     }
     state.consumeId(request, fingerprint);
     UUID nonce = signed.request().nonce();
-    if (nonce != null) {
-      appendNonce(nonce);
-    }
+    log.appendNonce(nonce);
     if (reason != null) {
       log.appendResult(new Result.Rejection(request, reason));
       return;
@@ -54,7 +53,7 @@ final class RequestExecutor {
       case Action.Open _ -> openWallet(request);
       case Action.Transfer transfer -> {
         state.quotas.restoreResults(1);
-        long sequence = applyTransfer(request, walletIndex, transfer);
+        long sequence = applyTransfer(request, walletIndex, transfer, nonce);
         GrantUse grant = request.grant();
         if (grant != null) {
           chargeGrant(request.id(), grant, walletIndex, transfer, sequence);
@@ -76,14 +75,6 @@ final class RequestExecutor {
       }
       case Action.Cancel _ -> throw new IllegalStateException("a cancellation must be rejected");
     }
-  }
-
-  /** The next result must be the request's outcome. */
-  private void appendNonce(UUID nonce) {
-    if (log.getResultCount() % 2 != 0) {
-      log.appendResult(new Result.RequestNonce(ResultLog.NO_ID));
-    }
-    log.appendResult(new Result.RequestNonce(nonce));
   }
 
   private void chargeGrant(
@@ -121,7 +112,7 @@ final class RequestExecutor {
       Action.Transfer transfer = (Action.Transfer) row.action();
       Reason reason = context.rules.checkRecipient(transfer.recipient());
       if (reason == null) {
-        outcomes.add(new Result.RowOutcome(null, applyTransfer(row, senderIndex, transfer)));
+        outcomes.add(new Result.RowOutcome(null, applyTransfer(row, senderIndex, transfer, null)));
       } else {
         log.appendResult(new Result.Rejection(row, reason));
         outcomes.add(new Result.RowOutcome(reason, 0));
@@ -131,7 +122,8 @@ final class RequestExecutor {
   }
 
   /** Returns the debit's channel sequence. */
-  private long applyTransfer(Request request, int senderIndex, Action.Transfer transfer) {
+  private long applyTransfer(
+      Request request, int senderIndex, Action.Transfer transfer, @Nullable UUID nonce) {
     long fee = context.getFee();
     long amount = transfer.amount();
     Address recipient = transfer.recipient();
@@ -171,7 +163,8 @@ final class RequestExecutor {
                 amount,
                 memo,
                 state.isFormatOne() ? 0 : state.chainHeight,
-                transfer.terms()));
+                transfer.terms(),
+                nonce));
     state.accounting.bookDebit(amount + fee);
     log.postEntry(senderIndex, EntryType.DEBIT, amount, fee, id, recipient, sequence, memo);
     return sequence;
@@ -228,7 +221,15 @@ final class RequestExecutor {
       state.feeds.addLedgerViewKey(request.wallet().key(), key);
     }
     Address keyAddress = new Address(state.ledgerId, key);
-    log.postEntry(walletIndex, change.getEntryType(), 0, 0, request.id(), keyAddress, 0, "");
+    log.postEntry(
+        walletIndex,
+        change.getEntryType(),
+        0,
+        0,
+        request.id(),
+        keyAddress,
+        0,
+        change.getEntryMemo());
     wallets.setKeys(walletIndex, newKeys);
     state.feeds.retainLedgerViewKeys(request.wallet().key(), newKeys.viewKeys());
   }

@@ -109,6 +109,17 @@ final class ResultLog {
     }
   }
 
+  /** Saves a request's nonce, if it has one. The next result must be that request's outcome. */
+  void appendNonce(@Nullable UUID nonce) {
+    if (nonce == null) {
+      return;
+    }
+    if (results.size() % 2 != 0) {
+      appendResult(new Result.RequestNonce(NO_ID));
+    }
+    appendResult(new Result.RequestNonce(nonce));
+  }
+
   /** The rows directly precede their outcomes, and no entry is linked during a request. */
   private void markRowDebits(Result.RowOutcomes outcomes) {
     long debitCount = outcomes.rows().stream().filter(row -> row.reason() == null).count();

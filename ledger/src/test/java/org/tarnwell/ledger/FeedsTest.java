@@ -18,6 +18,7 @@ import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.FeedLink;
 import org.tarnwell.protocol.update.FeedState;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
@@ -116,6 +117,23 @@ final class FeedsTest {
       }
     }
     return entries;
+  }
+
+  /** Both additions of a key share their ids, so either can get the other's outcome. */
+  @Test
+  void outcomeShowsWhetherAnAddedKeyCoversTheLedger() {
+    Address operator = ledger.getOperatorAddress();
+    List<Action> additions =
+        List.of(new Action.AddViewKey(VIEW_KEY), new Action.AddLedgerViewKey(VIEW_KEY));
+    for (Action applied : additions) {
+      Result outcome = applyEntries(ledger.createRequest(operator, applied)).getFirst();
+      assertThat(additions)
+          .filteredOn(
+              action ->
+                  OutcomeChecks.hasSameContent(
+                      ledger.createRequest(operator, action).request().request(), outcome))
+          .containsExactly(applied);
+    }
   }
 
   @Test

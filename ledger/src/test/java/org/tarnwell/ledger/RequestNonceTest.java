@@ -20,7 +20,8 @@ final class RequestNonceTest {
   private final TestChain chain = new TestChain();
   private final TestLedger ledger = new TestLedger(0, chain, 2, 1000, 200);
   private final Address local = ledger.getAddress(1);
-  private final Address remote = new TestLedger(1, chain, 1, 1000, 200).getAddress(0);
+  private final TestLedger peer = new TestLedger(1, chain, 1, 1000, 200);
+  private final Address remote = peer.getAddress(0);
 
   private static Entry.Submission addNonce(Entry.Submission entry, UUID nonce) {
     Request request = entry.request().request();
@@ -59,6 +60,34 @@ final class RequestNonceTest {
         .map(entry -> findFirstSibling(execution, entry.request().request()).equals(nonceHash))
         .containsExactly(true, true, false, true, false, true, false);
     ChannelHistoryAssertions.assertLogYieldsMessages(ledger, remote.ledger());
+  }
+
+  @Test
+  void debitThatARepairRepeatsKeepsItsNonce() {
+    ledger.applyEntries();
+    long baseHeight = ledger.updates.size();
+    List<Entry.Submission> entries =
+        List.of(
+            addNonce(ledger.createTransfer(0, remote, 1), NONCE),
+            ledger.createTransfer(0, remote, 1),
+            addNonce(ledger.createTransfer(1, remote, 50), NONCE));
+    peer.applyEntries();
+    ledger.applyEntries(entries.toArray(Entry[]::new));
+    peer.applyEntries(ledger.createDelivery(peer));
+    ledger.rollBackTo(baseHeight);
+    chain.declareBase(ledger.id);
+    ledger.applyEntries();
+    TestRepairs.applyCursor(ledger, peer);
+
+    UpdateBuilder builder = ledger.beginUpdate();
+    builder.addEntry(ledger.operator.findRepairStep(TestRepairs.createPlan(ledger, peer), chain));
+    Execution execution = ledger.finishUpdate(builder);
+
+    Hash nonceHash = new Result.RequestNonce(NONCE).computeHash();
+    assertThat(entries)
+        .map(entry -> findFirstSibling(execution, entry.request().request()).equals(nonceHash))
+        .containsExactly(true, false, true);
+    ChannelHistoryAssertions.assertLogYieldsMessages(ledger, peer.id);
   }
 
   @Test

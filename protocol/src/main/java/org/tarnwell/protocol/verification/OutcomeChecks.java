@@ -89,7 +89,8 @@ public final class OutcomeChecks {
           entry.type() == EntryType.LIQUIDITY_RELEASE && entry.amount() == release.amount();
       case Action.KeyChange change ->
           entry.type() == change.getEntryType()
-              && new Address(ledger, change.key()).equals(counterparty);
+              && new Address(ledger, change.key()).equals(counterparty)
+              && entry.memo().equals(change.getEntryMemo());
       case Action.Cancel _ -> true;
       case Action.MultiTransfer _, Action.GrantChange _ -> false;
     };

@@ -87,6 +87,11 @@ public sealed interface Action {
     PublicKey key();
 
     EntryType getEntryType();
+
+    /** Tells apart the changes that share an entry type. */
+    default String getEntryMemo() {
+      return "";
+    }
   }
 
   /** Replaces the signing key and revokes all view keys. The recovery key may sign it too. */
@@ -124,6 +129,11 @@ public sealed interface Action {
     @Override
     public EntryType getEntryType() {
       return EntryType.VIEW_KEY_ADDED;
+    }
+
+    @Override
+    public String getEntryMemo() {
+      return "Reads all wallets";
     }
   }
 
