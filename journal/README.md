@@ -242,6 +242,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [concurrent-batch-overwrites-results](bugs/concurrent-batch-overwrites-results.md): `pay-batch` overwrote the result file of a concurrent batch
 - [conflict-names-queued-deposit](bugs/conflict-names-queued-deposit.md): A conflict named a deposit that never applied
 - [conversion-forfeits-stake](bugs/conversion-forfeits-stake.md): A long data conversion forfeits the stake
+- [conversion-hides-lost-log](bugs/conversion-hides-lost-log.md): Damage during a conversion went unnoticed, and the store lost its newest rows
 - [convicted-operator-status](bugs/convicted-operator-status.md): `operator status` exited with 0 for a convicted operator
 - [corrected-clock-stalls-ledgers](bugs/corrected-clock-stalls-ledgers.md): One member whose time is ahead after a restart stalls its ledgers during a chain outage
 - [crash-forgets-accepted-resignation](bugs/crash-forgets-accepted-resignation.md): A crash lost a resignation that the node had accepted
@@ -452,6 +453,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [released-members-ignore-unreadable-store](bugs/released-members-ignore-unreadable-store.md): Members of 0.3.0 did not wait for an upgraded node's replaced store
 - [released-programs-refused-without-upgrade-step](bugs/released-programs-refused-without-upgrade-step.md): Inputs that 0.3.0 accepted were refused without an upgrade step
 - [repaired-store-voids-payment](bugs/repaired-store-voids-payment.md): Repairing an unreadable store before the node's restart voided a payment
+- [repeated-debit-lacks-nonce](bugs/repeated-debit-lacks-nonce.md): A payment that a repair repeated was reported as a repeat
 - [repeated-fetches-fill-slow-link](bugs/repeated-fetches-fill-slow-link.md): A restored node behind a slow link does not catch up
 - [repeated-join-ignores-addresses](bugs/repeated-join-ignores-addresses.md): A repeated `operator join` ignored its addresses
 - [repeated-recovery-key-change-fails](bugs/repeated-recovery-key-change-fails.md): The repeat of a recovery key change was reported as failed
@@ -545,6 +547,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [upgrade-ignores-parameter-edit](bugs/upgrade-ignores-parameter-edit.md): The first start after an upgrade ignored an edit back to earlier parameters
 - [upgrade-steps-missing](bugs/upgrade-steps-missing.md): Intended changes had no upgrade step
 - [vault-event-during-branch-wait](bugs/vault-event-during-branch-wait.md): A vault event during the wait for a longer discarded branch loses payments
+- [view-key-additions-look-alike](bugs/view-key-additions-look-alike.md): `addLedgerViewKey` could complete for a key that reads only one wallet
 - [voided-message-swallows-payments](bugs/voided-message-swallows-payments.md): After a freeze voided a processed message, new payments were debited and never credited
 - [wait-exits-1-during-outage](bugs/wait-exits-1-during-outage.md): `wallet wait` exited with 1 if it started during an outage
 - [wait-exits-1-for-paid-request](bugs/wait-exits-1-for-paid-request.md): `wallet wait` exited with 1 for a paid request
