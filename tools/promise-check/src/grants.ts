@@ -100,6 +100,8 @@ export class GrantLoad {
     }));
     client.record.requests.push(...rows);
     client.record.splits.push(rows.map(({ request }) => request.id));
+    const splitId = randomUUID();
+    for (const { request } of rows) client.record.splitIds.set(request.id, splitId);
     const scanFrom = client.knownSequences.get(payer.address) ?? 0;
     const split: ControlAction = {
       kind: "multi_transfer",
@@ -113,7 +115,7 @@ export class GrantLoad {
       nonce: randomUUID(),
       is_atomic: true,
     };
-    const { result } = await this.submitControl(payer, randomUUID(), split, undefined, rows);
+    const { result } = await this.submitControl(payer, splitId, split, undefined, rows);
     await Promise.all(
       rows.map(async (row) => {
         const outcome =

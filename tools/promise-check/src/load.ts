@@ -5,6 +5,7 @@ import { createAuthorizationHeaders } from "./api/credentials.js";
 import { formatAddress } from "./api/encoding.js";
 import type { Signer } from "./api/signatures.js";
 import type { Credential, WalletEntry, WalletPage } from "./api/types.js";
+import { readEarnings } from "./earnings.js";
 import { GrantLoad } from "./grants.js";
 import { MerchantLoad } from "./merchants.js";
 import { executeRequest, type RequestOptions, type Wallet } from "./requests.js";
@@ -55,6 +56,11 @@ export class LoadGenerator {
     await Promise.all(this.inFlight);
     this.isDrained = true;
     await Promise.all(probes);
+  }
+
+  /** Runs `reader` beside the load, which is not drained until it has ended. */
+  startReader(reader: (isStopped: () => boolean) => Promise<void>): void {
+    this.trackOperation(reader(() => this.isStopped));
   }
 
   stopLoad(): void {
@@ -140,6 +146,7 @@ export class LoadGenerator {
     if (percentile < 48) return this.grants.raceForGrant(sender);
     if (percentile < 49.5) return this.grants.sendSplit(sender);
     await sendTransfer(recipient, amount);
+    if (percentile > 85 && percentile <= 90) return readEarnings(client, sender.ledger);
     if (percentile > 90) return attemptAccess(client, random, this.payoutSigner);
     return percentile < 63 && client.readPage(random.drawItem([sender.address, recipient]), 0, 0);
   }

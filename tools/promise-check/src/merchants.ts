@@ -88,12 +88,13 @@ export class MerchantLoad {
         recipient: request.wallet,
         amount: String(amount),
         max_fee: "10",
-        memo: `refund ${request.id} ${slot}-${amount}`,
+        memo: `refund ${request.id} ${slot}-${amount} #${randomUUID().slice(-12)}`,
       });
       const refund = await executeRequest(this.client, merchant, createRefund(remaining / 2n), {
         id: deriveId(request.id, `refund:${request.wallet}${slot === 0 ? "" : `:${slot}`}`),
         rivalAction: createRefund(remaining - remaining / 4n),
       });
+      this.client.record.refundedPayments.set(refund.request.id, request.id);
       if (refund.status === "completed") remaining -= BigInt(refund.request.action.amount);
       else if (refund.status !== "rejected" && refund.status !== "refunded") return;
     }

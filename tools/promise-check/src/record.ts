@@ -1,10 +1,13 @@
 import type {
   Block,
+  FeedState,
   GrantTerms,
   Header,
+  OperatorEarnings,
   Request,
   RequestPayment,
   Result,
+  StatementDocument,
   Summary,
   WalletEntry,
   WalletState,
@@ -110,6 +113,20 @@ export interface BoundedFault extends Interval {
   ledger: number;
 }
 
+export interface StatementRecord {
+  address: string;
+  fromMs: number;
+  toMs: number | undefined;
+  /** The wallet's highest sequence that was verified before the command started. */
+  knownSequence: number;
+  document: StatementDocument;
+}
+
+export interface EarningsRecord {
+  header: Header;
+  operators: OperatorEarnings[];
+}
+
 /** Everything that the clients sent and verified. The checks read nothing else. */
 export class RunRecord {
   blockIntervalMs = 0;
@@ -121,7 +138,27 @@ export class RunRecord {
   grants: GrantRecord[] = [];
   /** The ids of each split's rows, which are among the requests. */
   splits: string[][] = [];
+  /** The id of each row's split, by the row's id. */
+  splitIds = new Map<string, string>();
+  /** The id of the payment that a merchant refunds, by the refund's id. */
+  refundedPayments = new Map<string, string>();
   reads: ReadRecord[] = [];
+  /** The id of the request that added the feed's view key, by address. */
+  viewKeyRequests = new Map<string, string>();
+  /** The entries that the feed's follower got, by ledger, in order of arrival. */
+  feeds = new Map<number, WalletEntry[]>();
+  /** The ledgers whose feed was read to its head after the final histories. */
+  completeFeeds = new Set<number>();
+  /** The new entries of every valid page, from any node and any cursor. */
+  feedPages: { ledger: number; cursor: number; entryHashes: string[] }[] = [];
+  feedHeads: (Interval & { ledger: number; state: FeedState })[] = [];
+  statements: StatementRecord[] = [];
+  earnings: EarningsRecord[] = [];
+  /** By ledger, while no debit awaits its acknowledgement. */
+  initialEarnings: EarningsRecord[] = [];
+  finalEarnings: EarningsRecord[] = [];
+  /** The final `fee` entries, by ledger and operator. */
+  feeEntries = new Map<number, Map<number, WalletEntry[]>>();
   /** Every certified header that any answer carried, by hash. */
   headers = new Map<string, Header>();
   /** Block `n` is at index `n - 1`. */

@@ -1,18 +1,21 @@
 import { setTimeout as sleep } from "node:timers/promises";
+import { readStatements } from "./account-statements.js";
 import { ChainFollower } from "./api/chain.js";
 import { LedgerClient } from "./api/client.js";
 import { formatAddress } from "./api/encoding.js";
 import { getProvenHeader } from "./api/proofs.js";
 import { Signer } from "./api/signatures.js";
 import type { NetworkDescriptor, Summary } from "./api/types.js";
+import { readFeeEntries, readSettledEarnings } from "./earnings.js";
+import { FeedFollower } from "./feed.js";
 import { DEPOSIT_AMOUNT, LoadGenerator } from "./load.js";
-import { type LedgerRemainder, RunRecord } from "./record.js";
+import { type EarningsRecord, type LedgerRemainder, RunRecord } from "./record.js";
 import { queryOutcome, type Wallet } from "./requests.js";
-import { readJson, requireValue, SeededRandom, sumAmounts } from "./support.js";
+import { RECOVERY_BLOCKS, readJson, requireValue, SeededRandom, sumAmounts } from "./support.js";
 
 const WALLETS_PER_LEDGER = 4;
-/** A disputed report window lasts 30 blocks, and a stall precedes it. */
-const RECOVERY_BLOCKS = 40;
+/** The others show that a feed has no entry of a wallet without its key. */
+const FEED_WALLETS_PER_LEDGER = 3;
 
 /** Funds wallets on a running network, loads it, and records the final state. */
 export class CheckSession {
@@ -24,10 +27,15 @@ export class CheckSession {
   private readonly controller = new AbortController();
   private readonly random: SeededRandom;
   readonly payoutSigner: Signer;
+  private readonly feedFollower: FeedFollower;
   private load: { generator: LoadGenerator; completion: Promise<void> } | undefined;
 
   /** `operatorDirectories` hold the keys whose chain accounts fund the wallets. */
-  constructor(networkFile: string, operatorDirectories: string[], seed: number) {
+  constructor(
+    private readonly networkFile: string,
+    operatorDirectories: string[],
+    seed: number,
+  ) {
     const network = readJson<NetworkDescriptor>(networkFile);
     this.record.blockIntervalMs = network.block_interval_ms;
     this.random = new SeededRandom(`session/${seed}`);
@@ -49,6 +57,7 @@ export class CheckSession {
     }
     for (const signer of [...this.operatorSigners, ...this.wallets.map((wallet) => wallet.signer)])
       this.client.signers.set(signer.key, signer);
+    this.feedFollower = new FeedFollower(this.client, this.random, createSigner());
   }
 
   async startLoad(ratePerSecond: number): Promise<void> {
@@ -67,10 +76,21 @@ export class CheckSession {
         ),
       );
       await Promise.all(this.wallets.map(({ address }) => this.client.readPage(address, 0, 0)));
+      const feedWallets = this.wallets.slice(
+        0,
+        FEED_WALLETS_PER_LEDGER * this.operatorSigners.length,
+      );
+      await Promise.all(feedWallets.map((wallet) => this.feedFollower.addViewKey(wallet)));
+      this.record.initialEarnings = await this.readAllEarnings();
       this.record.initialRemainders = await this.readRemainders();
     });
     const generator = new LoadGenerator(this.client, this.random, this.wallets, this.payoutSigner);
     this.load = { generator, completion: generator.runLoad(ratePerSecond) };
+    for (const ledger of this.operatorSigners.keys())
+      generator.startReader((isStopped) => this.feedFollower.followFeed(ledger, isStopped));
+    generator.startReader((isStopped) =>
+      readStatements(this.client, this.random, this.networkFile, isStopped),
+    );
   }
 
   startChainFlood(): void {
@@ -123,6 +143,9 @@ export class CheckSession {
             .slice(0, 200)
             .map((request) => queryOutcome(client, request)),
         );
+        await this.feedFollower.readFinalFeeds();
+        record.finalEarnings = await this.readAllEarnings();
+        await Promise.all(this.operatorSigners.map((_, ledger) => readFeeEntries(client, ledger)));
         record.finalRemainders = await this.readRemainders();
         record.payoutBalance = BigInt(
           (await this.chain.getFact<{ balance: string }>(`/v1/accounts/${this.payoutSigner.key}`))
@@ -159,6 +182,11 @@ export class CheckSession {
     } finally {
       clearTimeout(timer);
     }
+  }
+
+  private readAllEarnings(): Promise<EarningsRecord[]> {
+    const wallets = this.wallets.slice(0, this.operatorSigners.length);
+    return Promise.all(wallets.map((wallet) => readSettledEarnings(this.client, wallet)));
   }
 
   private readRemainders(): Promise<LedgerRemainder[]> {

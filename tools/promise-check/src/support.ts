@@ -7,6 +7,9 @@ import { promisify } from "node:util";
 
 export const ROOT_DIRECTORY = fileURLToPath(new URL("../../..", import.meta.url));
 
+/** A disputed report window lasts 30 blocks, and a stall precedes it. */
+export const RECOVERY_BLOCKS = 40;
+
 export function requireValue<T>(value: T | undefined | null, name: string): T {
   if (value === undefined || value === null) throw new Error(`${name} is absent`);
   return value;
@@ -18,7 +21,8 @@ export function readJson<T>(path: string): T {
 
 /** Runs a launcher of `bin/` and returns its standard output. */
 export async function runLauncher(name: string, ...args: string[]): Promise<string> {
-  return (await promisify(execFile)(`${ROOT_DIRECTORY}bin/${name}`, args)).stdout;
+  return (await promisify(execFile)(`${ROOT_DIRECTORY}bin/${name}`, args, { maxBuffer: 2 ** 26 }))
+    .stdout;
 }
 
 export async function waitUntil(

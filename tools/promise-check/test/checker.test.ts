@@ -14,7 +14,13 @@ import {
 } from "../src/checks/faults.js";
 import { CHECKS, checkRecord } from "../src/checks/index.js";
 import { checkLedgersKept, listVacancies } from "../src/checks/operators.js";
-import type { BoundedFault, GrantRecord, RequestRecord, RunRecord } from "../src/record.js";
+import type {
+  BoundedFault,
+  GrantRecord,
+  RequestRecord,
+  RunRecord,
+  StatementRecord,
+} from "../src/record.js";
 import { executeRequest } from "../src/requests.js";
 import type { CheckSession } from "../src/session.js";
 import { requireValue, waitUntil } from "../src/support.js";
@@ -38,7 +44,7 @@ before(async () => {
   }
   const { requests, accessAttempts, absences } = session.record;
   await waitUntil(
-    "the record has a refund, a refused private call, a partial refund, a statement, a capture and a split",
+    "the record has a refund, a refused private call, a partial refund, an absence, a capture, a split and a statement with rows",
     120_000,
     () =>
       requests.length > 100 &&
@@ -47,7 +53,8 @@ before(async () => {
       requests.some(isCompletedRefund) &&
       absences.length > 0 &&
       listCaptures(session.record).length > 0 &&
-      listDebitedSplits(session.record).length > 0,
+      listDebitedSplits(session.record).length > 0 &&
+      session.record.statements.some(({ document }) => document.rows.length > 0),
   );
   cleanRecord = await session.finishRun();
 });
@@ -231,7 +238,107 @@ function extendOutage(record: RunRecord, blockCount: number, reporters?: number[
   }
 }
 
-const MUTATIONS: [check: string, defect: string, mutate: (record: RunRecord) => unknown][] = [
+function getLongestFeed(record: RunRecord): WalletEntry[] {
+  return getLast([...record.feeds.values()].sort((left, right) => left.length - right.length));
+}
+
+function findStatement(record: RunRecord): StatementRecord {
+  return getLast(record.statements.filter(({ document }) => document.rows.length > 0));
+}
+
+type Mutation = [check: string, defect: string, mutate: (record: RunRecord) => unknown];
+
+const MUTATIONS: Mutation[] = [
+  ["checkFeedEntries", "a gap", (record) => getLongestFeed(record).splice(4, 1)],
+  ["checkFeedEntries", "a missing last event", (record) => getLongestFeed(record).pop()],
+  [
+    "checkFeedEntries",
+    "a repeated event",
+    (record) => getLongestFeed(record).push(getLast(getLongestFeed(record))),
+  ],
+  [
+    "checkFeedEntries",
+    "a wallet without the key",
+    (record) => record.viewKeyRequests.delete(getLast(record.viewKeyRequests.keys())),
+  ],
+  [
+    "checkFeedOrder",
+    "events that are sorted by wallet",
+    (record) => {
+      for (const feed of record.feeds.values())
+        feed.sort((left, right) => left.wallet.localeCompare(right.wallet));
+    },
+  ],
+  [
+    "checkFeedOrder",
+    "a stale head",
+    (record) =>
+      record.feedHeads.push({
+        ...requireValue(record.feedHeads[0], "head"),
+        startMs: 1e12,
+        endMs: 2e12,
+      }),
+  ],
+  [
+    "checkFeedCursors",
+    "a resumed cursor that repeats an event",
+    (record) => getLast(record.feedPages).cursor++,
+  ],
+  [
+    "checkFeedCursors",
+    "a head of other events",
+    (record) => Object.assign(getLast(record.feedHeads).state, { head: ZERO_HASH }),
+  ],
+  [
+    "checkStatementSums",
+    "a wrong closing balance",
+    (record) => Object.assign(findStatement(record).document, { closing_balance: "-1" }),
+  ],
+  [
+    "checkStatementRows",
+    "a wrong opening balance",
+    (record) => Object.assign(findStatement(record).document, { opening_balance: "-1" }),
+  ],
+  [
+    "checkStatementRows",
+    "an altered row",
+    (record) =>
+      Object.assign(getLast(findStatement(record).document.rows).entry, { memo: "altered" }),
+  ],
+  [
+    "checkStatementRows",
+    "a missing last row",
+    (record) => {
+      const statement = findStatement(record);
+      statement.knownSequence = requireValue(statement.document.rows.pop(), "row").entry.sequence;
+    },
+  ],
+  [
+    "checkStatementRows",
+    "a row at the period's end",
+    (record) => {
+      const statement = findStatement(record);
+      statement.toMs = Date.parse(getLast(statement.document.rows).entry.time);
+    },
+  ],
+  ...(["request", "batch", "refunded_payment"] as const).map(
+    (field): Mutation => [
+      "checkStatementOrigins",
+      `a false ${field}`,
+      (record) =>
+        Object.assign(getLast(findStatement(record).document.rows), { [field]: randomUUID() }),
+    ],
+  ),
+  [
+    "checkEarningsMatchEntries",
+    "fees that count for another operator",
+    (record) => getLast(record.finalEarnings.flatMap(({ operators }) => operators)).operator++,
+  ],
+  [
+    "checkEarningsMatchFees",
+    "a fee that nobody earns",
+    (record) => Object.assign(findEntry(record, "debit").entry, { fee: "11" }),
+  ],
   [
     "checkGrantLimits",
     "a capture beyond its hold",

@@ -20,6 +20,8 @@ import type {
 } from "./types.js";
 
 const LEADER_SILENCE_MS = 600;
+/** Any participant may answer these, so an answer does not identify the leader. */
+const CACHED_CALL_KINDS = ["get_outcome", "get_feed_page", "get_totals"];
 
 /** Routes, retries and escalates calls as docs/client-calls.md prescribes, and records verified reads. */
 export class LedgerClient {
@@ -59,7 +61,7 @@ export class LedgerClient {
   /**
    * Resends `call` until `accept` returns a value. `accept` returns undefined to keep trying, and
    * throws for an answer that fails verification. Without `paymentCredential`, a call that names a
-   * wallet carries that wallet's reader credential.
+   * wallet or a feed carries its key's reader credential.
    */
   async sendCall<T>(
     ledger: number,
@@ -70,6 +72,7 @@ export class LedgerClient {
     const { leaders } = this;
     const blockMs = this.chain.network.block_interval_ms;
     const startMs = performance.now();
+    const readerKey = "wallet" in call ? call.wallet : "key" in call && call.key;
     const nextAttemptMs = new Map<string, number>();
     let accepted: T | undefined;
     let wakeLoop = () => {};
@@ -82,7 +85,7 @@ export class LedgerClient {
       nextAttemptMs.set(attemptKey, Number.POSITIVE_INFINITY);
       const credential =
         paymentCredential ??
-        ("wallet" in call ? this.getReaderCredential(call.wallet, ledger, node) : undefined);
+        (readerKey ? this.getReaderCredential(readerKey, ledger, node) : undefined);
       const answer = await this.sendOnce(node, { ledger, call, escalate: isEscalated, credential });
       const problem = answer?.kind === "problem" ? answer : undefined;
       if (!isEscalated) {
@@ -92,7 +95,8 @@ export class LedgerClient {
           leaders.followRedirect(ledger, problem.operator_url);
         else if (["overloaded", "destination_unavailable"].includes(problem?.code ?? ""))
           escalationDelayMs = blockMs;
-        else if (!problem && call.kind !== "get_outcome") leaders.setLeader(ledger, node);
+        else if (!problem && !CACHED_CALL_KINDS.includes(call.kind))
+          leaders.setLeader(ledger, node);
       }
       try {
         // Late answers are verified too, so that their headers take part in the fork check.

@@ -4,7 +4,7 @@ import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { bech32m } from "@scure/base";
 import { ROOT_DIRECTORY, requireValue } from "../support.js";
-import type { Result, Transfer, WalletEntry } from "./types.js";
+import type { FeedItem, Result, Transfer, WalletEntry } from "./types.js";
 
 interface Definition {
   /** The first column's title: `field` (record), `tag` (union) or `ordinal` (enum). */
@@ -162,6 +162,12 @@ export function hashEntryLeaf(entry: WalletEntry): string {
 
 export function hashLeaf(result: Result): string {
   return result.kind === "wallet_entry" ? hashEntryLeaf(result) : hashRecord("Result", result);
+}
+
+/** Returns a feed's head after `item`. */
+export function extendFeedHead(previous: string, item: FeedItem): string {
+  const link = item.entry ? { ...item.entry, entry_hash: hashEntryLeaf(item.entry) } : item;
+  return hashRecord("FeedLink", { ...link, previous });
 }
 
 function formatUuid(bytes: Buffer, version: number): string {

@@ -3,9 +3,26 @@ import assert from "node:assert/strict";
 import type { RunRecord } from "../record.js";
 import { requireValue } from "../support.js";
 import type { ChainFollower } from "./chain.js";
-import { combineHashes, hashEntry, hashEntryLeaf, hashLeaf, hashRecord } from "./encoding.js";
+import {
+  combineHashes,
+  extendFeedHead,
+  hashEntry,
+  hashEntryLeaf,
+  hashLeaf,
+  hashRecord,
+} from "./encoding.js";
 import { isSignatureValid } from "./signatures.js";
-import type { Header, HeaderProof, MerklePath, ResultProof, WalletPage } from "./types.js";
+import type {
+  FeedHead,
+  FeedItem,
+  FeedPage,
+  Header,
+  HeaderProof,
+  MerklePath,
+  ProvenTotals,
+  ResultProof,
+  WalletPage,
+} from "./types.js";
 
 /** The node has a newer block than the checker, which is no fault of the node. */
 export class UnknownEpochError extends Error {}
@@ -84,6 +101,46 @@ export class ProofVerifier {
   verifyResult(ledger: number, proof: ResultProof): void {
     const header = this.verifyHeader(ledger, proof.header);
     verifyPath(hashLeaf(proof.result), proof.path, header.results_root, "result path");
+  }
+
+  verifyFeedHead(ledger: number, call: { key: string; nonce: string }, head: FeedHead): void {
+    const header = this.verifyHeader(ledger, head.header);
+    assert.equal(head.state.key, call.key, "state of another feed");
+    verifyPath(
+      hashRecord("FeedState", head.state),
+      head.state_path,
+      header.state_root,
+      "state path",
+    );
+    const nonceLeaf = hashRecord("ReadNonce", { value: call.nonce });
+    verifyPath(nonceLeaf, head.nonce_path, header.reads_root, "nonce path");
+  }
+
+  /** Returns the items after `cursor`. */
+  verifyFeedPage(ledger: number, key: string, cursor: number, page: FeedPage): FeedItem[] {
+    this.verifyResult(ledger, page.anchor);
+    const segment = page.anchor.result;
+    assert.ok(
+      segment.kind === "feed_segment" && segment.state.key === key,
+      "anchor of another feed",
+    );
+    const head = page.items.reduce(extendFeedHead, page.previous);
+    assert.equal(head, segment.state.head, "items do not lead to the anchor's head");
+    const newCount = Number(segment.state.sequence) - cursor;
+    assert.ok(newCount >= 1 && newCount <= page.items.length, `${newCount} new items`);
+    return page.items.slice(-newCount);
+  }
+
+  verifyTotals(ledger: number, { certificate, running }: ProvenTotals): Header {
+    const header = this.verifyHeader(ledger, { ancestors: [], certificate });
+    if (running)
+      verifyPath(
+        hashRecord("RunningTotals", running.totals),
+        running.path,
+        header.state_root,
+        "totals path",
+      );
+    return header;
   }
 
   /** Without `read.limit` the page answers a watch. */

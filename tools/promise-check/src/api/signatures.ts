@@ -14,7 +14,7 @@ export class Signer {
 
   constructor(
     private readonly networkId: string,
-    seedHex: string,
+    readonly seedHex: string,
   ) {
     const der = Buffer.from(PRIVATE_KEY_PREFIX + seedHex, "hex");
     this.privateKey = createPrivateKey({ key: der, format: "der", type: "pkcs8" });

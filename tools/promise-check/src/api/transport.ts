@@ -2,6 +2,13 @@ import { createAuthorizationHeaders } from "./credentials.js";
 import { formatAddress } from "./encoding.js";
 import type { Answer, Call, LedgerCall } from "./types.js";
 
+/** A route's answer has no `kind`. The other routes answer an outcome. */
+const ANSWER_KINDS: Partial<Record<Call["kind"], Answer["kind"]>> = {
+  read: "wallet_page",
+  get_feed_head: "feed_head",
+  get_feed_page: "feed_page",
+};
+
 /** Returns undefined for a call that only `/v1/batch` carries. */
 function getRoute(
   ledger: number,
@@ -21,6 +28,13 @@ function getRoute(
         ? { path: `${walletPath}/balance`, query: { nonce } }
         : { path: `${walletPath}/history`, query: { nonce, after, limit } };
     }
+    case "get_feed_head":
+      return { path: `/v1/ledgers/${ledger}/feeds/${call.key}/head`, query: { nonce: call.nonce } };
+    case "get_feed_page":
+      return {
+        path: `/v1/ledgers/${ledger}/feeds/${call.key}`,
+        query: { after: call.after, wait: call.waits },
+      };
     default:
       return undefined;
   }
@@ -60,7 +74,7 @@ export async function exchangeCall(
     signal,
   });
   const document = await response.json();
-  if (response.ok) return { kind: call.kind === "read" ? "wallet_page" : "outcome", ...document };
+  if (response.ok) return { kind: ANSWER_KINDS[call.kind] ?? "outcome", ...document };
   return document.outcome
     ? { kind: "outcome", ...document.outcome }
     : { ...document, kind: "problem" };

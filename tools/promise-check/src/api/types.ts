@@ -78,7 +78,7 @@ export interface Request<T = Action> {
 }
 
 export interface SignedRequest {
-  request: Request<Action | ControlAction>;
+  request: Request<Action | ControlAction | { kind: "add_view_key"; key: string }>;
   signature: string;
   signer?: string;
 }
@@ -118,6 +118,7 @@ export type Result =
   | ({ kind: "redacted_entry" } & Posting)
   | { kind: "rejection"; request: Request; reason: string }
   | { kind: "grant_outcome" | "row_outcomes"; request: Request<ControlAction> }
+  | { kind: "feed_segment"; state: FeedState }
   | { kind: "refusal"; source: number; channel_sequence: string; reason: string };
 
 export interface ResultProof {
@@ -162,7 +163,74 @@ export interface SignedAbsence {
   signature: { signer: number; signature: string };
 }
 
-export type Answer = Outcome | WalletPage | Problem | SignedAbsence | { kind: "update_page" };
+export interface FeedState {
+  key: string;
+  sequence: string;
+  head: string;
+}
+
+export interface FeedHead {
+  kind: "feed_head";
+  state: FeedState;
+  state_path: MerklePath;
+  header: HeaderProof;
+  nonce_path: MerklePath;
+}
+
+export interface FeedItem {
+  kind: "disclosed" | "withheld";
+  entry?: WalletEntry;
+}
+
+export interface FeedPage {
+  kind: "feed_page";
+  previous: string;
+  items: FeedItem[];
+  anchor: ResultProof;
+}
+
+export interface OperatorEarnings {
+  operator: number;
+  amount: string;
+}
+
+export interface ProvenTotals {
+  kind: "proven_totals";
+  certificate: HeaderProof["certificate"];
+  running?: { totals: { earnings: OperatorEarnings[] }; path: MerklePath };
+}
+
+export interface StatementRow {
+  entry: Pick<
+    WalletEntry,
+    "type" | "amount" | "fee" | "balance" | "id" | "memo" | "counterparty"
+  > & {
+    sequence: number;
+    time: string;
+  };
+  request?: string;
+  batch?: string;
+  refunded_payment?: string;
+}
+
+/** The output of `wallet statement --json`, from docs/cli.md. */
+export interface StatementDocument {
+  ledger_time: string;
+  opening_balance: string;
+  closing_balance: string;
+  rows: StatementRow[];
+  has_more: boolean;
+}
+
+export type Answer =
+  | Outcome
+  | WalletPage
+  | FeedHead
+  | FeedPage
+  | ProvenTotals
+  | Problem
+  | SignedAbsence
+  | { kind: "update_page" };
 
 export type Credential =
   | { kind: "reader"; key: string; node: number; expiry: string; signature: string }
@@ -181,6 +249,9 @@ export type Call =
   | { kind: "get_credit"; source: number; channel_sequence: string }
   | { kind: "read"; wallet: string; nonce: string; after: string; limit: number }
   | { kind: "watch"; wallet: string; after: string }
+  | { kind: "get_feed_head"; key: string; nonce: string }
+  | { kind: "get_feed_page"; key: string; after: string; waits: boolean }
+  | { kind: "get_totals" }
   | { kind: "get_updates"; from_height: string }
   | { kind: "get_absence"; wallet: string; ids: string[] }
   | { kind: "get_incoming"; wallet: string; id: string; type: string };

@@ -1,4 +1,11 @@
 import type { RunRecord } from "../record.js";
+import {
+  checkEarningsMatchEntries,
+  checkEarningsMatchFees,
+  checkStatementOrigins,
+  checkStatementRows,
+  checkStatementSums,
+} from "./accounting.js";
 import { checkOutcomeDeadline, checkSettlementDeadline } from "./deadlines.js";
 import {
   checkDeferredSubmissions,
@@ -9,6 +16,7 @@ import {
   checkSilenceEndsInVacancy,
   checkStoresSurviveCrashes,
 } from "./faults.js";
+import { checkFeedCursors, checkFeedEntries, checkFeedOrder } from "./feeds.js";
 import {
   checkGrantLimits,
   checkGrantRejections,
@@ -69,6 +77,9 @@ export const CHECKS: Record<string, ((record: RunRecord) => Iterable<string>)[]>
   P5: [checkFinalAnswers, checkRejections, checkAbsenceStatements],
   merchants: [checkRequestsPaidOnce, checkRequestProofs, checkRefundTotals],
   grants: [checkGrantLimits, checkGrantRejections, checkHeldAmounts, checkSplitsAtomic],
+  feed: [checkFeedEntries, checkFeedOrder, checkFeedCursors],
+  statements: [checkStatementSums, checkStatementRows, checkStatementOrigins],
+  earnings: [checkEarningsMatchEntries, checkEarningsMatchFees],
   time: [checkEntryTimes],
   payout: [checkWithdrawalsPaid, checkPayoutBalance],
   privacy: [checkReadsNeedCredentials, checkReceiptsHideBalances],

@@ -1,5 +1,6 @@
 // P4 (solvency and conservation).
 import { hashEntryLeaf } from "../api/encoding.js";
+import type { Posting } from "../api/types.js";
 import type { RunRecord } from "../record.js";
 import { sumAmounts } from "../support.js";
 import { computeAccountCosts } from "./fees.js";
@@ -13,12 +14,22 @@ function listVaults(record: RunRecord): Map<number, bigint>[] {
   });
 }
 
+export function computeBalanceChange(entry: Pick<Posting, "type" | "amount" | "fee">): bigint {
+  const sign = ["debit", "withdrawal"].includes(entry.type) ? -1n : 1n;
+  return sign * (BigInt(entry.amount) + BigInt(entry.fee));
+}
+
+export function computePaidFees(entries: Posting[]): bigint {
+  const sumFees = (type: string) =>
+    sumAmounts(entries.filter((entry) => entry.type === type).map((entry) => entry.fee));
+  return sumFees("debit") - sumFees("refund");
+}
+
 export function* checkBalances(record: RunRecord): Iterable<string> {
   for (const [address, entries] of record.finalHistories) {
     let balance = 0n;
     for (const entry of entries) {
-      const sign = ["debit", "withdrawal"].includes(entry.type) ? -1n : 1n;
-      const expected = balance + sign * (BigInt(entry.amount) + BigInt(entry.fee));
+      const expected = balance + computeBalanceChange(entry);
       balance = BigInt(entry.balance);
       if (balance !== expected || balance < 0n)
         yield `entry ${entry.sequence} of ${address} has balance ${balance}, expected ${expected} and at least 0`;
@@ -64,9 +75,6 @@ export function* checkConservation(record: RunRecord): Iterable<string> {
     if (String(total) !== supply)
       yield `block ${block.height} holds ${total}, expected the supply ${supply}`;
   }
-  const entries = [...record.finalHistories.values()].flat();
-  const sumField = (type: string, field: "fee" | "amount") =>
-    sumAmounts(entries.filter((entry) => entry.type === type).map((entry) => entry[field]));
   let earnedFees = 0n;
   for (const { ledger, otherBalances, operatorBalances } of record.finalRemainders) {
     const initial = record.initialRemainders[ledger];
@@ -74,7 +82,7 @@ export function* checkConservation(record: RunRecord): Iterable<string> {
     if (otherBalances !== initial?.otherBalances)
       yield `the idle wallets of ledger ${ledger} hold ${otherBalances}, expected ${initial?.otherBalances}`;
   }
-  const paidFees = sumField("debit", "fee") - sumField("refund", "fee");
+  const paidFees = computePaidFees([...record.finalHistories.values()].flat());
   if (earnedFees < 0n || earnedFees > paidFees)
     yield `operators earned ${earnedFees}, but wallets paid ${paidFees} in fees`;
 }

@@ -71,7 +71,9 @@ export function* checkExactlyOnce(record: RunRecord): Iterable<string> {
       entry.sequence === "1" &&
       entry.type === "deposit" &&
       BigInt(entry.amount) === record.deposits.get(entry.address);
-    if (!isDeposit && !signedIds.has(entry.id))
+    const isViewKey =
+      entry.type === "view_key_added" && entry.id === record.viewKeyRequests.get(entry.address);
+    if (!isDeposit && !isViewKey && !signedIds.has(entry.id))
       yield `${entry.type} ${entry.sequence} of ${entry.address} has no signed request`;
   }
 }
