@@ -5,7 +5,12 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { LedgerClient } from "./api/client.js";
 import { parseAddress } from "./api/encoding.js";
 import type { StatementRecord } from "./record.js";
-import { RECOVERY_BLOCKS, requireValue, runLauncher, type SeededRandom } from "./support.js";
+import {
+  RECOVERY_BLOCKS,
+  requireValue,
+  runAbortableLauncher,
+  type SeededRandom,
+} from "./support.js";
 
 const RECENT_REQUEST_COUNT = 50;
 const MAX_PERIOD_BLOCKS = 4;
@@ -41,8 +46,7 @@ async function readStatement(
     const keyFile = `${directory}/wallet.key`;
     writeFileSync(keyFile, JSON.stringify({ version: 1, seed, ledger }), { mode: 0o600 });
     const knownSequence = client.knownSequences.get(period.address) ?? 0;
-    const output = await runLauncher(
-      "tarnwell",
+    const args = [
       "wallet",
       "statement",
       "--json",
@@ -51,7 +55,8 @@ async function readStatement(
       `--timeout=${RECOVERY_BLOCKS * client.record.blockIntervalMs}ms`,
       `--from=${new Date(period.fromMs).toISOString()}`,
       ...(period.toMs === undefined ? [] : [`--to=${new Date(period.toMs).toISOString()}`]),
-    );
+    ];
+    const output = await runAbortableLauncher("tarnwell", args, client.signal);
     client.record.statements.push({ ...period, knownSequence, document: JSON.parse(output) });
   } finally {
     rmSync(directory, { recursive: true });

@@ -33,8 +33,8 @@ export async function readSettledEarnings(
   }
 }
 
-/** Records the `fee` entries of everyone who has operated the ledger. */
-export async function readFeeEntries(client: LedgerClient, ledger: number): Promise<void> {
+/** Records the histories of everyone who has operated the ledger. */
+export async function readOperatorHistories(client: LedgerClient, ledger: number): Promise<void> {
   const { record } = client;
   const keys = new Map(
     record.blocks
@@ -47,8 +47,8 @@ export async function readFeeEntries(client: LedgerClient, ledger: number): Prom
       const address = formatAddress(ledger, key);
       const isOpen = (await client.findPage(address, 0, 0, true)) !== null;
       const entries = isOpen ? (await client.readHistory(address, 0)).entries : [];
-      return [operator, entries.filter((entry) => entry.type === "fee")] as const;
+      return [operator, entries] as const;
     }),
   );
-  record.feeEntries.set(ledger, new Map(entriesByOperator));
+  record.operatorHistories.set(ledger, new Map(entriesByOperator));
 }

@@ -157,8 +157,8 @@ export class RunRecord {
   /** By ledger, while no debit awaits its acknowledgement. */
   initialEarnings: EarningsRecord[] = [];
   finalEarnings: EarningsRecord[] = [];
-  /** The final `fee` entries, by ledger and operator. */
-  feeEntries = new Map<number, Map<number, WalletEntry[]>>();
+  /** The final histories of the operators' wallets, by ledger and operator. */
+  operatorHistories = new Map<number, Map<number, WalletEntry[]>>();
   /** Every certified header that any answer carried, by hash. */
   headers = new Map<string, Header>();
   /** Block `n` is at index `n - 1`. */

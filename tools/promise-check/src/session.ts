@@ -6,7 +6,7 @@ import { formatAddress } from "./api/encoding.js";
 import { getProvenHeader } from "./api/proofs.js";
 import { Signer } from "./api/signatures.js";
 import type { NetworkDescriptor, Summary } from "./api/types.js";
-import { readFeeEntries, readSettledEarnings } from "./earnings.js";
+import { readOperatorHistories, readSettledEarnings } from "./earnings.js";
 import { FeedFollower } from "./feed.js";
 import { DEPOSIT_AMOUNT, LoadGenerator } from "./load.js";
 import { type EarningsRecord, type LedgerRemainder, RunRecord } from "./record.js";
@@ -145,7 +145,9 @@ export class CheckSession {
         );
         await this.feedFollower.readFinalFeeds();
         record.finalEarnings = await this.readAllEarnings();
-        await Promise.all(this.operatorSigners.map((_, ledger) => readFeeEntries(client, ledger)));
+        await Promise.all(
+          this.operatorSigners.map((_, ledger) => readOperatorHistories(client, ledger)),
+        );
         record.finalRemainders = await this.readRemainders();
         record.payoutBalance = BigInt(
           (await this.chain.getFact<{ balance: string }>(`/v1/accounts/${this.payoutSigner.key}`))

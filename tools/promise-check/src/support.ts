@@ -19,10 +19,18 @@ export function readJson<T>(path: string): T {
   return JSON.parse(readFileSync(path, "utf8"));
 }
 
-/** Runs a launcher of `bin/` and returns its standard output. */
-export async function runLauncher(name: string, ...args: string[]): Promise<string> {
-  return (await promisify(execFile)(`${ROOT_DIRECTORY}bin/${name}`, args, { maxBuffer: 2 ** 26 }))
-    .stdout;
+/** Runs a launcher of `bin/` and returns its standard output. `signal` terminates it. */
+export async function runAbortableLauncher(
+  name: string,
+  args: string[],
+  signal?: AbortSignal,
+): Promise<string> {
+  const options = { signal, maxBuffer: 2 ** 26 };
+  return (await promisify(execFile)(`${ROOT_DIRECTORY}bin/${name}`, args, options)).stdout;
+}
+
+export function runLauncher(name: string, ...args: string[]): Promise<string> {
+  return runAbortableLauncher(name, args);
 }
 
 export async function waitUntil(

@@ -77,14 +77,14 @@ export function* checkStatementOrigins(record: RunRecord): Iterable<string> {
 /** An amount is the sum of the operator's `fee` entries. Several updates can have one time. */
 export function* checkEarningsMatchEntries(record: RunRecord): Iterable<string> {
   for (const { header, operators } of record.earnings) {
-    const feeEntries = record.feeEntries.get(header.ledger);
-    if (!feeEntries) continue;
+    const histories = record.operatorHistories.get(header.ledger);
+    if (!histories) continue;
     const amounts = new Map(operators.map(({ operator, amount }) => [operator, BigInt(amount)]));
-    for (const operator of new Set([...amounts.keys(), ...feeEntries.keys()])) {
+    for (const operator of new Set([...amounts.keys(), ...histories.keys()])) {
       const sumBefore = (timeMs: number) =>
         sumAmounts(
-          (feeEntries.get(operator) ?? [])
-            .filter((entry) => Number(entry.time_millis) < timeMs)
+          (histories.get(operator) ?? [])
+            .filter((entry) => entry.type === "fee" && Number(entry.time_millis) < timeMs)
             .map(computeBalanceChange),
         );
       const timeMs = Number(header.time_millis);
@@ -102,11 +102,11 @@ export function* checkEarningsMatchFees(record: RunRecord): Iterable<string> {
     sumAmounts(earnings?.operators.map(({ amount }) => amount) ?? []);
   for (const [ledger, earnings] of record.finalEarnings.entries()) {
     const earned = sumEarnings(earnings) - sumEarnings(record.initialEarnings[ledger]);
-    const paid = computePaidFees(
-      [...record.finalHistories].flatMap(([address, entries]) =>
-        parseAddress(address).ledger === ledger ? entries : [],
-      ),
+    const ownEntries = [...record.finalHistories].flatMap(([address, entries]) =>
+      parseAddress(address).ledger === ledger ? entries : [],
     );
+    const operatorEntries = [...(record.operatorHistories.get(ledger)?.values() ?? [])].flat();
+    const paid = computePaidFees([...ownEntries, ...operatorEntries]);
     if (earned !== paid)
       yield `the operators of ledger ${ledger} earned ${earned}, but its wallets paid ${paid} in fees`;
   }
