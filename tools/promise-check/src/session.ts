@@ -60,8 +60,18 @@ export class CheckSession {
     this.feedFollower = new FeedFollower(this.client, this.random, createSigner());
   }
 
+  /** Resolves at the chain's present height, from which expiries count. */
+  async followChain(): Promise<void> {
+    const { chain } = this;
+    chain.followBlocks().catch((error) => this.abortRun(String(error)));
+    await this.runWithTimeout("reading the chain", async () => {
+      const { chain_height } = await chain.getFact<Summary>("/v1/chain");
+      await chain.waitForBlocks(Number(chain_height) - chain.getHeight());
+    });
+  }
+
   async startLoad(ratePerSecond: number): Promise<void> {
-    this.chain.followBlocks().catch((error) => this.abortRun(String(error)));
+    await this.followChain();
     await this.runWithTimeout("funding the wallets", async () => {
       await Promise.all(
         this.operatorSigners.map((signer, ledger) =>

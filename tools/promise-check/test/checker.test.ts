@@ -833,7 +833,8 @@ test("false accusers excuse a vacancy only as a majority, and only while they ac
 });
 
 test("a rollback of every disk, which is outside the fault model, violates P1 and P3", async () => {
-  session = cluster.createSession(randomInt(1e9));
+  const seed = randomInt(1e9);
+  session = cluster.createSession(seed);
   await session.startLoad(40);
   await Promise.all(
     cluster.names.map((name) => cluster.copyDirectory(name, `${cluster.directory}/copy-${name}`)),
@@ -851,7 +852,14 @@ test("a rollback of every disk, which is outside the fault model, violates P1 an
     renameSync(`${cluster.directory}/copy-${name}`, cluster.getDirectory(name));
   }
   for (const name of cluster.names) cluster.startProcess(name);
+  // The chain replaces its blocks since the copy, so only a new follower learns of their epochs.
+  const { record } = session;
+  session.abortRun("the disks are rolled back");
+  session = cluster.createSession(seed);
+  await session.followChain();
   await session.readFinalHistories();
-  const promises = checkRecord(session.record).map((violation) => violation.promise);
+  record.finalHistories = session.record.finalHistories;
+  record.reads.push(...session.record.reads);
+  const promises = checkRecord(record).map((violation) => violation.promise);
   assert.ok(promises.includes("P1") && promises.includes("P3"), `violated only ${promises}`);
 });

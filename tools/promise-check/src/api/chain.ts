@@ -74,7 +74,7 @@ export class ChainFollower {
 
   async waitForBlocks(blockCount: number): Promise<void> {
     const height = this.getHeight() + blockCount;
-    const timeoutMs = (blockCount + 30) * this.network.block_interval_ms;
+    const timeoutMs = (Math.max(0, blockCount) + 30) * this.network.block_interval_ms;
     await waitUntil(`the chain has block ${height}`, timeoutMs, () => this.getHeight() >= height);
   }
 

@@ -190,12 +190,12 @@ export function computeScopePrefix(wallet: string, key: string, grant_id: string
   return formatUuid(bytes, 13).slice(0, 19);
 }
 
-/** `deriveId` of docs/client-formats.md, for a `parent` whose version is not 7. */
+/** `deriveId` of docs/client-formats.md. */
 export function deriveId(parent: string, label: string): string {
   const parentBytes = Buffer.from(parent.replaceAll("-", ""), "hex");
   const bytes = createHash("sha256").update(parentBytes).update(label).digest();
   parentBytes.copy(bytes, 0, 0, 6);
-  return formatUuid(bytes, 8);
+  return formatUuid(bytes, parent[14] === "7" ? 7 : 8);
 }
 
 export function combineHashes(left: string, right: string): string {
