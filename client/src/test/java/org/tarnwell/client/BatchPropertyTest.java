@@ -37,6 +37,7 @@ class BatchPropertyTest extends NetworkFixture {
   private final List<List<Payment>> files = new CopyOnWriteArrayList<>();
   private final List<LedgerCall> withheldParts = new ArrayList<>();
   private final List<String> violations = new CopyOnWriteArrayList<>();
+  private boolean isLeaderHonest;
 
   static IntStream listSeeds() {
     return IntStream.range(0, 20);
@@ -61,8 +62,11 @@ class BatchPropertyTest extends NetworkFixture {
         runs.get(random.nextInt(runs.size())).cancel(true);
       }
     }
-    network.behaviors.put(0, call -> answerAndCheck(call));
-    network.ledgers.get(1).isRefusing = false;
+    // A call that is already being answered must not make the destination refuse again.
+    synchronized (network) {
+      isLeaderHonest = true;
+      network.ledgers.get(1).isRefusing = false;
+    }
 
     for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
       checkResults(files.get(runIndex), runs.get(runIndex));
@@ -99,6 +103,9 @@ class BatchPropertyTest extends NetworkFixture {
 
   private Answer answerDishonestly(LedgerCall call, Random random) {
     synchronized (network) {
+      if (isLeaderHonest) {
+        return answerAndCheck(call);
+      }
       if (!withheldParts.isEmpty() && random.nextInt(15) == 0) {
         answerAndCheck(withheldParts.get(random.nextInt(withheldParts.size())));
       }
