@@ -81,4 +81,3 @@ None of these is traced, and none has a test.
 - **Starvation ends in freezes.** Eight servers on two cores at three times their capacity, with 3 s blocks, missed P2's deadline for about 23,000 transfers. An upgrade from `0d0bfe35` at 2,000 transfers/s on starved cores left 58,826 unresolved, and passed at 500/s.
   Neither run broke a promise about money. Both may be [the cascade](bugs/saturated-member-freezes-ledger.md); an upgrade under heavy load is unverified.
 - **A false selection.** By reading: while a member fetches one for an old epoch, it drops the next epoch's uncommitted proposals, until the selection changes or the chain ends that epoch.
-- **`PeerFloodIT`** failed once on an overloaded machine, with none of its 32 keys connected. A leak report suggests that the test was still creating their transports when the flood ended.

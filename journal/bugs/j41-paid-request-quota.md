@@ -13,7 +13,7 @@ Forgetting a request early would let it be paid twice. A share per wallet fails 
 
 ## Argument that it is a limit
 
-It awaits an independent review. [Grants](grant-flood-fills-table.md) and feeds were fixed by rows that only their own wallet can use. A paid request has no such owner:
+[Grants](grant-flood-fills-table.md) and feeds were fixed by rows that only their own wallet can use. A paid request has no such owner:
 
 - The merchant signs nothing, by the released format of a request. So anyone can use up a merchant's rows, with payments of 1.
 - The payer may be on any ledger, and the destination cannot bound the number of such wallets.
@@ -21,6 +21,11 @@ It awaits an independent review. [Grants](grant-flood-fills-table.md) and feeds 
 So on a ledger without fees, a flood and the same payments by honest customers are the same entries. With bounded state, the ledger must at some point refuse one, or forget one and let it be paid twice.
 Reserving rows for large amounts fails, since a flood pays its own wallets. Reserving them for short lifetimes fails, since 23 payments a second refill half of the table daily.
 What is left is a burned fee, which changes what released wallets are debited, or an unbounded set on disk, which every member would have to hold in full before it executes a delivery.
+
+### Independent check
+
+**It stays a bug.** The argument shows only that a bounded table must fill, and names two fixes. The set on disk is no new kind of cost: members already keep every id in the history's index,
+and need it whole for an undated id. The second half of the test is avoidable even with a bound: a source with 4,096 rows is refused because of another source's flood, while half of the table is free.
 
 ## Test
 

@@ -13,7 +13,7 @@ It needs a class of ids that no owner may sign, or a secret in the derivation. R
 
 ## Argument that it is a limit
 
-It awaits an independent review. An id has one outcome, and receipts name no signer. So once the payer has used an id, no capture can, and a fix must refuse the payer's request, refuse the hold, or hide the id.
+An id has one outcome, and receipts name no signer. So once the payer has used an id, no capture can, and a fix must refuse the payer's request, refuse the hold, or hide the id.
 
 | option | verdict |
 | --- | --- |
@@ -23,6 +23,11 @@ It awaits an independent review. An id has one outcome, and receipts name no sig
 | Derive the id from a signature | A signer that is not deterministic would capture twice |
 
 The payee can rule it out: `getStatus` of the capture's id shows a used one before it delivers, and from the creation on nobody else can sign it.
+
+### Independent check
+
+**It stays a bug.** The third option's objection does not hold. The creation's outcome stays under the grant's id after the hold has ended, so a repeated capture could read the scope from it, if the grant's key were allowed that read.
+That costs a lookup and a change of the format, and is not impossible. The last option fails only for signers that are not deterministic, and would protect every key file.
 
 ## Test
 

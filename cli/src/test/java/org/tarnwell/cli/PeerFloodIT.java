@@ -3,6 +3,7 @@ package org.tarnwell.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -10,7 +11,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -62,6 +62,7 @@ class PeerFloodIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
+  private final CompletableFuture<Void> floodStart = new CompletableFuture<>();
   private volatile boolean stopping;
 
   @Test
@@ -79,11 +80,15 @@ class PeerFloodIT {
       ChainFact.Route route = client.getChain().getRoute(0).join();
       PeerMessage message = createForgedAnnouncement(signers.getFirst(), route.epochs().getFirst());
       Verifier verifier = new Verifier(Ed25519.SCHEME, client.getNetwork().networkId());
-      Future<Integer> flood =
-          executor.submit(() -> runFlood(signers, verifier, route.operators().getFirst(), message));
+      CompletableFuture<Integer> flood =
+          CompletableFuture.supplyAsync(
+              () -> runFlood(signers, verifier, route.operators().getFirst(), message), executor);
       try {
+        // Creating the transports takes CPU time, which must not shorten the flood.
+        CompletableFuture.anyOf(floodStart, flood).join();
+        long startHeight = client.getChain().getRoute(0).join().chainHeight();
         for (int index = 1; index <= FLOOD_BLOCKS; index++) {
-          client.getChain().getBlocks(route.chainHeight() + index, true).join();
+          client.getChain().getBlocks(startHeight + index, true).join();
         }
       } finally {
         stopping = true;
@@ -157,8 +162,7 @@ class PeerFloodIT {
 
   /** Keeps each key's connection full until stopping, and returns how many keys ever connected. */
   private int runFlood(
-      List<Signer> signers, Verifier verifier, OperatorRecord target, PeerMessage message)
-      throws IOException {
+      List<Signer> signers, Verifier verifier, OperatorRecord target, PeerMessage message) {
     Set<PeerTransport> connected = new HashSet<>();
     try (CoreLoop loop = new CoreLoop()) {
       for (Signer signer : signers) {
@@ -175,7 +179,10 @@ class PeerFloodIT {
               }
             });
       }
+      floodStart.complete(null);
       assertThat(loop.runUntilStopped()).isNull();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
     return connected.size();
   }

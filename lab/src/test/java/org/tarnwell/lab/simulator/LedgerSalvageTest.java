@@ -2,6 +2,7 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -54,9 +55,13 @@ class LedgerSalvageTest {
   }
 
   private LedgerSalvage.Result salvageInto(SimulatedDisk disk) {
+    return salvageInto(disk, () -> {});
+  }
+
+  private LedgerSalvage.Result salvageInto(SimulatedDisk disk, Runnable syncStore) {
     return LedgerSalvage.salvageLedger(
         new LedgerSalvage.Target(
-            disk, () -> {}, scenario.world.getChain(), scenario.world.getVerifier(), 1),
+            disk, syncStore, scenario.world.getChain(), scenario.world.getVerifier(), 1),
         source,
         0);
   }
@@ -82,6 +87,21 @@ class LedgerSalvageTest {
           .isEqualTo(
               new LedgerSalvage.Result(
                   0, certifiedHeight, certifiedHeight, certifiedHeight, false));
+      assertHoldsTheSourcesLog(disk, 1);
+    }
+  }
+
+  /** A crash leaves the store as it was at its last sync. */
+  @Test
+  void continuesAfterACrashBetweenAnyTwoSyncs() {
+    completePayments(300);
+    captureSource();
+    List<SimulatedDisk> syncedDisks = new ArrayList<>();
+    salvageInto(backup, () -> syncedDisks.add(backup.createCopy()));
+    assertThat(readState(syncedDisks.getFirst()).certifiedHeight()).isLessThan(certifiedHeight);
+
+    for (SimulatedDisk disk : syncedDisks) {
+      assertThat(salvageInto(disk).salvagedHeight()).isEqualTo(certifiedHeight);
       assertHoldsTheSourcesLog(disk, 1);
     }
   }

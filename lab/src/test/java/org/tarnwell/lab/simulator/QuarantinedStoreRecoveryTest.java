@@ -30,7 +30,7 @@ import org.tarnwell.replication.storage.Table;
 /** Recoveries in which only stores that were moved aside hold the newest committed updates. */
 class QuarantinedStoreRecoveryTest {
   /** With the runbook's steps, it stays below the deadline of the invariant FreezesEnd. */
-  private static final int WAIT_BLOCKS = 24;
+  private static final int WAIT_BLOCKS = 30;
 
   private static List<DiskImage> captureBackups(Scenario scenario) {
     return scenario.world.getNodes().stream()
@@ -185,6 +185,28 @@ class QuarantinedStoreRecoveryTest {
     assertResumes(scenario);
   }
 
+  /** The operator's store is current, and the members restart while they copy its log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoverySurvivesAPartlyCopiedLog(boolean isRestoredAgain) {
+    Scenario scenario = new Scenario(3, 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    UpdateId committed = completePayments(scenario, 200);
+    restoreNodes(scenario, backups.subList(1, backups.size()));
+    copyLogPartly(scenario, committed);
+    restoreNodes(scenario, isRestoredAgain ? backups : List.of());
+    assertResumes(scenario);
+  }
+
+  private static void copyLogPartly(Scenario scenario, UpdateId committed) {
+    scenario.dropMessages(
+        (_, _, message) ->
+            message instanceof PeerMessage.FetchUpdates fetch && fetch.fromHeight() > 50);
+    scenario.simulation.runUntil(
+        "a partly copied log", 10, () -> getCertifiedHeight(scenario, 1) > 50);
+    assertThat(getCertifiedHeight(scenario, 1)).isLessThan(committed.height());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4})
   void replayedCertificatesDoNotHideTheStall(int runningCount) {
@@ -194,13 +216,8 @@ class QuarantinedStoreRecoveryTest {
     backups.set(0, scenario.faults.captureDisk(0));
     restoreNodes(scenario, backups);
     scenario.world.getNodes().stream().skip(runningCount).forEach(SimulatedNode::killNode);
-    scenario.dropMessages(
-        (_, _, message) ->
-            message instanceof PeerMessage.FetchUpdates fetch && fetch.fromHeight() > 50);
-    scenario.simulation.runUntil(
-        "a partly copied log", 10, () -> getCertifiedHeight(scenario, 1) > 50);
+    copyLogPartly(scenario, committed);
 
-    assertThat(getCertifiedHeight(scenario, 1)).isLessThan(committed.height());
     assertThat(scenario.getReplica(0).health()).isEqualTo(Health.STALLED);
     assertThat(scenario.getReplica(1).health()).isEqualTo(Health.STALLED);
   }
@@ -253,11 +270,11 @@ class QuarantinedStoreRecoveryTest {
 
   @Test
   void ledgerWaitsForADamagedUpdateUntilItsLossIsForced() {
-    Scenario scenario = new Scenario(3, 1);
+    Scenario scenario = Scenario.createWithLostCommits(Topology.createTopology(3), 1, 0);
     List<String> events = scenario.recordEvents(ledger -> ledger == 0);
     List<DiskImage> backups = captureBackups(scenario);
     long damagedHeight = completePayments(scenario, 5).height();
-    completePayments(scenario, 20);
+    UpdateId committed = completePayments(scenario, 20);
     killNodes(scenario);
     backups.forEach(backup -> damageUpdate(scenario, backup.node(), damagedHeight));
     restoreNodes(scenario, backups);
@@ -269,9 +286,16 @@ class QuarantinedStoreRecoveryTest {
     assertThatThrownBy(() -> scenario.world.getChain().declareLost(false, false, 1, 2, 3))
         .hasMessageContaining("can lose completed payments");
     Runbook.declareRecoveredMembers(scenario);
-    assertThatThrownBy(scenario::awaitOutcome).hasMessageContaining("drops committed update");
+    assertThat(scenario.awaitOutcome().base()).isEqualTo(committed);
+    scenario.simulation.runBlocks(8);
+    assertThat(scenario.getCommittedHead()).isEqualTo(committed);
+
+    // Node 0 serves its salvaged updates, which the other nodes' replaced stores prove.
+    getDisk(scenario, 0).moveQuarantinedStores(new SimulatedDisk());
+    Runbook.declareBase(scenario, 0, 1, 2, 3);
     assertThat(Objects.requireNonNull(scenario.getEpoch().start()).height())
-        .isLessThan(damagedHeight);
+        .isEqualTo(damagedHeight - 1);
+    completePayments(scenario, 1);
   }
 
   /** Makes key unreadable on the disk of a stopped node, and returns the action that repairs it. */
@@ -447,7 +471,7 @@ class QuarantinedStoreRecoveryTest {
     scenario.simulation.runBlocks(gapBlocks);
     repair.run();
     otherDisk.moveQuarantinedStores(getDisk(scenario, holder));
-    scenario.simulation.runBlocks(18 - gapBlocks);
+    scenario.simulation.runBlocks(WAIT_BLOCKS - 6 - gapBlocks);
 
     assertResumes(scenario);
   }

@@ -231,8 +231,9 @@ class ValidUpdateScenariosTest {
   }
 
   /** The results of two consecutive updates of refunds exceed a peer frame. */
-  @Test
-  void twoUpdatesOfRefundsDoNotStopALaterBackfill() {
+  @ParameterizedTest
+  @ValueSource(ints = {16_384, Limits.MAX_CHANNEL_BACKLOG})
+  void twoUpdatesOfRefundsDoNotStopALaterBackfill(int backlogCount) {
     ScriptedLeader leader = new ScriptedLeader(Topology.createTopology(5).withEncoding(false), 1);
     Scenario scenario = leader.scenario;
     scenario.payLocally();
@@ -240,14 +241,14 @@ class ValidUpdateScenariosTest {
     for (int destination = 1; destination <= 7; destination++) {
       leader.deliverOutbound(
           leader.commitRefundableCredits(
-              destination, destination < 7 ? 16_384 : 8232, ScriptedLeader.LONG_MEMO));
+              destination, destination < 7 ? backlogCount : 8232, ScriptedLeader.LONG_MEMO));
     }
     scenario.simulation.runBlocks(0.1);
     List<Entry> refunds = leader.branch.listDeliveries();
     int resultCount =
         leader.branch.proposeUpdate(refunds.subList(0, 4)).results().size()
             + leader.branch.proposeUpdate(refunds.subList(4, 7)).results().size();
-    assertThat(resultCount).isGreaterThanOrEqualTo(106_536);
+    assertThat(resultCount).isGreaterThanOrEqualTo(6 * backlogCount + 8232);
     leader.runBlocks(2);
 
     List<PeerMessage.History> pages = scenario.recordMessages(PeerMessage.History.class);

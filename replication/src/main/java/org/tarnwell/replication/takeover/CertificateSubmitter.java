@@ -5,13 +5,16 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vault;
+import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.storage.LedgerLog;
 
 /** Brings a ledger's certificates to the chain: anchors, handovers, and evidence for a takeover. */
 public final class CertificateSubmitter {
@@ -50,6 +53,26 @@ public final class CertificateSubmitter {
         onHandover(certificate);
         context.submitToReportWindow(certificate);
       }
+    }
+    if (log.getEpochs().getRecord().takeover() != null) {
+      context.store().listQuarantinedStores().forEach(this::submitReplacedCertificate);
+    }
+  }
+
+  /**
+   * A salvage that stops at an unreadable update imports no later certificate, and logs keep few.
+   * Without this one, a declared base would also void the readable updates since the last of them.
+   */
+  private void submitReplacedCertificate(Store replaced) {
+    try {
+      LedgerLog replacedLog = new LedgerLog(replaced, log.getLedgerId());
+      Certificate certificate =
+          replacedLog.findCertificate(replacedLog.getState().certifiedHeight());
+      if (certificate != null) {
+        context.submitToReportWindow(certificate);
+      }
+    } catch (MalformedException _) {
+      // A row that cannot be decoded proves nothing, and must not stop the node.
     }
   }
 
