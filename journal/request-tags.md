@@ -49,7 +49,7 @@ wallet and its leader have committed without a signature is not provably the wal
 
 ## Measurements
 
-`benchmarks/measure efficiency --cores 16`, on a 32-core EPYC sandbox, 8acc1e43 against its parent, alternately. All runs passed the promise check.
+`benchmarks/measure efficiency --cores 16`, on a 32-core EPYC virtual machine, 8acc1e43 against its parent, alternately. All runs passed the promise check.
 
 | Run | Transfers/s, before | After | Verifier µs, before | After | Server µs, before | After | Generator µs, before | After |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
