@@ -55,6 +55,7 @@ Four nodes and four shards on 12 cores, 3.8 million entries:
 | **The same, and a page of over 32 entries leaves the core thread on an idle ledger too** | 14.0, 14.4, 22.9 | 35, 33, 55 | 43, 41, 72 |
 
 The last figures of the first and the third row are one pair on a busier host. The same entries are read and checked. The choice of replica is for machines of unequal speed, which this test lacks.
+With 700 operators, 12 shards then read 8.5 million entries each in at most 144 s. That run had no failed links either, so the gain is not all from these changes.
 
 ## Not built
 

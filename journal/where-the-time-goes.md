@@ -1,6 +1,7 @@
 # Where the time goes
 
 The main job at full size is `workloads/national.json`. [docs/lab.md](../docs/lab.md#where-the-time-goes) has the commands that print these tables.
+The newest run comes first. Other entries' "national run" is [the one on 487 machines](#before-that-487-operators).
 
 ## Questions that needed many machines
 
@@ -8,194 +9,180 @@ The main job at full size is `workloads/national.json`. [docs/lab.md](../docs/la
 2. On 700: what are the latency and the waits, and what do the machines do meanwhile? One machine cannot show the fan-in of 700 channels, the full mesh, or the slowest of many machines.
 3. On 10, just before that: do its build and the floor run on one-core machines?
 4. On 16: do four operators that are pinned to one core each of a shared machine, with one tunnel and one disk, have the CPU use, syncs and latency of four one-core machines?
-5. On 251 such machines, whose links are permanent: does the network of all 700 operators meet the target for all transfers, and do the faults still cascade? The run below had 487 operators and failed links.
+5. On 251 such machines, whose links are permanent: does the network of all 700 operators meet the target for all transfers, and do the faults still cascade? The run for question 2 had 487 operators and failed links.
+
+Question 4 took 3.4 core-hours: 48 operators had syncs of 1.3 ms, half of each core idle, and a p50 of 280 ms. Question 5 took 278.
 
 ## The run
 
-One run of `2429e507`, 40 ms apart. **It is smaller than the target, and its network was faulty.**
+One run of `5f916628`, 40 ms apart, with the workload's 700 operators, 15 million wallets, phases and faults. No bound refused a transfer, and every figure covers all transfers unless it says otherwise.
 
-- No more than 500 machines were available. So it has **487 operators** (379 of one core, 60 of 2, 16 of 4 and 32 of 8), all 15 million wallets, and 35 vanishing operators in place of 50.
-- One of 12 load shards could not reach every ledger in time and sent nothing. The rates were **27,500 and 55,000/s**.
-- 34 operators' machines and two further shards lost some of their links, for seconds or minutes, by the hosting service's report. **Connected** figures omit the transfers of those 34 ledgers and two shards, a quarter of all.
-  They come from the traces of one completed transfer in 300. Those machines still held seats on other ledgers.
-- The peak was bounded at 15,000 open operations per shard, and the next phase was 15 s longer, so that no backlog could reach the faults. A last phase of 25 s kills and restarts six nodes.
-- 48 s after the traffic we killed five nodes that wallets could not reach, to end the drain.
-- The machines are virtual, differ in speed, and tunnel their traffic on their own cores.
+- 576 operators had one core, 60 two, 24 four and 40 eight. The workload file has 16 and 48 of the last two sizes. The chain had 4 cores, and each of 12 load shards 8.
+- Operators of one and two cores shared four-core machines, each pinned to its own cores with 4 GiB per core. They shared a disk and the tunnel that carries the machine's traffic.
+- Traffic within a machine has no delay. No quorum of the genesis shared one, and about 6 of the 273 later seats did. An estimated 0.02% of the transfers ran between two ledgers of one machine.
+- Every link answered two tests before the traffic, and none was reported missing later. No machine was replaced.
+- **The hosts withheld 12 to 15% of all cores**, about twice as much as in the run before. At 30,000/s, 157 operators lost over 20% to steal, and the worst 63%. We did not select machines by it.
 
-**The check found 283 violations of P2**, all on [one ledger that wallets could not reach](#why-the-last-were-last), and none of another promise. Of 10.2 million transfers, 8,228 expired, and the bound refused 118,064.
+All 9.9 million transfers ended: 9,827,023 completed and 99,153 were rejected, as 1% are overdrafts. None expired, and all 500 offline wallets recovered.
+
+**The check found 81 violations of P2**, and none of another promise. They were transfers from ledger 1 to ledger 5 at the peak. All ended, and the 20 that the report details had completed four blocks after their submission.
+**Another 76,087 from ledger 0 to ledger 5 were late too.** They are exempt, because ledger 0 had answered `OVERLOADED`. 40 other ledgers were exempt, and had no late transfer.
 
 ## The time and the limit
 
-| measure | required | all transfers | connected | limit |
-| --- | --- | --- | --- | --- |
-| p50 at 27,500/s | | 338 ms | 324 ms; 281 two minutes later | 166 to 186 ms; the floor has 211 |
-| p99 at 27,500/s | 500 ms: **missed** | 128 s | 783 ms; 725 and 568 in later phases | the same; the floor has 247 |
-| The worst ledger's p99 | 1 s: **missed** | unbounded | 643 ms on ledger 0, 736 on ledger 5; too few samples for the others | |
-| p50 at 55,000/s | | 450 ms | 417 ms | |
-| p99 at 55,000/s | 1 s: **missed** | unbounded; 50,379/s completed | 2.7 s | |
-| Wait after ledger 5's operator is killed | 5 s: met, in the sample | hidden by the unreachable ledgers | 0.72 s on that ledger, 1.4 s on any | about 0.3 s: a view change and a transfer |
-| Wait after a dead minority | 30 s: **missed** | 233 s | 225 s; 5% of the phase's transfers waited over 30 s | one block, 10 s |
-| Wait after fraud | 30 s: not shown | hidden by the other faults | That ledger's p90 reached 14 s. It was frozen for 10 s; the report's outage is 3.1 blocks from the fault | one block, 10 s |
-| Expired | none: **missed** | 8,228, from the first 145 s | not traced | |
+| measure | required | measured | limit |
+| --- | --- | --- | --- |
+| p50 at 30,000/s | | 340 ms | 166 to 186 ms; the floor has 211 |
+| p99 at 30,000/s | 500 ms: **missed** | 805 ms; p99.9 1.3 s | the same; the floor has 247 |
+| The worst ledger's p99 | 1 s: **missed** | 2.4 s, of 441 transfers. 63 ledgers were above 1 s; ledger 0 had 885 ms, and ledger 5 had 852 | |
+| p50 at 60,000/s | | 645 ms | |
+| p99 at 60,000/s | 1 s: **missed** | 39 s; 51,819/s completed. Without ledgers 0 and 5, 936 ms | |
+| Wait after ledger 5's operator is killed | 5 s: met | 2.1 s in the next 5 s; 3.8 s around its restart | about 0.3 s: a view change and a transfer |
+| Wait after a dead minority | 30 s: **missed** | 38 s; over 30 s on 17 of the 35 frozen ledgers | one block, 10 s |
+| Wait after fraud | 30 s: met | 23.7 s. The report's outage is 3.3 blocks, counted from a first fork 12 s before the freeze | one block, 10 s |
+| Expired | none: met | 0 | |
 
 The limit is eight trips of 20 ms with direct prevotes or nine without, four syncs of 1.3 ms in sequence, and 1 ms of cryptography. The [floor](../benchmarks/floor/CommitFloor.java) adds an update interval of 22 ms.
-It ran on 8 such machines at 50 transfers/s each, because it needs every link and so could not run on the 487. The median is within twice the limit, and the p99 is at three to four times.
+Its figures are from the earlier run's day, on 8 machines at 50 transfers/s each. The median is at about twice the limit, and the p99 at over four times.
+The one-machine rows of the target are in [docs/performance.md](../docs/performance.md#capacity-of-one-machine).
+
+| phase | offered/s | completed/s | p50 ms | p99 ms | longest, s | ledgers' p99 in s: 50%, 90%, last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Warm-up, 40 s | 12,000 | 11,753 | 303 | 714 | 2.2 | |
+| 60 s | 30,000 | 29,558 | 340 | 805 | 4.5 | 0.75, 0.98, 2.4 |
+| The peak, 45 s | 60,000 | 51,819 | 645 | 39,354 | 47 | 8.1, 10, 42 |
+| Its backlog drains, 25 s | 30,000 | 43,440 | 356 | 17,760 | 22 | 16, 19, 21 |
+| One operator is killed, 30 s | 30,000 | 29,533 | 326 | 1,043 | 3.8 | 0.98, 1.7, 2.9 |
+| 50 vanish, 60 s | 30,000 | 29,691 | 412 | 9,822 | 38 | 1.5, 3.3, 38 |
+| Fraud, 50 s | 30,000 | 27,893 | 429 | 17,695 | 24 | 18, 18, 22 |
+
+Every ledger pays ledger 5 and is paid by ledger 0, so their backlogs show in every ledger's p99. Quantiles of single ledgers and seconds are up to 7% too high.
 
 ## Phases of a transfer
 
-Connected transfers, in ms: 3,824 samples at 27,500/s and 5,630 at 55,000/s. The typical and slow columns are means over p45 to p55 and p98.5 to p99.5. The quantiles are each step's own, as debit / credit where both have it.
+One completed transfer in 300, in ms: 5,536 at 30,000/s and 8,275 at 60,000/s. The typical and slow columns are means over p45 to p55 and p98.5 to p99.5. The quantiles are each step's own, as debit / credit where both have it.
 
-| step | typical | slow | 50% | 90% | last | typical at 55,000/s | slow at 55,000/s |
+| step | typical | slow | 50% | 90% | last | typical at 60,000/s | slow at 60,000/s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| Signing, and the SDK's window | 1 | 1 | 1 | 1 | 81 | 2 | 1,125 |
-| SDK's batching, trip to the source | 47 | 53 | 41 | 73 | 7,958 | 53 | 176 |
-| Leaders: check, queue, pacer, execution | 54 | 151 | 24 / 21 | 62 / 65 | 1,083 / 475 | 74 | 1,028 |
-| Leaders' syncs | 7 | 29 | 2 / 3 | 5 / 11 | 159 / 173 | 11 | 15 |
-| Trips to the last member | 48 | 90 | 22 / 23 | 32 / 34 | 302 / 299 | 59 | 80 |
-| Its waits for echoes | 58 | 83 | 25 / 25 | 46 / 42 | 2,145 / 280 | 68 | 143 |
-| Its work, and the locked path | 5 | 138 | 0 / 0 | 10 / 6 | 725 / 2,739 | 22 | 414 |
-| Its syncs | 11 | 59 | 3 / 2 | 21 / 13 | 373 / 223 | 24 | 23 |
-| Trips to the leaders | 47 | 96 | 21 / 25 | 32 / 36 | 238 / 238 | 53 | 60 |
-| Trip to the destination | 25 | 51 | 24 | 35 | 183 | 28 | 34 |
-| Certificates, trip to the client, verification | 28 | 46 | 24 | 36 | 162 | 34 | 38 |
-| Total | 331 | 796 | 331 | 491 | 2,771 | 426 | 3,134 |
+| Signing, and the SDK's window | 1 | 19 | 1 | 2 | 245 | 23 | 38,149 |
+| SDK's batching, trip to the source | 28 | 89 | 25 | 45 | 815 | 68 | 149 |
+| Leaders: check, queue, pacer, execution | 60 | 117 | 31 / 21 | 70 / 46 | 318 / 293 | 183 | 543 |
+| Leaders' syncs | 8 | 23 | 2 / 2 | 11 / 8 | 175 / 183 | 26 | 18 |
+| Trips to the last member | 56 | 89 | 24 / 25 | 40 / 43 | 325 / 316 | 77 | 87 |
+| Its waits for echoes | 62 | 73 | 25 / 28 | 49 / 53 | 456 / 693 | 67 | 66 |
+| Its work, and the locked path | 4 | 90 | 0 / 0 | 13 / 1 | 1,048 / 650 | 38 | 113 |
+| Its syncs | 23 | 55 | 5 / 8 | 27 / 39 | 230 / 278 | 28 | 30 |
+| Trips to the leaders | 51 | 63 | 22 / 28 | 36 / 40 | 144 / 216 | 62 | 69 |
+| Trip to the destination | 27 | 35 | 25 | 36 | 173 | 36 | 43 |
+| Certificates, trip to the client, verification | 27 | 154 | 23 | 38 | 523 | 127 | 40 |
+| Total | 346 | 808 | 346 | 502 | 1,624 | 734 | 39,306 |
 
-The last step's quantiles are the trip's. A typical transfer waits about 175 ms for the network, 54 for the leaders' pacers and queues, 27 for the SDK's batching, 55 for busy threads and the slowest member, and 18 for disks.
-On 40 machines the SDK's batching took 4 ms; the difference is untraced.
+The last step's quantiles are the trip's. A typical transfer waits about 175 ms for the network, 60 for the leaders' pacers and queues, 75 for busy or withheld cores and the slowest member, and 31 for syncs.
+The SDK's batching and its trip [fell](client-cost.md) from 47 to 28 ms, and the members' steps rose by about as much. A sync's time includes its thread's wait for a core.
 
 ## Phases of the run
 
 | in seconds | of | 50% | 90% | last | why the last |
 | --- | --- | --- | --- | --- | --- |
-| Genesis written, from the first command | 487 nodes | 9 | 11 | 28 | More work: 2.4 million wallets, on a third of its cores |
-| Genesis loaded, listening | 487 | 15 | 20 | 38 | The same node |
-| First block; the chain waits for every node | 487 | 41 | 41 | 45 | Waiting for that node |
-| Ready | 487 | 62 | 64 | 169 | One core, 85% busy with 14% steal. About 670 leaders changed in the first minute |
-| Every ledger has answered | 11 shards | 94 | 102 | 113 | Not traced; each also derives 15 million keys |
-| Ledger 5's operator is killed: new leader | 1 ledger | | | 0.1 | |
-| It listens again; it leads again, after its restart | 1 node | | | 4; 26 | It compiles for 18 s |
-| 35 vanish: new leader | 35 ledgers | 0.2 | 0.4 | over 58 | Not traced |
-| Frozen | 16 ledgers with a dead minority and no failed links | 7 | 9 | 19 | |
-| Rolled back to the base | 14 of those; two logged no rollback | 28 | 28 | 38 | Waiting for blocks |
-| Handovers on the chain | 122 | 98 | 118 | 168 | Waiting: 8 blocks of timers, and a mempool of 440 to 660 |
-| Six restart: listening; compiled | 6 nodes | 14; 47 | 20; 71 | 20; 71 | Not traced; five have one core |
-| Final check | 11 shards | 302 | 311 | 316 | More work: each reads ledger 5's busy histories |
+| Genesis written, from the first command | 700 nodes | 5 | 7 | 23 | More work: 2.2 million wallets, on a third of its cores |
+| Genesis loaded, listening | 700 | 9 | 13 | 30 | The same node |
+| First block; the chain waits for every node | 700 | 34 | 34 | 34 | Waiting for that node |
+| Ready | 700 | 45 | 49 | 52 | One core, 90% busy with 9% steal. 143 ledgers changed leaders before the traffic, 314 times in all |
+| Every ledger has answered | 12 shards | 87 | 98 | 104 | They were started last, and each derives 15 million keys |
+| Ledger 5's operator is killed: new leader | 1 ledger | | | 0.2 | |
+| It listens again; it has compiled, after its restart | 1 node | | | 4; 25 | |
+| 50 vanish: new leader | 50 ledgers | 0.2 | 0.5 | 0.7 | |
+| Frozen | 35 ledgers | 7.3 | 7.9 | 8.0 | |
+| Rolled back to the base | 34 of those | 22 | 22 | 22 | Waiting for two blocks |
+| Serving again | 35 | 25 | 27 | 38 | A newcomer's snapshot was the genesis: see below |
+| Their longest waits | 35 | 30 | 36 | 38 | |
+| Handovers on the chain | 208 | 103 | 113 | 143 | Waiting: timers, and a mempool of 650 to 990. A ledger with one dead member serves meanwhile |
+| Drained, after the last phase | 12 shards | 16 | 17 | 19 | Ledger 0's second backlog |
+| [Final check](final-check.md) ended, after the last phase | 12 shards | 140 | 162 | 165 | The longest check took 144 s, against 316 before |
 
 ## What the machines did
 
-Percent of the cores, from the threads' CPU times. Sending is the server's system time and the tunnel; disk is the store's and the kernel's storage threads.
+Percent of the cores, from the threads' CPU times. Sending is the server's system time and the tunnel; disk is the store's and the kernel's storage threads. Operators of one machine get equal shares of its tunnel and kernel.
 
-| machines | computing | sending | disk | lab, other | steal | waiting | at 55,000/s: computing, sending, waiting |
+| operators | computing | sending | disk | lab, other | steal | waiting | at 60,000/s: computing, sending, steal, waiting |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 1 core, the idlest 90% | 19 | **37** | 4 | 3 | 5 | 33 | 21, 41, 24 |
-| 1 core, the other 10% | 23 | 44 | 3 | 3 | 19 | 7 | 25, 45, 4 |
-| 2 cores, the idlest 90% | 12 | 24 | 2 | 1 | 3 | 57 | 14, 28, 52 |
-| 4 cores, the idlest 90% | 10 | 16 | 1 | 1 | 6 | 66 | 10, 18, 64 |
-| 8 cores, the idlest 90% | 10 | 12 | 1 | 1 | 4 | 73 | 13, 15, 66 |
-| Ledger 0's leader | 24 | 16 | 1 | 0 | 1 | 58 | 36, 19, 42 |
-| Ledger 5's leader | 24 | 18 | 2 | 1 | 20 | 36 | 31, 20, 45 |
-| The chain, 8 cores | 3 | 15 | 0 | 0 | 6 | 76 | 2, 14, 82 |
+| 1 core, the idlest 90% | 15 | 19 | 3 | 3 | 11 | 49 | 19, 22, 9, 43 |
+| 1 core, the other 10% | 17 | 19 | 4 | 3 | **42** | 16 | 19, 21, 43, 11 |
+| 2 cores, the idlest 90% | 11 | 16 | 2 | 2 | 10 | 59 | 15, 21, 10, 51 |
+| 4 cores, the idlest 90% | 9 | 12 | 1 | 1 | 6 | 71 | 11, 17, 6, 64 |
+| 8 cores, the idlest 90% | 9 | 11 | 1 | 0 | 12 | 67 | 11, 15, 12, 61 |
+| 8 cores, the other 10% | 10 | 14 | 1 | 1 | **42** | 33 | 17, 18, 33, 30 |
+| Ledger 0's leader | 25 | 18 | 1 | 0 | 13 | 43 | 32, 20, 11, 34 |
+| Ledger 5's leader | 25 | 17 | 1 | 0 | 11 | 45 | 20, 17, 20, 41 |
+| The chain, 4 cores | 4 | 17 | 0 | 1 | 6 | 72 | 7, 33, 5, 55 |
+| Load shards | 21 | 20 | 0 | 0 | 17 | 41 | 39, 29, 10, 22 |
 
-At most 2 points of the waiting are for the disk; the rest is for messages, as the steps above show. The servers' own processes took 162 cores, 6.1 ms per transfer, and 3.7 ms at the peak.
-The two busy leaders' core threads were 49 and 47% busy, and 64 and 56% at the peak. Ledger 0's JVM was paused for 2% of the time, and for **20%** at the peak, in pauses below 150 ms.
-A one-core machine sends 5,700 TCP segments a second, the tunnel's own included, and 2,400 without any traffic.
+At most 3 points of the waiting are for the disk; the rest is for messages. The servers' own processes took 190 cores, 6.4 ms per transfer, and 4.6 ms at the peak. The generator was 23 ms late at p99, and 100 ms at the peak.
+
+- **The busiest tenth differs from the rest by its steal**, and hardly by its work.
+- A one-core operator sends 178 packets a second without traffic, 772 at 30,000/s and 985 at the peak. Its sending fell from 37 to 19%, but it now shares a tunnel with half as many peers, so that is not all [our gain](packets.md).
+- Ledger 0's JVM was paused for 1.5% of the peak, against [20% before](heap-sizes.md). Its core thread reported a load of 72 to 97% there, and ledger 5's of 41 to 72%.
+- Ledger 13 now has [members of two or more cores](capacity-classes.md#what-a-core-carries). At the peak it completed 785/s with a median of 442 ms, against 2.9 s before.
 
 ## Why the last were last
 
 | who | cause | evidence |
 | --- | --- | --- |
-| The slowest 1% of all | **A fault that nothing repairs.** Wallets could not reach the leaders of ledgers 10, 15, 28 and 33, but their members could | That caused no leader change. Requests went through the members in about 3 s. From the peak on, the medians of ledgers 15 and 28 were 218 and 193 s, and fell only as the links returned. Ledger 10's requests waited at a member until we killed its leader |
-| The slowest 1% of the connected | A slower machine | For 15 or more of 39, the longest step was at operator 7, which has seats on three large ledgers and lost 62% of its cores to steal |
-| The same at the peak | More work on small machines | For 26 or more of 57, it was the queue of ledger 13, which completed 680 transfers/s with members of one and two cores, one of them with failed links. Ledger 0's queue had 6 |
-| After 35 vanish | **A cascade** | 23 ledgers lost a minority, but 59 froze, 79 times in all. 162 ledgers had lost a member and needed the locked path. One-core machines went from 5,800 to 7,700 segments a second, and a tenth of all machines had no idle time. Of the other 36 frozen ledgers, 15 had a participant with failed links |
+| The slowest 1% at 30,000/s | Slower machines, among servers and shards | Members 31 and 32 of ledger 5 lost 38 and 45% to steal, and two shards 43%. No step has more than a third of the slow transfers' excess. Of 473 unanimity timeouts, 425 came with steal at a named member, which held in 30% of all machines' seconds |
+| The slowest 1% at the peak | **Ledger 5 commits at the pace of its slowest member** | It completed 18,168/s of 24,478, with its leader's cores 41% idle. Member 31 lost 42 to 57% throughout, and the leader proposed 4 to 20 updates a second, against 24 to 29 before. Once no member lost over 34%, it proposed 22 to 40, and completed 23,601/s over the next phase |
+| Among those, the waits of 47 s | The backlog falls on the largest source | Ledger 5 paused its sources, and ledger 0 then refused transfers to it. The slow ones waited 38 s in the SDK's window, while ledger 5's median was 3.3 s |
+| After 50 vanish | Blocks, then a replay | A freeze needs 7 s to begin and 15 s to end. On the three slowest ledgers a newcomer's snapshot had height 2 or 3, where ledger 51 was at 2,954; the other 32 had later ones, and served within 27 s. The further 5 s of the median ledger's longest wait are untraced |
+| In the last 15 s | A slower leader | Ledger 0's leader lost 36 to 53% to steal, and a member 48 to 53%. Its updates fell from 18 to 4 to 8 a second, and transfers waited up to 19 s at the base rate. It did not yield |
+
+The links between steal and these backlogs are coincidences in time within one run; we did not vary the steal.
+The 143 sampled transfers at 30,000/s that touched no machine with 20% steal had a median of 236 ms, and the slowest took 633. That leaves out both busy ledgers, so it does not show that a quiet host would meet the target.
+
+**The cascade is gone.** 236 ledgers lost a member. Only those froze that [must](../docs/protocol-commit.md): 27 with a full minority dead, and 8 with two of seven. None froze twice. The one-core operators' idle time fell only from 49 to 40%.
+
+At 152 s, ledger 0's lead moved twice for slowness, and it stayed with a member until 266 s.
+
+## What stands in the way
+
+| target | obstacle | measurement | what might remove it |
+| --- | --- | --- | --- |
+| p99 of 500 ms | A transfer waits for the last of about 12 machines, and 22% of them lost over a fifth of their time | Of 700 quorums, 551 had such a machine. Even the 13 without 10% steal had a median p99 of 688 ms, presumably through the other ledger of each transfer and the shards | A commit that needs no unanimity and costs no more trips; an earlier switch to the locked path |
+| 60,000/s | The commit window follows the slowest member's delay, although the leader has idle cores | Ledger 5 above | Leaving a persistently slow member behind, or replacing it as a dead one |
+| P2 under overload | A paused ledger's backlog falls on its largest sources | 76,168 late transfers, all from the two largest sources to ledger 5 | Pauses in proportion to each source's share |
+| 30 s after a dead minority | The freeze takes 22 s of it | 25 s for the median ledger, and 38 s with a replay from the genesis | A fresh snapshot for a newcomer; tracing the last 5 s |
+
+None of these was built or tried.
+
+## Before that: 487 operators
+
+One run of `2429e507`, with one machine per operator, because no more than 500 were available. One shard missed the start, so the rates were 27,500 and 55,000/s. 34 operators and two shards lost links for seconds or minutes.
+
+| measure | all transfers | without the machines that lost links |
+| --- | --- | --- |
+| p50; p99 at 27,500/s | 338 ms; 128 s | 324; 783 ms |
+| At 55,000/s | 450 ms; unbounded | 417 ms; 2.7 s |
+| Wait after 35 operators vanish | 233 s | 225 s |
+| Expired | 8,228 | |
+
+| lesson | evidence | followed up in |
+| --- | --- | --- |
+| One leader that wallets cannot reach decides the whole tail | Four such leaders kept their lead, and two of their ledgers had medians of about 200 s | [unreachable-leader.md](unreachable-leader.md) |
+| A mass failure cascaded | 23 ledgers lost a minority, but 59 froze, 79 times in all. 162 needed the locked path, and a tenth of the machines had no idle time | [cascade.md](cascade.md) |
+| Small machines spent twice as much on sending as on computing | 37 and 19% of one core; 5,700 TCP segments a second, the tunnel's included | [packets.md](packets.md) |
+| The SDK's batching took 27 ms | 4 ms on 40 machines | [client-cost.md](client-cost.md) |
+| Ledger 0's JVM was paused for 20% of the peak | Its core thread was 64% busy | [heap-sizes.md](heap-sizes.md) |
+| One core is too little for 680 transfers/s beside a faulty member | Ledger 13's median was 2.9 s | [capacity-classes.md](capacity-classes.md#what-a-core-carries) |
+| A cold start changed about 670 leaders | A restarted one-core node compiled for 47 s | [cold-start.md](cold-start.md) |
+| The median rises when nodes are killed, and not when they restart | From 426 to 655 ms for two seconds, with 15 leader changes. We had wrongly suspected the lab's own work | |
 
 ### The 283 violations
 
-**They are transfers that ended late as timed from their submission. None was lost or stayed open.**
-
-- Two shards reported 105 and 178, and each lists only its first 20. All 40 came from ledger 33, and ended 4 to 17 blocks after their submission, by the client's clock. One was a rejected overdraft, and one stayed within the ledger.
-- None of the 40 also failed the check from debit to credit, which uses the entries' heights and exempts no ledger. That check found nothing in the other nine shards. The 243 unlisted violations were not recorded, so neither their ledger nor their kind is proven.
-- No transfer was unresolved, a missing credit would also have violated P5, and ledger 33 ended with nothing pending.
-- **The count understates the miss.** The check does not time from the submission on a ledger that answered `OVERLOADED`, unless a planned fault affected it. Operator 33 was among the 35 killed at 218 s, so its ledger was timed, from the start of the run.
-  Ledgers 10, 15 and 28 were slower. That they were exempt follows from the code; the report does not list the exempt ledgers.
-
-Such a leader [now yields](unreachable-leader.md). The cascade has [its own entry](cascade.md).
-
-### Unanimity timeouts
-
-The two phases before the faults had 844 in 105 s. Each is counted under the first condition that held on a named member within half a second.
-
-| condition | timeouts | share of all machines' seconds, by phase |
-| --- | --- | --- |
-| A JVM pause of 100 ms | 32 | 0.0 and 0.3% |
-| Steal of a fifth of a core | 292 | 11 and 12% |
-| A sync of 100 ms | 296 | 0.1 and 0.6% |
-| A long event, or no idle time | 98 | 5 and 14% |
-| Only a retransmission | 126 | 84 and 72%, so it explains nothing |
-
-At 27,500/s, 164 members were named, and the first eight had 235 mentions in 506 timeouts. Seven of those have one core, 5 to 18% steal, and mean syncs of 3 to 11 ms against 2.2; six had failed links. The eighth is operator 7.
-A sync's time includes its thread's wait for a core, so slow syncs need not be the disk's.
-
-### The median when nodes restart
-
-It rose at the kill, and not at the restart. When six nodes were killed, it went from 426 to 655 ms for two seconds, with 15 leader changes, and the median machine went from 76 to 88% busy.
-In the 13 s after their restart, it stayed between 377 and 475 ms. The run ended before they had compiled. While ledger 5's operator restarted, the median stayed between 279 and 344 ms.
-We had suspected the lab's own work at each fault, which was at most 3% of a core.
-
-## What to do next
-
-1. Measure the [yield of an unreachable leader](unreachable-leader.md) on real machines.
-2. Send fewer packets on small machines, above all on the locked path. They spend twice as much on sending as on computing.
-3. Stop a ledger that is merely slow from freezing, and shorten the 8 blocks for which a dead member keeps it on the locked path.
-4. Find the SDK's 23 ms, size the young generation by the load, and lower the rate at which a ledger needs larger members.
-
-The busy leaders' CPU is not among these: our guess that they would be the limit was wrong in both runs.
-
-For the next run: start a shard only after a test of its links, and replace the machines that fail it.
+That run's check found 283 transfers that ended late as timed from their submission, and none that was lost or stayed open. The 40 that it listed came from ledger 33, whose leader wallets could not reach.
+Three slower ledgers were exempt as overloaded, and the report did not say so. It now counts all violations by ledger, and lists the exemptions.
 
 ## Before that: the two busy ledgers on 40 machines
 
-One run of `03c7b432`, 40 ms apart: 16 machines of 8 cores, 4 of 4, 16 of 2 and 4 of 1, and 6 load shards of 8. Half of the rate with twice the
-`outflow` and `inflow` fractions gives ledgers 0 and 5 their national load, and 9 million wallets their national size. Rates below are the national equivalents.
-All 3.5 million transfers passed the promise check. The machines are virtual, differ in speed, and tunnel their traffic on their own cores.
+One run of `03c7b432`, in which half of the rate with twice the `outflow` and `inflow` fractions gave ledgers 0 and 5 their national load. The p50 and p99 were 271 and 480 ms at the equivalent of 30,000/s, 304 and 551 at 45,000/s, and 409 ms and 17 s at 60,000/s.
 
-| rate | p50 ms | p99 ms | ledgers' p99: 50%, 90%, last | limit |
-| --- | --- | --- | --- | --- |
-| 30,000/s | 271 | 480 | 492, 590, 950 | 185 ms: nine trips of 20 ms and four syncs of 1.2 ms |
-| 45,000/s | 304 | 551 | 557, 688, 721 | |
-| 60,000/s | 409 | 17,203 | 4,719, 8,389, 19,923 | |
-
-| step at 30,000/s, both ledgers added, mean ms | typical transfer | slowest 1% |
-| --- | --- | --- |
-| seven trips, with the waits for a flush and for the receiver's thread | 164 | 219 |
-| two waits for echoes, of one trip each | 56 | 58 |
-| the leaders' checks, pacer and execution | 31 | 85 |
-| the leaders' syncs | 4 | 9 |
-| the last members' syncs | 15 | 34 |
-| the locked path | 0 | 92 |
-| certificates, generator, verification | 2 | 2 |
-| total | 272 | 499 |
-
-| percent of the cores at 30,000/s | computing | sending | disk | lab and other | steal | waiting |
-| --- | --- | --- | --- | --- | --- | --- |
-| 1 core | 31 | 26 | 5 | 5 | 1 | 32 |
-| 8 cores, the idlest 90% | 12 | 7 | 2 | 2 | 3 | 75 |
-| ledger 0's leader | 22 | 12 | 2 | 3 | 1 | 61 |
-| ledger 5's leader | 15 | 9 | 2 | 2 | 1 | 71 |
-
-**No leader saturated.** For the first 15 s at 60,000/s the p50 was about 400 ms, and the core threads of ledgers 0 and 5 were 69 and 58% busy.
-
-**Ledger 0 collapsed with idle cores, twice.**
-
-| cause | debits/s offered | committed | updates/s | leader's core thread | effect |
-| --- | --- | --- | --- | --- | --- |
-| None | 15,000 | 15,000 | 27 to 48 | 69% | |
-| Two members lose 21 and 39% of their cores to steal | 15,000 | down to 2,400 | 31 to 38 | 55% | The backlog lasted 28 s after the phase |
-| One member is killed, and two still have steal | 7,500 | 2,100 to 5,600 | 9 to 11 | 39% | p50 7.8 s, and waits of 36 s |
-
-The requests waited in the leader's queue, and after its refusals in the SDK's window. By reading, `CommitWindow` takes a slow member's delay and the locked path's further trips for queueing, and shrinks. That was changed before the run above, in which neither busy ledger collapsed.
-The dead member was accused after 29 s, and the first handovers reached the chain after 77 s.
-
-Of 115 unanimity timeouts at 30,000 and 60,000/s, 58 coincided with a member's steal, 33 with its slow sync, and none with a pause of its JVM.
-
-The final check took 173 s, because every shard reads the busy recipients' whole histories.
+No leader saturated. **Ledger 0 collapsed with idle cores, twice:** from 15,000 to 2,400 debits/s when two members lost 21 and 39% to steal, and to between 2,100 and 5,600 of 7,500 when another was killed.
+`CommitWindow` took a slow member's delay for queueing, and shrank. It has been more tolerant since, but ledger 5's backlog above is of the same kind.
+Our guess that the busy leaders' CPU would be the limit was wrong in both earlier runs. In the newest, only ledger 0's leader came near it.
