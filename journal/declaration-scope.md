@@ -21,3 +21,5 @@ It excludes `--withheld`, because a conviction is never local. A dead member tha
 ## Result
 
 On `03c7b432` with this change, seeds 22003989, 22004336, 22005372 and 22005729 pass. The simulated administrator tries the declaration for all ledgers first, and then the one for the waiting ledger.
+
+`DeclareLostIT.ledgerWaitsForAMissingMemberUntilItIsDeclaredLost` also runs the option on real processes.

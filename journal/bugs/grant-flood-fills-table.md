@@ -24,3 +24,5 @@ that is 5 kB per wallet, where 16 view keys take about 1 kB. A ledger with 4,194
 ## Test
 
 `GrantTest.floodOfGrantsRefusesNoOtherWalletsHold` of the `ledger` module, which was an expected failure.
+
+A reviewer read this rule, that of the feeds and the void grants' scopes, and found no state outside the snapshot or its hash. Past the shared feeds, a thief of a signing key can use up a wallet's four for good.

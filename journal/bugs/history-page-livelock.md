@@ -21,3 +21,5 @@ A timeout that counts only silence is not enough: six copies take 63 s, and the 
 **Cost.** Each large page on a slow link first wastes one block. During an outage, a large read restarts its escalation once, and then arrives in parts. Pages of a feed, which have about 256 items, are not split.
 
 **Tests.** `sdk-typescript/test/slow-link.test.ts` shares a link among the responses, on a mock clock, down to 200 kbit/s. It was an expected failure at 400. Java's `SlowPageTest` withholds large pages. The tester's real link was not run again.
+
+**Independent test.** On a real cluster that was paused three times and lost two nodes, a TypeScript client got no page of over 40 entries. Its 36 assembled pages and its follower of 788 entries had no gap or repeat, and neither had 75 pages of the command line.

@@ -18,3 +18,5 @@ and one in 16 blocks beside a flood on 399. Ordinary use beyond 25 payouts in ev
 ## Test
 
 `ResourceUseTest.payoutsThatFillEveryBlockPayAFee`, which was an expected failure, and `payoutsThatFillHalfOfEveryBlockAreFree`.
+
+A reviewer read the rule and found no fault: the capacity is fixed by the genesis, earlier blocks keep their decay, and the fee never refuses a payout.

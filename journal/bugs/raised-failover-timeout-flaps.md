@@ -30,3 +30,5 @@ The idle phase of `tarnwell-lab offline` sends about twice as many messages.
 `MixedTimeoutTest.operatorWithARaisedTimeoutKeepsTheLeadOfItsIdleLedger`, with timeouts from 2,500 to 60,000 ms.
 
 `MixedTimeoutTest.membersWithALoweredTimeoutSuspectNoIdleLeader` was an expected failure, and now runs with 50 to 400 ms.
+
+A reviewer added `FailureDetectorTest.claimedBeaconPeriodDelaysNoSuspicion`, since no test covered the cap.

@@ -38,6 +38,7 @@ final class DetectorFixture {
           null);
 
   long hostMicros;
+  long claimedPollMicros;
   final RunClock clock = new RunClock(() -> hostMicros, POLL_MICROS);
   final Timeouts timeouts;
   final PeerTable peers;
@@ -83,7 +84,7 @@ final class DetectorFixture {
             true,
             new Capacity(true, 1, 0, 0, false),
             0,
-            new HeartbeatTiming(now, echoMicros, now - echoMicros, 0, 0, 0),
+            new HeartbeatTiming(now, echoMicros, now - echoMicros, 0, claimedPollMicros, 0),
             null,
             null));
   }

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailureDetectorTest {
   private final DetectorFixture fixture = new DetectorFixture(10 * SECOND);
@@ -25,6 +26,18 @@ class FailureDetectorTest {
     assertThat(detector.findSuspicion()).isEqualTo(FailureDetector.Reason.TIMEOUT);
     detector.onLeaderHeard();
     assertThat(detector.findSuspicion()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 60 * SECOND, Long.MAX_VALUE})
+  void claimedBeaconPeriodDelaysNoSuspicion(long pollMicros) {
+    fixture.claimedPollMicros = pollMicros;
+    fixture.receiveStatuses(0);
+    detector.onLeaderHeard();
+    runFor(799_999);
+    assertThat(detector.findSuspicion()).isNull();
+    runFor(1);
+    assertThat(detector.findSuspicion()).isEqualTo(FailureDetector.Reason.TIMEOUT);
   }
 
   @Test
