@@ -30,6 +30,13 @@ Signature jobs advance round-robin, 16 checks at a time.
 `CallSchedulerTest` offers three times the capacity on a virtual clock: goodput stays at the capacity, no started call waited over 1 s,
 and another ledger or client waits under 3 ms. The change was not timed by itself on real processes.
 
+## A small backlog is not refused
+
+`flood.test.ts` failed once, on a machine at 2.5 times its capacity: beside a flood of pages, another address's read got `overloaded`.
+A late vote releases thousands of pages, which are built before waiting calls start. In six further runs that read took at most 148 to 775 ms, with or without the latest change to pages.
+The limits of 500 ms and 1 s counted that time against a client with one or two calls, although refusing those frees nothing. We infer that one of them refused the read; the failure did not repeat.
+Now they apply only above 16 calls of the client, or 16 clients of the queue. `CallSchedulerTest` has both cases.
+
 ## File descriptors
 
 With a limit of 1,024, 1,100 idle connections halted a process: the failed `accept` reached `java.util.logging`, which could not open the

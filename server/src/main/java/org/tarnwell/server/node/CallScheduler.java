@@ -19,6 +19,9 @@ final class CallScheduler implements CoreLoop.BackgroundWork {
   /** A submission's main cost, its signature check, comes after the slice. */
   private static final int QUANTUM_CALLS = 128;
 
+  /** Up to this many clients, with up to this many calls each, are no backlog worth refusing. */
+  private static final int MAX_SMALL_BACKLOG = 16;
+
   /** A call that waits. Exactly one of the methods runs. */
   interface Task {
     void startCall();
@@ -26,7 +29,8 @@ final class CallScheduler implements CoreLoop.BackgroundWork {
     void expireCall();
   }
 
-  private record QueuedTask(Task task, long arrivalNanos) {}
+  /** A task that joined a small backlog waits for other work, which a refusal would not shorten. */
+  private record QueuedTask(Task task, long arrivalNanos, boolean isInSmallBacklog) {}
 
   /** A client's tasks, and the time since which it has waited for its turn. */
   private record ClientTasks(ArrayDeque<QueuedTask> tasks, long sinceNanos) {}
@@ -45,22 +49,29 @@ final class CallScheduler implements CoreLoop.BackgroundWork {
     private final SequencedMap<Object, ClientTasks> tasksByClient = new LinkedHashMap<>();
     private boolean isActive;
 
-    /** A task expires after maxWaitNanos. Otherwise none starts while paused holds. */
+    /**
+     * No task starts while paused holds. One expires after maxWaitNanos, unless its backlog was
+     * small and may start.
+     */
     Queue(long maxWaitNanos, BooleanSupplier paused) {
       this.maxWaitNanos = maxWaitNanos;
       this.paused = paused;
     }
 
-    /** Returns false, without effect, if client's oldest task has used half of its time. */
+    /** Returns false, without effect, if client's backlog is large and half expired. */
     boolean offerTask(Object client, Task task, long nowNanos) {
       ArrayDeque<QueuedTask> tasks =
           tasksByClient
               .computeIfAbsent(client, _ -> new ClientTasks(new ArrayDeque<>(), nowNanos))
               .tasks();
-      if (!tasks.isEmpty() && nowNanos - tasks.element().arrivalNanos() > maxWaitNanos / 2) {
+      boolean isSmall =
+          tasks.size() < MAX_SMALL_BACKLOG && tasksByClient.size() <= MAX_SMALL_BACKLOG;
+      if (!isSmall
+          && !tasks.isEmpty()
+          && nowNanos - tasks.element().arrivalNanos() > maxWaitNanos / 2) {
         return false;
       }
-      tasks.add(new QueuedTask(task, nowNanos));
+      tasks.add(new QueuedTask(task, nowNanos, isSmall));
       if (!isActive) {
         isActive = true;
         activeQueues.add(this);
@@ -91,7 +102,8 @@ final class CallScheduler implements CoreLoop.BackgroundWork {
       while (!isQuantumOver && !tasksByClient.isEmpty()) {
         Map.Entry<Object, ClientTasks> client = tasksByClient.firstEntry();
         ArrayDeque<QueuedTask> tasks = client.getValue().tasks();
-        if (isExpired(tasks.element(), startNanos)) {
+        if (isExpired(tasks.element(), startNanos)
+            && (isPaused || !tasks.element().isInSmallBacklog())) {
           tasks.remove().task().expireCall();
         } else if (isPaused) {
           return;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Runs on a virtual clock that only the calls advance. */
@@ -101,6 +102,35 @@ class CallSchedulerTest {
     }
     runSlices(200 * MILLISECOND);
     assertThat(gateway.startedArrivals).hasSize(1000);
+  }
+
+  @Test
+  void busyLoopRefusesAFloodButNoClientWithFewCalls() {
+    Source flood = new Source();
+    Source otherClient = new Source(flood.queue);
+    for (int index = 0; index < 1000; index++) {
+      flood.offerCall(MILLISECOND);
+    }
+    otherClient.offerCall(0);
+    nowNanos += 2 * MAX_WAIT_NANOS;
+    flood.offerCall(MILLISECOND);
+    otherClient.offerCall(0);
+    runSlices(MAX_WAIT_NANOS);
+
+    assertThat(otherClient.startedArrivals).hasSize(2);
+    assertThat(flood.refusedCount).isEqualTo(1);
+    assertThat(flood.expiredCount).isEqualTo(1000 - 16);
+  }
+
+  @Test
+  void callsOfManyClientsExpireAlthoughEachHasOne() {
+    CallScheduler.Queue queue = new Source().queue;
+    List<Source> clients = Stream.generate(() -> new Source(queue)).limit(1000).toList();
+    clients.forEach(client -> client.offerCall(MILLISECOND));
+    nowNanos += 2 * MAX_WAIT_NANOS;
+    runSlices(MAX_WAIT_NANOS);
+
+    assertThat(clients).filteredOn(client -> client.expiredCount == 0).hasSize(16);
   }
 
   private void runSlices(long durationNanos) {
