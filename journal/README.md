@@ -105,6 +105,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [rations](rations.md): Rationing what costs its sender nothing
 - [read-authorization](read-authorization.md): Read authorization
 - [repeated-ids](repeated-ids.md): Paying once per id
+- [replaced-tests](replaced-tests.md): Replaced tests of format 4
 - [replay-window](replay-window.md): A replay window without pauses
 - [replica-driver](replica-driver.md): One driver per replica, and proofs before execution
 - [replication-review](replication-review.md): Review of the new storage, driver, timers and admission
@@ -254,6 +255,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [damaged-chain-store-blocks-later-reboot](bugs/damaged-chain-store-blocks-later-reboot.md): A damaged store from a finished restore stopped the chain after a later reboot
 - [dead-member-hides-paid-request](bugs/dead-member-hides-paid-request.md): While a ledger could not commit, a paid request's status was `unknown`
 - [debit-before-divergence-notice](bugs/debit-before-divergence-notice.md): A debit on a diverged channel was lost if the source had no notice yet
+- [declaration-voids-readable-updates](bugs/declaration-voids-readable-updates.md): A forced declaration voided updates that a salvage had read
 - [delayed-recovery-reinstalls-rotated-key](bugs/delayed-recovery-reinstalls-rotated-key.md): A delayed recovery reinstalls a key that the signing key has installed and replaced
 - [deleted-lock-file](bugs/deleted-lock-file.md): Deleting `lock` admitted a second process
 - [deleted-store-stalls-ledger](bugs/deleted-store-stalls-ledger.md): A ledger still waited after an unreadable store was deleted
