@@ -93,3 +93,21 @@ A member that claims a high load and delays its signatures can hold a ledger's i
 - **A dead minority costs 18 to 28 s, plus the newcomer's sync.** That is 8 s until the base is endorsed, the wait for a block, and one block for the silent members to prove their presence. About 42 freezes nearly fill that first block; one that misses it takes 10 s more.
 - **About two ledgers in 700 lose a majority** when 50 operators vanish. They wait for `chain declare-lost`.
 - **A dead member keeps its seat for 7 to 8 blocks,** all of them timers.
+
+## Independent check
+
+Nothing that loses a payment was found. The changed counts of `WitnessTest` are as exact as before.
+
+- **Acknowledgements.** The rule for a co-signature is unchanged, so a missing one only delays. A writer that gives witnesses different signer sets gains nothing, because the leader's own write is then a repeat, which reaches the omitted member.
+- **Accusations.** A replay ends with the epoch and the expiry, and a presence starts the cooldown. Without the check of the block's format, 5 replays of stored chains diverge, so the tests guard the old hashes.
+
+The simulator, one seed, 5 members, trips of 20 ms and 300 local payments. Each pair is the median and the longest wait, in ms. No case changed the leader or froze the ledger.
+
+| one member | claims no load | claims 100% |
+| --- | --- | --- |
+| Is prompt | 157; 386 | 254; 496 |
+| Sends only heartbeats | 218; 536 | 477; 780 |
+| Sends 800 ms late | 1,040; 1,360 | 1,333; 2,095 |
+| Raises its delay slowly to 850 ms | 870; 1,536 | 1,080; 2,030 |
+
+So a dishonest member can make a payment wait 2 s. Two that vote and never co-sign gave 1,036 and 2,400 ms, probably because the third honest member then needs a repeated write.

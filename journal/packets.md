@@ -101,3 +101,11 @@ Only reasoned:
 ## What stands in the way
 
 An update of 5 members takes about 30 packets, and holds one or two entries. Only fewer updates reduce that, and [they cost latency](linger.md).
+
+## Independent check
+
+**A watch compared only heights.** After a declared base below a certificate that an operator had seen, it deferred every debit to that ledger until the ledger passed the voided height.
+The defect is older, but notices now spread the last certificate to all operators. The watch compares epochs first; `StallAfterLostCommitsTest` failed before that.
+
+By reading only: a participant's hint with an old certificate suppresses the first requests, so the next honest answer ends the watch. That hides a stall once, until the honest participants' own notices raise the position.
+A peer with an old view relays it to the operator, which corrects it within a block, and otherwise within 30.
