@@ -78,6 +78,6 @@ That looks like the checker's timing, since the ledger had just served a payment
 
 None of these is traced, and none has a test.
 
-- **Starvation ends in freezes.** Eight servers on two cores at three times their capacity, with 3 s blocks, missed P2's deadline for about 23,000 transfers. An upgrade from `0d0bfe35` at 2,000 transfers/s on starved cores left 58,826 unresolved, and passed at 500/s.
-  Neither run broke a promise about money. Both may be [the cascade](bugs/saturated-member-freezes-ledger.md); an upgrade under heavy load is unverified.
+- **Starvation ends in freezes.** Eight servers on two cores at three times their capacity, with 3 s blocks, missed P2's deadline for about 23,000 transfers.
+  It broke no promise about money, and may be [the cascade](bugs/saturated-member-freezes-ledger.md). A restart on starved cores [freezes every ledger too](chain-migration.md#upgrades-under-load).
 - **A false selection.** By reading: while a member fetches one for an old epoch, it drops the next epoch's uncommitted proposals, until the selection changes or the chain ends that epoch.
