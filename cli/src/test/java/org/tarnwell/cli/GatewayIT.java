@@ -266,6 +266,7 @@ class GatewayIT {
     assertThat(lastPage.getField("has_more")).isEqualTo("false");
     assertThat(lastPage.getField("rows")).contains("refunded_payment=" + paid.getField("id"));
     sendGet("wallets/0.payer/statement?to=31.1.2020").requireProblem(400, "is not a time");
+    sendGet("wallets/0.payer/statement?form=2020-01-01").requireProblem(400, "parameter=form");
     sendGet("wallets/0.payer/statement?to=2999-01-01").requireProblem(503, "incomplete");
 
     String unopened = KeyFile.generateKey(2).getAddress().toString();

@@ -74,6 +74,7 @@ final class GatewayApi {
     for (String name : operation.listPathParameters()) {
       parameters.put(name, exchange.parsePathParameter(name, Function.identity()));
     }
+    exchange.requireKnownQueryParameters(operation.listQueryParameters());
     for (String name : operation.listQueryParameters()) {
       exchange
           .parseQueryParameter(name, Function.identity())

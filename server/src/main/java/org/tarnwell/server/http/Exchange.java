@@ -107,6 +107,15 @@ public final class Exchange {
         .map(text -> ApiException.parseInput(name, () -> parser.apply(text)));
   }
 
+  public void requireKnownQueryParameters(List<String> knownNames) {
+    for (String name : ApiException.parseInput("query", () -> uri.parameters().keySet())) {
+      if (!knownNames.contains(name)) {
+        throw new ApiException(
+            ProblemCode.MALFORMED, "query parameter=" + name + " is not one of " + knownNames);
+      }
+    }
+  }
+
   public boolean parseQueryFlag(String name) {
     return parseQueryParameter(
             name,
