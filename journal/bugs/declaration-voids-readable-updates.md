@@ -16,3 +16,9 @@
 A former participant submits nothing from its replaced stores.
 
 **Test.** `QuarantinedStoreRecoveryTest.ledgerWaitsForADamagedUpdateUntilItsLossIsForced` now requires both bases exactly, and a payment afterwards.
+
+**Independent check.** The fix missed a last certificate of a pending epoch, which the chain accepts only after its handover. A forced declaration without a salvage then gave the base 7 again.
+Participants now submit a replaced store's unrecorded handover too; `declarationWithoutASalvageKeepsAnUnrecordedHandover` failed before that.
+A member that this handover removes now also lists the new epoch's start as missing without a restart, which `storeOutsideTheEpochHoldsTheLastCopy` required.
+In the simulator, a voided certificate and another network's store delay no later freeze, and a salvage after the declaration resumes the ledger.
+By reading: the stores are read once per block of a freeze, and opened on the core thread at most once a minute. Opening one of 192 MB took 100 to 211 ms on a loaded machine, and a read 0.1 ms. Another network's certificate is refused in each of those blocks.

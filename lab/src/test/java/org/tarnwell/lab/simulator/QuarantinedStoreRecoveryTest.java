@@ -296,6 +296,67 @@ class QuarantinedStoreRecoveryTest {
     assertThat(Objects.requireNonNull(scenario.getEpoch().start()).height())
         .isEqualTo(damagedHeight - 1);
     completePayments(scenario, 1);
+
+    // The replaced stores still hold the voided certificate, which is above the new head.
+    assertThat(scenario.getCommittedHead().height()).isLessThan(committed.height());
+    assertFreezeEnds(scenario);
+  }
+
+  private static void assertFreezeEnds(Scenario scenario) {
+    int epoch = scenario.getEpoch().epoch();
+    scenario.freezeLedger(0);
+    scenario.simulation.runUntil(
+        "a new epoch", 12, () -> scenario.getCommittedHead().epoch() > epoch);
+    completePayments(scenario, 1);
+  }
+
+  /** The other network has the same ledger and epoch, at a greater height. */
+  @Test
+  void storeOfAnotherNetworkDelaysNoFreeze() {
+    Scenario foreign = new Scenario(3, 2);
+    UpdateId foreignHead = completePayments(foreign, 100);
+    Scenario scenario = new Scenario(3, 1);
+    assertThat(completePayments(scenario, 1).height()).isLessThan(foreignHead.height());
+    for (SimulatedNode node : scenario.world.getNodes()) {
+      node.getDisk().addQuarantinedStore(getDisk(foreign, node.getId()));
+    }
+    assertFreezeEnds(scenario);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void salvageAfterTheDeclarationResumesTheLedger(int quorumSize) {
+    Scenario scenario = new Scenario(quorumSize, 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    UpdateId committed = completePayments(scenario, 20);
+    restoreNodes(scenario, backups);
+    Runbook.declareRecoveredMembers(scenario);
+    assertThat(scenario.awaitOutcome().base()).isEqualTo(committed);
+    Runbook.salvageStores(scenario);
+    assertResumesAfter(scenario, committed);
+  }
+
+  /** The replaced stores' last certificates are of an epoch that the chain shows as pending. */
+  @Test
+  void declarationWithoutASalvageKeepsAnUnrecordedHandover() {
+    Scenario scenario = new Scenario(Topology.createTopology(12, 5), 1);
+    List<DiskImage> backups = captureBackups(scenario);
+    backups.forEach(backup -> scenario.simulation.getModel().markImpaired(backup.node()));
+    scenario.world.getNode(5).killNode();
+    scenario.simulation.runUntil(
+        "a pending epoch", 15, () -> scenario.world.getChain().getLedger(0).pendingEpoch() != 0);
+    scenario.world.getChain().crashChain();
+    scenario.world.getNode(5).startNode();
+    scenario.simulation.runUntil(
+        "an update of epoch=2", 5, () -> scenario.getCommittedHead().epoch() == 2);
+    UpdateId committed = completePayments(scenario, 5);
+    restoreNodes(scenario, backups);
+    scenario.world.getChain().startChain();
+    scenario.simulation.runBlocks(4);
+    Runbook.declareRecoveredMembers(scenario);
+    scenario.simulation.runBlocks(6);
+    Runbook.recoverLedgers(scenario);
+    assertResumesAfter(scenario, committed);
   }
 
   /** Makes key unreadable on the disk of a stopped node, and returns the action that repairs it. */

@@ -44,9 +44,7 @@ public final class FormerReplicas {
       return;
     }
     for (LedgerRecord ledger : context.chain().listLedgers()) {
-      // Damage can hide a ledger in a store, so the chain's records count too.
-      UpdateId start = hasParticipated(ledger) ? getEpoch(ledger.id()).start() : null;
-      long height = start == null ? 0 : start.height();
+      long height = getRecordedHeight(ledger);
       for (Store store : stores) {
         height = Math.max(height, HeldUpdates.readReplacedHeight(store, ledger.id()));
       }
@@ -54,6 +52,21 @@ public final class FormerReplicas {
         quarantinedHeights.put(ledger.id(), height);
       }
     }
+  }
+
+  /** Damage can hide a ledger in a store, so the chain's records count too. */
+  private long getRecordedHeight(LedgerRecord ledger) {
+    UpdateId start = hasParticipated(ledger) ? getEpoch(ledger.id()).start() : null;
+    return start == null ? 0 : start.height();
+  }
+
+  /** The chain may record a handover from a replaced store after this process has started. */
+  private long getQuarantinedHeight(int ledger) {
+    Long height = quarantinedHeights.get(ledger);
+    return height == null
+        ? 0
+        : Math.max(
+            height, getRecordedHeight(Objects.requireNonNull(context.chain().findLedger(ledger))));
   }
 
   private boolean hasParticipated(LedgerRecord ledger) {
@@ -126,7 +139,7 @@ public final class FormerReplicas {
                 StatusReader.createFormerStatus(
                     getEpoch(ledger),
                     new LedgerLog(context.store(), ledger).getState(),
-                    quarantinedHeights.getOrDefault(ledger, 0L)))
+                    getQuarantinedHeight(ledger)))
         .toList();
   }
 }

@@ -55,7 +55,7 @@ public final class CertificateSubmitter {
       }
     }
     if (log.getEpochs().getRecord().takeover() != null) {
-      context.store().listQuarantinedStores().forEach(this::submitReplacedCertificate);
+      context.store().listQuarantinedStores().forEach(this::submitReplacedCertificates);
     }
   }
 
@@ -63,13 +63,18 @@ public final class CertificateSubmitter {
    * A salvage that stops at an unreadable update imports no later certificate, and logs keep few.
    * Without this one, a declared base would also void the readable updates since the last of them.
    */
-  private void submitReplacedCertificate(Store replaced) {
+  private void submitReplacedCertificates(Store replaced) {
     try {
       LedgerLog replacedLog = new LedgerLog(replaced, log.getLedgerId());
       Certificate certificate =
           replacedLog.findCertificate(replacedLog.getState().certifiedHeight());
       if (certificate != null) {
         context.submitToReportWindow(certificate);
+      }
+      // The chain accepts a certificate of a pending epoch only after the handover to that epoch.
+      Certificate handover = replacedLog.findHandover();
+      if (handover != null) {
+        onHandover(handover);
       }
     } catch (MalformedException _) {
       // A row that cannot be decoded proves nothing, and must not stop the node.
