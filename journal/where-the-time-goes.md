@@ -26,7 +26,7 @@ One run of `5f916628`, 40 ms apart, with the workload's 700 operators, 15 millio
 All 9.9 million transfers ended: 9,827,023 completed and 99,153 were rejected, as 1% are overdrafts. None expired, and all 500 offline wallets recovered.
 
 **The check found 81 violations of P2**, and none of another promise. They were transfers from ledger 1 to ledger 5 at the peak. All ended, and the 20 that the report details had completed four blocks after their submission.
-**Another 76,087 from ledger 0 to ledger 5 were late too.** They are exempt, because ledger 0 had answered `OVERLOADED`. 40 other ledgers were exempt, and had no late transfer.
+**Another 76,087 from ledger 0 to ledger 5 were as late.** They are exempt, because ledger 0 had answered `OVERLOADED`. 40 other ledgers were exempt, and had no late transfer. [All 76,168 have one cause](#the-late-transfers).
 
 ## The time and the limit
 
@@ -129,8 +129,8 @@ At most 3 points of the waiting are for the disk; the rest is for messages. The 
 | who | cause | evidence |
 | --- | --- | --- |
 | The slowest 1% at 30,000/s | Slower machines, among servers and shards | Members 31 and 32 of ledger 5 lost 38 and 45% to steal, and two shards 43%. No step has more than a third of the slow transfers' excess. Of 473 unanimity timeouts, 425 came with steal at a named member, which held in 30% of all machines' seconds |
-| The slowest 1% at the peak | **Ledger 5 commits at the pace of its slowest member** | It completed 18,168/s of 24,478, with its leader's cores 41% idle. Member 31 lost 42 to 57% throughout, and the leader proposed 4 to 20 updates a second, against 24 to 29 before. Once no member lost over 34%, it proposed 22 to 40, and completed 23,601/s over the next phase |
-| Among those, the waits of 47 s | The backlog falls on the largest source | Ledger 5 paused its sources, and ledger 0 then refused transfers to it. The slow ones waited 38 s in the SDK's window, while ledger 5's median was 3.3 s |
+| The slowest 1% at the peak | **A slow member of ledger 5, and [the pauses that follow](#the-late-transfers)** | It completed 18,168/s of 24,478, with its leader's cores 41% idle. Member 31 lost 42 to 57% throughout, and the leader proposed 4 to 20 updates a second, against 24 to 29 before. Once no member lost over 34%, it proposed 22 to 40, and completed 23,601/s over the next phase |
+| Among those, the waits of 47 s | The backlog falls on the largest source | Ledger 5 paused its sources, which then refused transfers to it as `DESTINATION_UNAVAILABLE`. The slow ones waited 38 s in the SDK's window, while ledger 5's median was 3.3 s |
 | After 50 vanish | Blocks, then a replay | A freeze needs 7 s to begin and 15 s to end. On the three slowest ledgers a newcomer's snapshot had height 2 or 3, where ledger 51 was at 2,954; the other 32 had later ones, and served within 27 s. The further 5 s of the median ledger's longest wait are untraced |
 | In the last 15 s | A slower leader | Ledger 0's leader lost 36 to 53% to steal, and a member 48 to 53%. Its updates fell from 18 to 4 to 8 a second, and transfers waited up to 19 s at the base rate. It did not yield |
 
@@ -141,16 +141,31 @@ The 143 sampled transfers at 30,000/s that touched no machine with 20% steal had
 
 At 152 s, ledger 0's lead moved twice for slowness, and it stayed with a member until 266 s.
 
+## The late transfers
+
+This is [an open bug](bugs/slow-member-pauses-sources.md), which the simulator reproduces.
+
+**They waited undebited.** The check also times every transfer from its debit, without an exemption, and named none of ledger 0. The 20 detailed violations are from the submission, and the other 61 have no details.
+Of 1,111 traced transfers between ledger 5 and ledgers 0 or 1 at the peak, 354 took over 30 s. None of those took over 2.1 s from its debit, and no other over 4.4 s.
+
+**Ledger 0's exemption does not explain its transfers.** A paused source answers `DESTINATION_UNAVAILABLE`, which exempts nothing. The load check exempts all transfers of a ledger that answered `OVERLOADED` to any call of the run.
+Every shard got that answer from ledger 0, and none from ledger 1. The records do not say when, or to which call. [The promise](../docs/promises.md#checks) restarts the deadline only of a refused transfer, so up to 76,168 missed it.
+
+**Pacing by the slowest member (`77e212ca`) is not the likely limit.** It does not delay a queue of 1,024 entries, and 88% of the traced transfers were in updates of about that size or more. Without it, the simulator's longest wait falls only from 44 to 41 s.
+The commits did wait for member 31, whose prevote was the last in 72% of the traced updates, after a median of 157 ms. The leader requested about 15 locks in 476 updates, because the timeout follows the latency.
+It also sent 33,000 pauses at the peak, and none in the 10 s before. The credits then came in bursts of up to about 48,000 per update, against about 450 before, and 20 of 44 s passed in gaps of over 300 ms between proposals.
+The records do not separate the pauses' cost from the member's; in the simulator, the pauses cost more.
+
 ## What stands in the way
 
 | target | obstacle | measurement | what might remove it |
 | --- | --- | --- | --- |
 | p99 of 500 ms | A transfer waits for the last of about 12 machines, and 22% of them lost over a fifth of their time | Of 700 quorums, 551 had such a machine. Even the 13 without 10% steal had a median p99 of 688 ms, presumably through the other ledger of each transfer and the shards | A commit that needs no unanimity and costs no more trips; an earlier switch to the locked path |
-| 60,000/s | The commit window follows the slowest member's delay, although the leader has idle cores | Ledger 5 above | Leaving a persistently slow member behind, or replacing it as a dead one |
-| P2 under overload | A paused ledger's backlog falls on its largest sources | 76,168 late transfers, all from the two largest sources to ledger 5 | Pauses in proportion to each source's share |
+| 60,000/s | Commits wait for the slowest member, and the pauses of the sources then leave the leader idle | Ledger 5 above | Shorter pauses; leaving a persistently slow member behind |
+| P2 under overload | A paused ledger's backlog falls on its largest sources | 76,168 late transfers, all from the two largest sources to ledger 5 | Shorter pauses, in proportion to each source's share |
 | 30 s after a dead minority | The freeze takes 22 s of it | 25 s for the median ledger, and 38 s with a replay from the genesis | A fresh snapshot for a newcomer; tracing the last 5 s |
 
-None of these was built or tried.
+Shorter pauses were tried [in the simulator](bugs/slow-member-pauses-sources.md). None of the others was built or tried.
 
 ## Before that: 487 operators
 
