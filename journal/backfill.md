@@ -127,6 +127,15 @@ Its runs had 12 cores of a busy host, and a disk that other jobs used:
 The baselines vary more than the effect, so **these runs do not confirm 1.5 times**. Two more ran while the host was so starved that a flush to a tmpfs took up to 0.8 s: 47,000 and 55,000 transfers/s, at 0.70 and 9.43 times.
 Unlogged buffers of 8 MiB in place of 2 changed nothing: 124,000/s at 1.34 times, right after the first row.
 
+Three alternating pairs on 12 cores of a quiet machine, with `--transfers 2500000`, **meet both targets**. Every run copied the whole history.
+
+| Code | Transfers/s | p99 before and during, ms | Ratio | Seconds that the cores waited for their host |
+| --- | --- | --- | --- | --- |
+| Parts of 1 MiB (`b69d4396`) | 124,689; 109,385; 122,438 | 17.8 and 33.3; 90.9 and 184.3; 22.2 and 34.7 | 1.87; 2.03; 1.57 | 1; 40; 18 |
+| Parts of 256 KiB at 76 MB/s (`e3bea540`) | 115,543; 115,930; 113,324 | 16.8 and 21.2; 21.1 and 25.6; 19.1 and 25.2 | 1.26; 1.21; 1.32 | Under 1 each |
+
+The host delayed two runs of the older code, but its undelayed one agrees with the earlier 1.62 to 1.64 in missing the target.
+
 ## Next steps
 
 - The index's pages still pass through the log, so a sixth of the newcomer's syncs carry over 100 KB, and take 1.3 ms in place of 0.6.

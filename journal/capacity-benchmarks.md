@@ -73,4 +73,61 @@ therefore below those of a machine that is half idle, and only their ratios coun
 - In that run, core threads (`java` in the output) took 96 µs, verifiers 71, the store's flusher 25, peer threads 23, the C2 compiler 18, API threads 18, background threads 17 and hashing 16.
   In the old release's median run, core threads took 176 and verifiers 181; the flusher (22), peer threads (22) and API threads (16) have not become cheaper.
   The generator takes 18% of the CPU. These runs have no profiles, and the utilization of single threads was not kept, so a saturated core thread is not ruled out.
-- **The warm-up regressed in every pair.** In the first 4 s, p99 was 3.3 to 6.1 s against 0.4 to 0.7; in the next 8 s, 0.8 to 2.5 s against 0.2 to 0.3. The cause is untraced.
+- **The warm-up regressed in every pair.** In the first 4 s, p99 was 3.3 to 6.1 s against 0.4 to 0.7; in the next 8 s, 0.8 to 2.5 s against 0.2 to 0.3. [The cause](cold-start.md) was found later.
+
+## One ledger on a contended host
+
+[A run at 3.2 times](hashing-stage.md#a-later-worse-measurement) could have been the host's doing or a regression since `9318ae04`. Three alternating pairs of `one-ledger` showed that it was the host:
+`16d4a8f2` completed 84,800, 90,700 and 92,700/s, against 72,500, 86,600 and 89,300 for `9318ae04`.
+
+## Release 0.4.0
+
+Three alternating pairs per case, each case on a fresh 32-core virtual machine (AMD EPYC). All 18 promise checks passed, and no leader changed. The commits precede the release's last bug fixes.
+"Host wait" is the seconds that the cores waited for their host during the whole run.
+
+### One ledger, 32 cores
+
+| Pair | Commit | Transfers/s | Server and generator µs | Busy cores | Host wait | p99 of the 5,000/s and 15,000/s phases, ms | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `0d0bfe35` | 15,242 | 436; 98 | 8.1 | 57 | 230; 63 | |
+| | `413af1d2` | 77,386 | 212; 52 | 20.4 | 76 | 217; 84 | 5.08 |
+| 2 | `0d0bfe35` | 15,533 | 395; 93 | 7.6 | 145 | 474; 135 | |
+| | `413af1d2` | 66,207 | 216; 57 | 18.1 | 203 | 271; 105 | 4.26 |
+| 3 | `0d0bfe35` | 17,910 | 364; 84 | 8.0 | 0.1 | 4,723; 1,094 | |
+| | `413af1d2` | 88,120 | 198; 49 | 21.8 | 0.7 | 734; 72 | 4.92 |
+
+- **The ratio of the medians is 4.98, and every pair exceeds the required 4.** The most delayed run is below 74,400/s, which is 4 times the 18,600/s from which that target was set.
+- The rate falls with the host wait. The one undelayed run equals the earlier 86,048 to 89,150/s.
+- The goal of 100,000/s is missed. In that run the busiest threads were two core threads, at 69 and 67%, and the leader's verifiers took 59 of the servers' 198 µs.
+
+### The ramp, 16 cores
+
+`0d0bfe35` ran saturated `efficiency`, and `0753d5d3` ran `efficiency-ramp`.
+
+| Pair | Saturated | Server and generator µs | Within 360 ms | Its p99, and the next step's, ms | Server and generator µs | Ratio | Host wait |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 35,139/s | 326; 71 | 62,294/s | 320; 627 | 177; 43 | 1.77 | 4.5; 0.5 |
+| 2 | 43,636/s | 274; 61 | 61,626/s | 238; 812 | 179; 45 | 1.41 | 0.6; 2.7 |
+| 3 | 42,354/s | 281; 63 | 61,748/s | 358; 502 | 185; 46 | 1.46 | 0.1; 0.4 |
+
+- **The ratio of the medians is 1.46, which misses the target of 1.5** (63,531/s). The earlier 1.57 came from a host that delayed the old release more. On this quiet one both releases were faster.
+- The target lies between the steps of 62,200 and 68,500/s, so the ramp cannot show how near it is. The third run had only 2 ms of margin, and the second exceeded 360 ms at a lower step: 387 ms at 46,800/s.
+- 13.8 to 14.2 cores were busy at the reported rate. The ramps' last steps completed 60,000 to 79,000/s.
+- The p99 of the first 4 s was 827, 556 and 500 ms, against 3,990, 3,054 and 1,278 ms for the old release.
+
+### The mixed workload, 16 cores
+
+| Pair | Commit | Transfers/s | Server and generator µs | Busy cores | Host wait | p99 of the 2,500/s and 8,000/s phases, ms | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `0d0bfe35` | 17,689 | 614; 127 | 13.1 | 41 | 1,489; 1,335 | |
+| | `68304078` | 25,282 | 391; 111 | 12.7 | 41 | 1,936; 1,454 | 1.43 |
+| 2 | `0d0bfe35` | 26,544 | 446; 83 | 14.0 | 14 | 642; 803 | |
+| | `68304078` | 38,179 | 284; 80 | 13.9 | 0.1 | 621; 354 | 1.44 |
+| 3 | `0d0bfe35` | 28,794 | 422; 83 | 14.6 | 0.1 | 369; 180 | |
+| | `68304078` | 38,626 | 288; 81 | 14.2 | 0.1 | 656; 265 | 1.34 |
+
+- **The ratio of the medians is again 1.44, which misses the target of 1.5.** The only pair without host wait gave 1.34.
+- Since `1f1be797`, the servers' median fell from 305 to 288 µs and the generator's rose from 69 to 81, so the total hardly changed. The hosts differed.
+  The generator's `ForkJoinPool` threads took 10 µs; their work was not traced.
+- **Most of the warm-up's regression is [gone](cold-start.md).** The first 4 s had 3.3 to 6.1 s before. The pair without host wait still has 656 ms against 369.
+- The servers' busiest thread ran for 55 to 58% of the time in the undelayed runs, and waited for a core for 30%. So total CPU is the limit, and no single server thread.

@@ -51,7 +51,7 @@ C2 still took 30 core-seconds in the first 8 s of traffic, against 38, and the s
 | Before | 2,177; 6,808 and 606; 6,775 and 641; 6,906 | 3,764; 3,494; 3,635 |
 | **After** | 296; 809 and 562; 1,697 and 334; 1,452 | 1,383; 680; 1,649 |
 
-**Not measured:** the same against `0d0bfe35` on a quiet machine, the window's gain alone, and what the niceness does to the saturated rate. The window's first rule alone did not help one run on a slow host, which led to the second.
+[Against `0d0bfe35` on 16 cores](capacity-benchmarks.md#the-mixed-workload-16-cores), the first 4 s now have a median p99 of 656 ms against 642. **Not measured:** the window's gain alone, and what the niceness alone does to the saturated rate. The window's first rule alone did not help one run on a slow host, which led to the second.
 
 One saturated profile, without the niceness, offered no cheap gain: signature checks took 28% of two nodes, C2 11%, SHA-256 10%, and nothing else 3%.
 
