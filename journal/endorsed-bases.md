@@ -70,3 +70,21 @@ It prefers executing updates to importing a snapshot, which is faster but leaves
 ## Old blocks
 
 Blocks of formats 2 and 3 replay under the timeouts. Taking the outcome from the signed block would have deleted that code, but a due window also requests removals and redraws a quorum in blocks without an outcome.
+
+## On real processes
+
+An independent check, with 12 operators, quorums of 5, blocks of 2 s and 40 transfers a second, mostly from ledger 0. **No run lost a completed payment.**
+
+| faults on ledger 0 | promise check |
+| --- | --- |
+| Equivocation, a liar and a withholder; a member paused; the chain and three witnesses killed | Passed. An earlier run left 81 transfers unresolved (P5): a build starved its cores, and ledgers froze before any fault |
+| Equivocation with a dead member and two liars; six witnesses and a member killed, and another isolated | Passed |
+| Equivocation with two liars and two members 600 ms late; every process killed 0.7 s later | Passed |
+| The operator killed, two liars, and the other members partitioned or paused; witnesses and the chain killed | Passed. Three other ledgers froze, but not this one |
+| Equivocation and a liar; one member isolated, one wiped and one paused; two witnesses wiped; the chain stopped | Passed |
+| Equivocation and a withholder; a member and a witness wiped; members paused and killed; the chain killed | Passed |
+| The same, but the withholder and both wiped nodes share another quorum | Failed twice (P3): such a ledger stays frozen, because [no majority is intact](../docs/protocol-freeze.md#what-a-freeze-waits-for). No declaration was made, so its history is unchecked |
+
+**One dead member of 7 has no clean measurement.** `dead-member-of-seven.json` had longest waits of 2.2, 8.3 and 9.6 s at `5db090e7`, and 1.4 and 3.5 s at `16d4a8f2` in between.
+In the last run the 12 cores were about 93% busy, of which the run used 3.0, and the wait came before the kill. The others' waits came 15 s or more after it, several while the seat was replaced, with slow syncs on most nodes at once.
+So these runs neither show nor exclude a cost of [the new pacing](cascade.md). The simulator, without CPU costs, gives 0.36 and 0.41 s for two seeds, through the seat's replacement.
