@@ -1,6 +1,6 @@
 # A freeze loses a completed payment when members are restored and the operator is late (J7)
 
-**Status:** fixed among honest nodes. The case with lying members is [open](liars-with-late-members.md).
+**Status:** fixed among honest nodes. The case with lying members has [its own entry](liars-with-late-members.md). Since format 4 the ledger waits for a declaration, which [can void the last update](forced-declaration-voids-unproven-update.md).
 
 ## How it showed
 

@@ -2,6 +2,8 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.Set;
@@ -113,5 +115,32 @@ class NecessaryWaitTest {
           .isGreaterThanOrEqualTo(committed.height());
       completePayment(scenario, 8);
     }
+  }
+
+  @Test
+  void forcedDeclarationKeepsAnUpdateThatTheOperatorHoldsWithoutItsCertificate() {
+    Scenario scenario = new Scenario(3, 1);
+    scenario.simulation.runBlocks(2.3);
+    SimulatedRequest payment = scenario.payLocally();
+    // Steps of 0.1 ms, so that the crash precedes the operator's next sync.
+    for (int step = 0; step < 100_000 && !payment.isFinal(); step++) {
+      scenario.simulation.runBlocks(0.00001);
+    }
+    assertThat(payment.getState()).isEqualTo(SimulatedRequest.State.COMPLETED);
+    UpdateId committed = scenario.getCommittedHead();
+    scenario.faults.crashNode(0, 2);
+    scenario.faults.wipeDisks(scenario.listMembers(), 0.1);
+    scenario.simulation.runBlocks(8);
+    assertThat(scenario.getReplica(0).headHeight()).isGreaterThanOrEqualTo(committed.height());
+    assertThat(scenario.getReplica(0).certifiedHeight()).isLessThan(committed.height());
+
+    Runbook.declareAtOnce(scenario);
+
+    Throwable violation = catchThrowable(scenario::awaitOutcome);
+    if (violation != null) {
+      assertThat(violation).hasMessageStartingWith("Durability");
+    }
+
+    expectFailure("forced-declaration-voids-unproven-update", () -> assertThat(violation).isNull());
   }
 }
