@@ -104,6 +104,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [protocol-review](protocol-review.md): Review of replication and settlement
 - [rations](rations.md): Rationing what costs its sender nothing
 - [read-authorization](read-authorization.md): Read authorization
+- [release-check-0-4](release-check-0-4.md): The independent check of 0.4.0
 - [repeated-ids](repeated-ids.md): Paying once per id
 - [replaced-tests](replaced-tests.md): Replaced tests of format 4
 - [replay-window](replay-window.md): A replay window without pauses
