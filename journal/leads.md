@@ -81,3 +81,10 @@ None of these is traced, and none has a test.
 - **Starvation ends in freezes.** Eight servers on two cores at three times their capacity, with 3 s blocks, missed P2's deadline for about 23,000 transfers.
   It broke no promise about money, and may be [the cascade](bugs/saturated-member-freezes-ledger.md). A restart on starved cores [freezes every ledger too](chain-migration.md#upgrades-under-load).
 - **A false selection.** By reading: while a member fetches one for an old epoch, it drops the next epoch's uncommitted proposals, until the selection changes or the chain ends that epoch.
+
+## Late refunds in the seeds of release 0.4.0
+
+Both seeds fail `Atomicity` on `a886046a`: a refused transfer's refund is open after 3 blocks, on a ledger with a dishonest operator. We only compared their traces with the known issues.
+
+- **41003435** resembles [late signatures](bugs/late-transfer-in-random-seeds.md). Two members of 5 are dishonest and sign late, and an honest one has just returned from a crash.
+- **41004913** resembles [J22](bugs/j22-successive-dishonest-leaders.md). The operators at both ends are dishonest.
