@@ -85,6 +85,24 @@ An independent check, with 12 operators, quorums of 5, blocks of 2 s and 40 tran
 | Equivocation and a withholder; a member and a witness wiped; members paused and killed; the chain killed | Passed |
 | The same, but the withholder and both wiped nodes share another quorum | Failed twice (P3): such a ledger stays frozen, because [no majority is intact](../docs/protocol-freeze.md#what-a-freeze-waits-for). No declaration was made, so its history is unchecked |
 
-**One dead member of 7 has no clean measurement.** `dead-member-of-seven.json` had longest waits of 2.2, 8.3 and 9.6 s at `5db090e7`, and 1.4 and 3.5 s at `16d4a8f2` in between.
+## One dead member of 7
+
+**On 32 quiet cores, the target of 2 s is met.** Each commit ran `bin/tarnwell-lab run workloads/outage/dead-member-of-seven.json` with its own lab and the workload file of `9b41743b`.
+The rows are in the order of the runs. Every run passed the promise check and completed every transfer. All columns but the last describe the timed phase.
+
+| commit | longest wait, ms | p99, ms | p50, ms | server cores | longest wait in the warm-up, ms |
+| --- | --- | --- | --- | --- | --- |
+| `16d4a8f2` | 398 | 318 | 180 | 6.5 | 279 |
+| `9b41743b` | 672 | 449 | 191 | 5.8 | 221 |
+| `16d4a8f2` | 409 | 319 | 180 | 6.4 | 215 |
+| `9b41743b` | 604 | 476 | 193 | 5.6 | 227 |
+| `16d4a8f2` | 396 | 319 | 177 | 6.3 | 234 |
+| `9b41743b` | 715 | 509 | 206 | 6.4 | 237 |
+
+**`9b41743b` is slower in every pair:** its median longest wait is 1.7 times that of `16d4a8f2`, and its median p99 1.5 times.
+The difference follows the kill at 33 s: the longest wait of second 32 was 319 to 360 ms against 330 to 358 ms, and that of second 34 was 565 to 696 ms against 338 to 385 ms.
+[The new pacing](cascade.md) is a possible cause, but no run isolated it.
+
+**On 12 contended cores, the target was missed.** The longest waits were 2.2, 8.3 and 9.6 s at `5db090e7`, and 1.4 and 3.5 s at `16d4a8f2` in between. The last two runs of `5db090e7` had waits of 7.2 and 9.6 s before the fault.
 In the last run the 12 cores were about 93% busy, of which the run used 3.0, and the wait came before the kill. The others' waits came 15 s or more after it, several while the seat was replaced, with slow syncs on most nodes at once.
-So these runs neither show nor exclude a cost of [the new pacing](cascade.md). The simulator, without CPU costs, gives 0.36 and 0.41 s for two seeds, through the seat's replacement.
+So these runs neither show nor exclude a cost of the new pacing. No run had 12 quiet cores. The simulator, without CPU costs, gives 0.36 and 0.41 s for two seeds, through the seat's replacement.
