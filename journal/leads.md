@@ -82,9 +82,15 @@ None of these is traced, and none has a test.
   It broke no promise about money, and may be [the cascade](bugs/saturated-member-freezes-ledger.md). A restart on starved cores [freezes every ledger too](chain-migration.md#upgrades-under-load).
 - **A false selection.** By reading: while a member fetches one for an old epoch, it drops the next epoch's uncommitted proposals, until the selection changes or the chain ends that epoch.
 
-## Late refunds in the seeds of release 0.4.0
+## The failing seeds of release 0.4.0
 
-Both seeds fail `Atomicity` on `a886046a`: a refused transfer's refund is open after 3 blocks, on a ledger with a dishonest operator. We only compared their traces with the known issues.
+Eight of 20,000 fail on `a886046a`. We only compared their traces with the known issues, and none has a test of its own.
 
-- **41003435** resembles [late signatures](bugs/late-transfer-in-random-seeds.md). Two members of 5 are dishonest and sign late, and an honest one has just returned from a crash.
-- **41004913** resembles [J22](bugs/j22-successive-dishonest-leaders.md). The operators at both ends are dishonest.
+| seed | check | what the trace shows |
+| --- | --- | --- |
+| 41003435 | `Atomicity`: open after 3 blocks | Resembles [late signatures](bugs/late-transfer-in-random-seeds.md). The operator and two members of 5 are dishonest, and an honest one has just returned from a crash |
+| 41004913, 41014810 | The same | Resemble [J22](bugs/j22-successive-dishonest-leaders.md). The operators at both ends are dishonest |
+| 41012634 | The same | Not read |
+| 41007164, 41019888 | `Liveness`: an absence with `held_ledgers` | After a declaration, ledger 0 awaits the answer of ledger 1, whose own declaration was refused without `--force`. That wait is [a limit](bugs/lost-debit-stalls-ledger.md#independent-check) |
+| 41013320 | The same | Not read |
+| 41011282 | `NewcomersGetTheWholeHistory` | Node 5 had just left a full disk, and answered that the ledger was changing its leader |
