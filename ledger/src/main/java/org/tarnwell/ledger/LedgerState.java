@@ -21,7 +21,7 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** Everything that the state root commits to. */
 final class LedgerState {
-  static final int NEWEST_FORMAT = 4;
+  static final int NEWEST_FORMAT = 5;
 
   /**
    * The right child of the state root, together with the {@link GrantTree} and the {@link
@@ -107,6 +107,10 @@ final class LedgerState {
 
   boolean hasFormatFourRules() {
     return upgradeFormat >= 4;
+  }
+
+  boolean hasFormatFiveRules() {
+    return upgradeFormat >= 5;
   }
 
   boolean hasRoomForFingerprints(int count) {

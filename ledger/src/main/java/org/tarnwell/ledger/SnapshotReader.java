@@ -136,7 +136,9 @@ public final class SnapshotReader {
 
   /** The state root of an earlier format would not cover the item. */
   private void requireFormatFour() {
-    requireEqual("upgradeFormat", LedgerState.NEWEST_FORMAT, state.upgradeFormat);
+    if (!state.hasFormatFourRules()) {
+      throw new MalformedException("upgradeFormat=" + state.upgradeFormat + " must be at least 4");
+    }
   }
 
   private void readWallet(SnapshotChunk.Wallet wallet) {

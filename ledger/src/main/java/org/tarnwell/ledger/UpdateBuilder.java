@@ -92,8 +92,9 @@ public final class UpdateBuilder {
         state.wallets.saltIfUntouched(index, Objects.requireNonNull(start.salt()));
       }
     }
+    boolean hadFormatFourRules = state.hasFormatFourRules();
     state.upgradeFormat = start.upgradeFormat();
-    if (state.hasFormatFourRules() && ledger.getHeadId().epoch() > 0) {
+    if (!hadFormatFourRules && state.hasFormatFourRules() && ledger.getHeadId().epoch() > 0) {
       state.idHorizon.setTimes(new IdHorizon.Times(start.timeMillis(), 0, List.of()));
     }
   }

@@ -114,7 +114,7 @@ final class ChannelTest {
     assertThat(source.offerEntry(source.createTransfer(0, recipient, 1)))
         .isEqualTo(Admission.DESTINATION_UNAVAILABLE);
 
-    source.format = 4;
+    source.format = LedgerState.NEWEST_FORMAT;
 
     assertThat(source.offerEntry(source.createTransfer(0, recipient, 1)))
         .isEqualTo(Admission.APPLIED);

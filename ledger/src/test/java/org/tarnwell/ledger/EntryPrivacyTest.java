@@ -84,7 +84,7 @@ final class EntryPrivacyTest {
     assertThat(ledger.operator.findWallet(untouched).head()).isEqualTo(Hash.ZERO);
     assertThat(((Result.WalletEntry) ledger.results.getLast()).predatesFormatThree()).isTrue();
 
-    ledger.format = 4;
+    ledger.format = LedgerState.NEWEST_FORMAT;
     ledger.applyEntries();
     Hash salt = ledger.operator.findWallet(untouched).head();
     assertThat(salt)

@@ -190,7 +190,7 @@ final class FeedsTest {
     assertThat(ledger.offerEntry(ledger.createRequest(ledger.getOperatorAddress(), addition)))
         .isEqualTo(Admission.INVALID);
     assertThat(ledger.member.findFeed(VIEW_KEY)).isNull();
-    ledger.format = 4;
+    ledger.format = LedgerState.NEWEST_FORMAT;
     applyEntries(ledger.createTransfer(0, ledger.getAddress(1), 5));
     assertThat(getFeed(VIEW_KEY)).extracting(Result.WalletEntry::sequence).containsExactly(2L);
   }

@@ -147,7 +147,7 @@ final class IdHorizonTest {
     UUID used = createId(DAY_MILLIS);
     UUID farId = createId(400 * DAY_MILLIS);
     ledger.applyEntries(createCancel(0, used), createCancel(0, farId));
-    ledger.format = 4;
+    ledger.format = LedgerState.NEWEST_FORMAT;
     runBlocks(70);
     ledger.restoreMember();
     assertThat(needsHistory(1, createId(0))).isTrue();

@@ -141,7 +141,7 @@ final class TamperingTest {
 
   @Test
   void refusesARepeatedOrUnknownUpgrade() {
-    for (int format : List.of(-1, 2, 3, 4, 5)) {
+    for (int format : List.of(-1, 2, 3, 4, 5, 6)) {
       assertInvalid(
           createHeader(1, 5),
           new UpdateBody(List.of(), List.of(), ledger.salt, format, chain.findBlockHash(5), null),

@@ -135,7 +135,7 @@ final class TestLedger {
 
   UpdateBuilder beginUpdate() {
     if (format < LedgerState.NEWEST_FORMAT) {
-      int upgradeFormat = format == 3 && !operator.getState().hasFormatThreeRules() ? 3 : 0;
+      int upgradeFormat = format >= 3 && operator.getState().upgradeFormat < format ? format : 0;
       return new UpdateBuilder(
           operator,
           new UpdateStart(
@@ -144,7 +144,7 @@ final class TestLedger {
               clockMillis,
               salt,
               upgradeFormat,
-              null,
+              format >= 4 ? chain.findBlockHash(chain.getHeight()) : null,
               false),
           chain,
           true);

@@ -33,7 +33,7 @@ import org.tarnwell.protocol.encoding.Since;
 
 /** The chain's accounts, registry, ledgers and pool, and the changes of the block in progress. */
 final class ChainState implements ChainRecords {
-  static final int SNAPSHOT_VERSION = 4;
+  static final int SNAPSHOT_VERSION = 5;
 
   /** Formats 1 and 2 both wrote this version. */
   private static final int OLDEST_SNAPSHOT_VERSION = 2;
@@ -208,6 +208,11 @@ final class ChainState implements ChainRecords {
   /** Returns whether the ledgers' free payouts have a common limit, as in format 4. */
   boolean sharesPayoutAllowance() {
     return blockVersion >= 4;
+  }
+
+  /** Returns whether the block in progress runs under the rules of format 5. */
+  boolean hasFormatFiveRules() {
+    return blockVersion >= 5;
   }
 
   NetworkParameters getNetworkParameters() {

@@ -41,7 +41,7 @@ public record Block(
     @Since(4) List<WitnessSet> witnessSets,
     @Since(4) List<LostMembers> lostMembers,
     @Since(4) @Nullable CapacityRecords capacity) {
-  public static final int VERSION = 4;
+  public static final int VERSION = 5;
 
   public Block(
       long height,

@@ -13,6 +13,6 @@ import java.lang.annotation.Target;
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.RECORD_COMPONENT)
 public @interface Since {
-  /** The format that added the component. It is 2, 3 or 4, and never decreases along a record. */
+  /** The format that added the component. It is 2 to 5, and never decreases along a record. */
   int value();
 }

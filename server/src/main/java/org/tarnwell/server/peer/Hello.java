@@ -12,7 +12,7 @@ import org.tarnwell.protocol.crypto.Signature;
  * @param signature by key, over the {@link Binding}
  */
 public record Hello(int version, PublicKey key, Signature signature) {
-  public static final int VERSION = 4;
+  public static final int VERSION = 5;
 
   /**
    * The certificates make the signature useless to a relay that terminates TLS, and recipientKey to

@@ -126,7 +126,7 @@ final class Database implements AutoCloseable {
           new ArchiveFiles(directory, checksFiles ? readFileRows(ARCHIVE_FILE_PREFIX) : Map.of());
       bulk = new BulkFiles(directory, checksFiles ? readFileRows(BULK_FILE_PREFIX) : Map.of());
       if (!isReadOnly) {
-        if (isConverting() && !marker.isCurrentVersion()) {
+        if (isConverting() && !marker.hasCheckedConversion()) {
           flushOldRows();
         }
         marker.upgradeVersion();
@@ -290,7 +290,7 @@ final class Database implements AutoCloseable {
     if (marker.isOldVersion()) {
       return;
     }
-    if (isConverting() && !marker.isCurrentVersion()) {
+    if (isConverting() && !marker.hasCheckedConversion()) {
       throw new CorruptStoreException(
           directory,
           "an earlier release began its conversion, which may hide a loss; a start with it as data/store resumes that",
@@ -305,7 +305,7 @@ final class Database implements AutoCloseable {
 
   private BatchCounter readBatchCounter() throws RocksDBException {
     if (isConverting()
-        && marker.isCurrentVersion()
+        && marker.hasCheckedConversion()
         && rocks.getColumnFamilyMetaData(families.get(1)).fileCount() == 0) {
       throw new CorruptStoreException(
           directory, "the MANIFEST file has lost the table files of its conversion", null);

@@ -17,10 +17,12 @@ import java.util.zip.CRC32C;
  */
 final class SyncMarker implements AutoCloseable {
   static final String FILE_NAME = "SYNCED";
-  static final int FORMAT_VERSION = 4;
+  static final int FORMAT_VERSION = 5;
 
-  /** Its files are a subset of those of this version. */
-  private static final int PREVIOUS_VERSION = 3;
+  /** The files of this and each later version are a subset of those of the current one. */
+  private static final int OLDEST_COMPATIBLE_VERSION = 3;
+
+  private static final int CHECKED_CONVERSION_VERSION = 4;
 
   /** Formats 1 and 2 both wrote this version, and a sequence number of RocksDB's own log. */
   private static final int OLD_VERSION = 1;
@@ -72,7 +74,8 @@ final class SyncMarker implements AutoCloseable {
       throw new CorruptStoreException(
           directory, "file=" + FILE_NAME + " has a damaged version", null);
     }
-    if (version != FORMAT_VERSION && version != PREVIOUS_VERSION && version != OLD_VERSION) {
+    if (version != OLD_VERSION
+        && (version < OLDEST_COMPATIBLE_VERSION || version > FORMAT_VERSION)) {
       throw new StoreRefusedException(
           "file="
               + file
@@ -112,13 +115,14 @@ final class SyncMarker implements AutoCloseable {
     return content.getInt(0) == OLD_VERSION;
   }
 
-  boolean isCurrentVersion() {
-    return content.getInt(0) == FORMAT_VERSION;
+  /** Returns whether a conversion in progress was begun by a release that detects its losses. */
+  boolean hasCheckedConversion() {
+    return content.getInt(0) >= CHECKED_CONVERSION_VERSION;
   }
 
   /** Makes earlier releases refuse the store. */
   void upgradeVersion() throws IOException {
-    if (!isCurrentVersion()) {
+    if (content.getInt(0) != FORMAT_VERSION) {
       long sequence = isOldVersion() ? 0 : getSequence();
       content.putInt(0, FORMAT_VERSION).putInt(Integer.BYTES, computeCheckValue(FORMAT_VERSION));
       writeSequence(sequence);
