@@ -14,6 +14,10 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,12 +29,17 @@ import org.tarnwell.protocol.api.Batch;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestTags;
 import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.protocol.wallet.TagSession;
 import org.tarnwell.server.config.ResourceLimits;
+import org.tarnwell.server.testing.LoopThread;
 
 /** A client at 127.0.0.2 takes all that it can get, and one at 127.0.0.1 must still be served. */
 @ParameterizedClass
@@ -39,13 +48,14 @@ class ClientIsolationTest {
   private final List<Socket> sockets = new ArrayList<>();
   @Parameter int apiThreadCount;
   private ServerFixture fixture;
+  private LoopThread nodeThread;
 
   @BeforeEach
   void startNode(@TempDir Path directory) throws Exception {
     fixture = new ServerFixture(directory, 10_000);
     fixture.configureNode(
         null, new ResourceLimits(null, null, null, null, null, null, null, null, apiThreadCount));
-    fixture.startNode();
+    nodeThread = fixture.startNode();
   }
 
   @AfterEach
@@ -57,7 +67,11 @@ class ClientIsolationTest {
   }
 
   private void sendFromOtherAddress(String text) throws IOException {
-    Socket socket = new Socket("127.0.0.1", fixture.apiPort, InetAddress.getByName("127.0.0.2"), 0);
+    sendFromAddress("127.0.0.2", text);
+  }
+
+  private void sendFromAddress(String address, String text) throws IOException {
+    Socket socket = new Socket("127.0.0.1", fixture.apiPort, InetAddress.getByName(address), 0);
     sockets.add(socket);
     try {
       socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
@@ -134,6 +148,101 @@ class ClientIsolationTest {
       assertThat(ServerFixture.sendRaw(fixture.apiPort, createPost(body, body.length())))
           .startsWith("HTTP/1.1 200")
           .doesNotContain("overloaded");
+    }
+  }
+
+  private void restartNode(@Nullable Integer maxConnections, @Nullable Integer maxPendingCalls)
+      throws Exception {
+    nodeThread.close();
+    fixture.configureNode(
+        null,
+        new ResourceLimits(
+            maxConnections, null, null, maxPendingCalls, null, null, null, null, apiThreadCount));
+    fixture.startNode();
+    fixture.node.callHandler =
+        (call, reply) -> {
+          if (call.call() instanceof Call.GetHead) {
+            reply.accept(StubNode.HEAD);
+          }
+        };
+  }
+
+  /** Sends a batch of calls, and returns once the node has admitted or refused each. */
+  private void sendBatch(String address, List<LedgerCall> calls) throws IOException {
+    // A batch's calls are admitted in one event, so its first answer follows every admission.
+    List<LedgerCall> batch = new ArrayList<>(calls);
+    batch.add(new LedgerCall(7, false, new Call.GetHead()));
+    String body = Json.writeString(new Batch(batch));
+    sendFromAddress(address, createPost(body, body.length()));
+    assertThat(sockets.getLast().getInputStream().read()).isNotNegative();
+  }
+
+  private long getPendingCalls() {
+    Matcher gauge =
+        Pattern.compile("pending_calls ([0-9]+)")
+            .matcher(ServerFixture.readMetrics(fixture.apiPort));
+    assertThat(gauge.find()).isTrue();
+    return Long.parseLong(gauge.group(1));
+  }
+
+  @Test
+  void largeCallsCountByTheirSize() throws Exception {
+    restartNode(null, 1024);
+    Address wallet = new Address(7, fixture.accountSigner.getPublicKey());
+    List<UUID> ids = IntStream.range(0, 1024).mapToObj(index -> new UUID(2, index)).toList();
+    List<Action.Row> rows =
+        ids.stream().limit(256).map(id -> new Action.Row(id, wallet, 1, "m".repeat(128))).toList();
+    SignedRequest split =
+        SignedRequest.signRequest(
+            fixture.accountSigner,
+            new Request(
+                wallet,
+                new UUID(1, 2),
+                9,
+                new Action.MultiTransfer(rows, 1, ids.getFirst(), true)));
+    RequestTags tags =
+        new RequestTags(new TagSession(wallet.key(), 0), 1, Bytes.wrapArray(new byte[100_000]));
+    for (Call call :
+        List.of(
+            new Call.Submit(((Call.Submit) createSubmission()).request(), tags),
+            new Call.Submit(split),
+            new Call.GetAbsence(wallet.key(), ids))) {
+      long pendingCount = getPendingCalls();
+      Credential reader = Credential.Reader.createCredential(fixture.accountSigner, 7, 0, 0);
+      sendBatch("127.0.0.2", List.of(new LedgerCall(7, true, call, reader)));
+      assertThat(getPendingCalls() - pendingCount)
+          .as(call.getClass().getSimpleName())
+          .isGreaterThanOrEqualTo(Encoding.encodeValue(Call.class, call).length / 2048);
+    }
+  }
+
+  @Test
+  void twoAddressesLeaveCallSlotsOfALedgerForOthers() throws Exception {
+    restartNode(null, 1024);
+    LedgerCall watch =
+        new LedgerCall(
+            7,
+            false,
+            new Call.Watch(fixture.accountSigner.getPublicKey(), 0),
+            Credential.Reader.createCredential(fixture.accountSigner, 7, 0, 0));
+    sendBatch("127.0.0.2", Collections.nCopies(1000, watch));
+    sendBatch("127.0.0.3", Collections.nCopies(1000, watch));
+    assertThat(getPendingCalls()).isGreaterThan(800);
+    assertThat(fixture.sendGet(fixture.apiPort, "/v1/ledgers/7/head").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void twoAddressesLeaveConnectionsForOthers() throws Exception {
+    restartNode(16, null);
+    for (int count = 0; count < 16; count++) {
+      sendFromAddress("127.0.0." + (2 + count % 2), "GET /health HTTP/1.1\r\n\r\n");
+      assertThat(sockets.getLast().getInputStream().read()).isNotNegative();
+    }
+    for (int count = 0; count < 4; count++) {
+      sendFromAddress("127.0.0.4", "GET /health HTTP/1.1\r\n\r\n");
+      assertThat(sockets.getLast().getInputStream().readNBytes(12))
+          .asString(StandardCharsets.UTF_8)
+          .isEqualTo("HTTP/1.1 200");
     }
   }
 

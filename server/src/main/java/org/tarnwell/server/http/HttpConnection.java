@@ -252,6 +252,11 @@ final class HttpConnection {
     }
   }
 
+  /** Returns for how long no request has been in progress, or 0. */
+  long getIdleNanos(long nowNanos) {
+    return busy ? 0 : nowNanos - activityNanos;
+  }
+
   long getUnsentBytes() {
     return isOpen() ? Sockets.getUnsentBytes(channel) : 0;
   }

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -110,8 +111,10 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
     double scale = settings.descriptors().limitCount(configuredCount) / (double) configuredCount;
     long maxCount = Math.round(Math.ceil(scale * limits.getMaxConnections()));
     long maxCountPerAddress = Math.round(Math.ceil(scale * limits.getMaxConnectionsPerAddress()));
-    long excess =
-        Math.max(connections.size() - maxCount, quota.connections.size() - maxCountPerAddress);
+    long excess = quota.connections.size() - maxCountPerAddress;
+    if (connections.size() >= maxCount && (excess >= 0 || !evictConnection(quota))) {
+      excess = Math.max(excess, connections.size() - maxCount);
+    }
     connections.add(connection);
     connection.openConnection(quota);
     if (excess >= scale * MAX_REFUSED_CONNECTIONS) {
@@ -127,6 +130,27 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
                           + " max_connections_per_address="
                           + maxCountPerAddress)));
     }
+  }
+
+  /**
+   * Closes the longest idle connection of the address that has the most, unless that would leave it
+   * fewer than newcomer gets. Returns whether it closed one.
+   */
+  private boolean evictConnection(ClientQuota newcomer) {
+    ClientQuota largest =
+        Collections.max(quotas.values(), Comparator.comparingInt(each -> each.connections.size()));
+    if (largest.connections.size() < newcomer.connections.size() + 2) {
+      return false;
+    }
+    long nowNanos = System.nanoTime();
+    HttpConnection evicted =
+        Collections.max(
+            largest.connections, Comparator.comparingLong(each -> each.getIdleNanos(nowNanos)));
+    // Its close event may come after those of further new connections.
+    largest.connections.remove(evicted);
+    connections.remove(evicted);
+    evicted.abortConnection();
+    return true;
   }
 
   /** Runs on the socket's thread. */

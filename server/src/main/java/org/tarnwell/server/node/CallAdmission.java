@@ -56,7 +56,7 @@ final class CallAdmission {
   private final Mailbox fromCore;
   private final CallDispatcher dispatcher;
 
-  /** The units of capacity that a call takes. A submission takes one. */
+  /** The units that a call takes, unless its size needs more. A submission takes one. */
   private final int unitsPerCall;
 
   private final long maxUnits;
@@ -136,14 +136,15 @@ final class CallAdmission {
 
   /**
    * A client that is alone gets a third of the capacity for one ledger's submissions, and two
-   * thirds for all its calls. All clients together leave an eighth to the other ledgers.
+   * thirds for all its calls. All clients together leave an eighth to the other ledgers, and each
+   * leaves a part of the rest to the next client.
    */
   private boolean hasRoom(PendingCall call, CallClass type) {
     long freeCount = pendingCalls.getFree();
+    long heldCount = call.ledgerCalls.getHeld(call.client);
     return pendingCalls.hasRoom(call.client, call.units)
-        && call.ledgerCalls.getHeld(call.client)
-            <= (type == CallClass.SUBMISSION ? freeCount / 2 : 2 * freeCount)
-        && call.ledgerCalls.getFree() > maxUnits / 8;
+        && heldCount <= (type == CallClass.SUBMISSION ? freeCount / 2 : 2 * freeCount)
+        && heldCount < 4 * (call.ledgerCalls.getFree() - maxUnits / 8);
   }
 
   /**
@@ -198,7 +199,10 @@ final class CallAdmission {
       this.client = exchange.getClientAddress();
       this.encoder = encoder;
       this.index = index;
-      this.units = CallClass.classifyCall(call) == CallClass.SUBMISSION ? 1 : unitsPerCall;
+      this.units =
+          Math.max(
+              CallSizes.countUnits(call),
+              CallClass.classifyCall(call) == CallClass.SUBMISSION ? 1 : unitsPerCall);
       this.arrivalNanos = arrivalNanos;
       this.ledgerCalls = hostedLedgers.getOrDefault(call.ledger(), otherLedgers);
       this.counters = statistics.computeIfAbsent(call.call().getClass(), _ -> new CallStatistics());
