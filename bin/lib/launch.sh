@@ -53,11 +53,13 @@ exec_java() {
   export LC_ALL=C.UTF-8
   # All processes map one copy of the native libraries. Otherwise each extracts its own into the
   # temporary directory, and leaves it there when it is killed.
+  # The JVM's own messages go to standard error, because programs parse standard output.
   exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
     "-Djava.library.path=$build_directory/lib/native" \
     -Dcom.amazon.corretto.crypto.provider.useExternalLib=true \
     -Dcom.amazon.corretto.crypto.provider.registerEdKeyFactory=true \
     -Dsun.net.http.allowRestrictedHeaders=true \
     "-Dtarnwell.root=$root" -XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError \
+    -Xlog:disable -Xlog:all=warning:stderr -XX:+DisplayVMOutputToStderr \
     "${locale_options[@]}" "${java_options[@]}" "${user_options[@]}" -cp "$@"
 }

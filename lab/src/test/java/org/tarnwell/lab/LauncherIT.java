@@ -92,6 +92,27 @@ class LauncherIT {
   }
 
   @Test
+  void nodeStartsWithOnlyAMaximumHeapBelowItsInitialOne() throws Exception {
+    Outcome outcome =
+        runScript("TARNWELL_JAVA_OPTS='-Dother=1 -Xmx200m' \"$ROOT/bin/tarnwell\" node --help");
+    assertThat(outcome.output()).contains("Usage");
+    assertThat(outcome.exitCode()).isZero();
+  }
+
+  @Test
+  void jvmWarningsStayOutOfStandardOutput() throws Exception {
+    Outcome outcome =
+        runScript(
+            """
+        export TARNWELL_JAVA_OPTS='-XX:+UseSerialGC -Xmx128m -Xmn256m'
+        "$ROOT/bin/tarnwell" chain status --help 2>errors
+        grep -q 'warning.*gc' errors
+        """);
+    assertThat(outcome.output()).startsWith("Usage");
+    assertThat(outcome.exitCode()).isZero();
+  }
+
+  @Test
   void refusesAnUnsupportedPlatform() throws Exception {
     Outcome outcome = runScript("HOSTTYPE=aarch64 \"$ROOT/bin/tarnwell\" --help");
     assertThat(outcome.output()).contains("aarch64 is not supported");

@@ -1,5 +1,6 @@
 package org.tarnwell.cli.cluster;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -66,9 +67,22 @@ public final class NodeJvmOptions {
 
   private NodeJvmOptions() {}
 
-  /** Prints the options for bin/tarnwell. */
+  /**
+   * Prints the options for bin/tarnwell. With --keep-max-heap, the node gets this JVM's maximum.
+   */
   public static void main(String[] arguments) {
-    System.out.println(String.join(" ", listOptions()));
+    List<String> options =
+        List.of(arguments).contains("--keep-max-heap")
+            ? listOptions(
+                Runtime.getRuntime().availableProcessors(), getMemoryMib(), getMaxHeapMib())
+            : listOptions();
+    System.out.println(String.join(" ", options));
+  }
+
+  private static long getMaxHeapMib() {
+    HotSpotDiagnosticMXBean jvm =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    return Long.parseLong(jvm.getVMOption("MaxHeapSize").getValue()) >> 20;
   }
 
   static long getMemoryMib() {
@@ -81,10 +95,13 @@ public final class NodeJvmOptions {
   }
 
   static List<String> listOptions(int coreCount, long memoryMib) {
-    boolean isSmall = coreCount <= MAX_SMALL_MACHINE_CORES;
     // The other half is for the store, socket buffers and the page cache. Larger heaps lose
     // compressed pointers, and with them the AOT cache.
-    long maxHeapMib = Math.min(memoryMib / 2, 30 << 10);
+    return listOptions(coreCount, memoryMib, Math.min(memoryMib / 2, 30 << 10));
+  }
+
+  private static List<String> listOptions(int coreCount, long memoryMib, long maxHeapMib) {
+    boolean isSmall = coreCount <= MAX_SMALL_MACHINE_CORES;
     long youngTargetMib =
         isSmall ? SMALL_YOUNG_MIB : Math.min(coreCount, MAX_HEAP_SIZING_CORES) * YOUNG_MIB_PER_CORE;
     long initialHeapMib =
