@@ -110,6 +110,10 @@ final class FreezeCommands {
       result
           .lossRisks()
           .forEach(risk -> printDiagnostic("tarnwell: can lose completed payments: " + risk));
+      if (!result.lossRisks().isEmpty()) {
+        printDiagnostic(
+            "tarnwell: a payment that only the declared members held becomes void. If the remaining members are dishonest, they can void any payment after the chain's last certificate, or forge the ledger's balances");
+      }
       if (!result.runningOperators().isEmpty()) {
         printDiagnostic(
             "tarnwell: the nodes of operators=%s answer, and no frozen ledger waits for them"

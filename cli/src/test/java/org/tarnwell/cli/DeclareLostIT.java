@@ -46,9 +46,9 @@ class DeclareLostIT {
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
-      value = {"1,2,3;[1, 2, 3];4", "0,3,4,5;[3, 4, 5];2"})
+      value = {"1,2,3;[1, 2, 3]", "0,3,4,5;[3, 4, 5]"})
   void customerWithdrawsHerWholeBalanceAfterThreeOfFiveMembersAreGone(
-      String lostOperators, String lostMembers, int survivor) throws Exception {
+      String lostOperators, String lostMembers) throws Exception {
     try (TestCluster cluster = startCluster(9, 5)) {
       Path customer = directory.resolve("customer.key");
       cluster.createFundedWallet(customer, 0, 500_000);
@@ -63,9 +63,9 @@ class DeclareLostIT {
       waitForStatus(cluster, "members=" + lostMembers + " do not answer");
 
       cluster
-          .runChain("declare-lost", lostOperators, survivor)
+          .runChain("declare-lost", lostOperators)
           .requireFailure("can lose completed payments: ledger=0 ");
-      cluster.runChain("declare-lost", lostOperators).requireSuccess();
+      cluster.runChain("declare-lost", lostOperators, "--force").requireSuccess();
 
       cluster
           .runWallet("withdraw", customer, "--amount", 500_000, "--timeout", "60s")
@@ -113,9 +113,10 @@ class DeclareLostIT {
       if (namesLedger) {
         cluster.runChain("declare-lost", 1, 5, "--ledger", 0).requireFailure("must be among");
         cluster.runChain("declare-lost", 1, "--ledger", 0, "--withheld").requireFailure("excludes");
-        cluster.runChain("declare-lost", 1, 2, "--ledger", 0).requireSuccess();
+        cluster.runChain("declare-lost", 1, 2, "--ledger", 0).requireFailure("--force");
+        cluster.runChain("declare-lost", 1, 2, "--ledger", 0, "--force").requireSuccess();
       } else {
-        cluster.runChain("declare-lost", 1, 2).requireSuccess();
+        cluster.runChain("declare-lost", 1, 2, "--force").requireSuccess();
       }
 
       assertThat(waitForBalance(cluster, payee)).isIn("100", "110");

@@ -189,7 +189,9 @@ final class Declarations {
         Thresholds thresholds = epoch.getThresholds();
         // Only a majority's reports outweigh one that omits a unanimous commit.
         int requiredCount =
-            !convicted.isEmpty() || mayHaveUnacknowledgedCommit(ledger, epoch)
+            state.hasFormatFiveRules()
+                    || !convicted.isEmpty()
+                    || mayHaveUnacknowledgedCommit(ledger, epoch)
                 ? thresholds.majority()
                 : thresholds.memberCount() - thresholds.voteThreshold() + 1;
         if (!ledger.isForming()
@@ -236,7 +238,7 @@ final class Declarations {
     vacancies.deposeOperator(id);
     for (LedgerState ledger : state.ledgers) {
       ledger.removals.remove(id);
-      Seats.vacateSeat(ledger, id);
+      Seats.vacateAbsentSeat(state, ledger, id);
       // At once, because a presence in this block would end the declaration.
       recordLostMembers(ledger);
     }

@@ -213,6 +213,7 @@ final class Formation {
       putMembers(epoch, List.copyOf(members), false);
       ledger.seats = ledger.getCurrentEpoch().listMembers();
       ledger.vacatedSeats.retainAll(ledger.seats);
+      ledger.absentSeats.retainAll(ledger.seats);
     }
   }
 

@@ -96,7 +96,7 @@ final class Removals {
               state.lostOperators.remove(operator.id());
             }
             state.putOperator(operator.withStanding(operator.convicted(), false));
-            state.ledgers.forEach(ledger -> ledger.vacatedSeats.remove(operator.id()));
+            Seats.restoreAbsentSeats(state, operator.id());
           }
         });
   }
@@ -107,7 +107,7 @@ final class Removals {
       if (state.getNextHeight() >= removal.deadline() || earlyRemovals.contains(removal)) {
         OperatorRecord member = state.operators.get(removal.member());
         ledger.removals.remove(member.id());
-        Seats.vacateSeat(ledger, member.id());
+        Seats.vacateAbsentSeat(state, ledger, member.id());
         state.absences.putIfAbsent(member.id(), state.getNextHeight());
         state.putOperator(member.withStanding(member.convicted(), true));
       }

@@ -177,6 +177,18 @@ final class Stakes {
         seats.vacateUnstakedSeats(id);
       }
     }
+    if (state.hasFormatFiveRules()) {
+      // Before format 5, a presence cancelled these vacancies.
+      state.operators.stream()
+          .filter(Stakes::needsAccountBacking)
+          .map(OperatorRecord::id)
+          .filter(id -> !state.accountBackedOperators.contains(id) && !isOperating(id))
+          .forEach(seats::vacateUnstakedSeats);
+    }
+  }
+
+  private boolean isOperating(int operator) {
+    return state.ledgers.stream().anyMatch(ledger -> ledger.getNextOperator() == operator);
   }
 
   static boolean needsAccountBacking(OperatorRecord operator) {

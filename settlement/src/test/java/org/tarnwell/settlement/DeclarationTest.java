@@ -29,7 +29,7 @@ class DeclarationTest {
   private final Header first = network.createHeader(0, 1);
 
   private Block declareLost(Integer... operators) {
-    return network.commitTransactions(network.createDeclaration(List.of(operators), false, false));
+    return network.commitTransactions(network.createDeclaration(List.of(operators), false, true));
   }
 
   private void commitReports(SignedReport... reports) {
@@ -160,7 +160,7 @@ class DeclarationTest {
                     ? report.withRecovered(true)
                     : report.withVotes(List.of(first)));
     network.commitTransactions(new Transaction.Freeze(reports));
-    Transaction declaration = network.createDeclaration(List.of(1, 2, 3), false, false);
+    Transaction declaration = network.createDeclaration(List.of(1, 2, 3), false, true);
     network.commitTransactions(declaration);
     runUntilResumed();
     assertThat(network.getOutcome(0).base()).isEqualTo(first.computeId());
@@ -213,8 +213,8 @@ class DeclarationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3,2", "5,3", "7,5"})
-  void needsForceIfACommitCanLackEverySurvivor(int quorumSize, int maxLostCount) {
+  @CsvSource({"3,1", "5,2", "7,3"})
+  void needsForceUnlessAMajoritySurvives(int quorumSize, int maxLostCount) {
     TestNetwork sized = new TestNetwork(40, quorumSize, 50, 1);
     sized.commitTransactions(
         sized.createDeclaration(
@@ -240,7 +240,7 @@ class DeclarationTest {
         IntStream.rangeClosed(2, 5)
             .mapToObj(id -> network.beginReport(1, id).withRecovered(true).signReport())
             .toArray(SignedReport[]::new));
-    network.commitTransactions(network.createDeclaration(List.of(4, 5), false, false));
+    network.commitTransactions(network.createDeclaration(List.of(4, 5), false, true));
     assertThat(network.submitInvalid(network.createDeclaration(List.of(2, 3), false, false)))
         .isEqualTo(ProblemCode.CONFLICT);
     assertThat(

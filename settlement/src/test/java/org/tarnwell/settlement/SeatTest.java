@@ -227,6 +227,21 @@ class SeatTest {
   }
 
   @Test
+  void presenceKeepsTheVacanciesOfAnOperatorWithoutAStake() {
+    TestNetwork small = new TestNetwork(7, 5, 50, 1);
+    removeMembers(small, 5);
+    small.commitTransactions(small.createRequest(4, 4, EpochRequest.Kind.RESIGN));
+    small.reassignLedger(4);
+    small.commitTransactions(small.createDeclaration(List.of(4), false, true));
+    assertThat(small.listSeats(0)).contains(4);
+
+    small.commitTransactions(small.createPresence(4));
+    small.commitTransactions(small.createPresence(5));
+    small.createBlock();
+    assertThat(small.listSeats(0)).contains(5).doesNotContain(4);
+  }
+
+  @Test
   void shrinksOnlyWithoutCandidatesAndBelowTheVoteThresholdThenGrowsBack() {
     TestNetwork small = new TestNetwork(6, 5, 50, 1);
     removeMembers(small, 5);

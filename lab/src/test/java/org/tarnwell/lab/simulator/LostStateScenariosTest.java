@@ -213,7 +213,7 @@ class LostStateScenariosTest {
     scenario.simulation.runBlocks(12);
     assertThat(scenario.listOutcomes()).isEmpty();
 
-    scenario.world.getChain().declareLost(false, false, 1, 2);
+    scenario.world.getChain().declareLost(false, true, 1, 2);
     scenario.awaitOutcome();
     assertThat(scenario.world.getNode(0).isRunning()).isFalse();
     assertResumesWith(scenario, committed);

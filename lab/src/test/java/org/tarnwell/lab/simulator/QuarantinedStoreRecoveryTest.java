@@ -434,7 +434,7 @@ class QuarantinedStoreRecoveryTest {
     scenario.simulation.runBlocks(0.1);
     scenario.world.getNode(2).startNode();
     scenario.world.getNode(4).startNode();
-    scenario.world.getChain().declareLost(false, false, 2, 3);
+    scenario.world.getChain().declareLost(false, true, 2, 3);
 
     scenario.simulation.runUntil(
         "a commit of a new epoch", 60, () -> scenario.getCommittedHead().epoch() > 1);

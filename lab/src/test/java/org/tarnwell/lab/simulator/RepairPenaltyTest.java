@@ -45,7 +45,7 @@ class RepairPenaltyTest extends LostCommitFixture {
       scenario.simulation.getModel().markImpaired(member);
       scenario.world.getNode(member).killNode();
     }
-    scenario.world.getChain().declareLost(false, false, 2, 3);
+    scenario.world.getChain().declareLost(false, true, 2, 3);
     scenario.awaitOutcome();
 
     assertOperatorIsNotAccused(messages);

@@ -120,6 +120,9 @@ public final class SimulatedAdministrator implements SimulationObserver {
     // Beside a liar, the declaration of a majority can void a commit.
     boolean isSafe =
         hasMajority || faulty.stream().noneMatch(member -> model.isCorruptSeat(member, epoch));
+    // Every vote threshold includes one of that many members, so they hold every commit.
+    boolean isForced =
+        !hasMajority && intactCount > thresholds.memberCount() - thresholds.voteThreshold();
     SimulatedChain chain = world.getChain();
     boolean isDeclared =
         isSafe
@@ -128,7 +131,7 @@ public final class SimulatedAdministrator implements SimulationObserver {
                     () -> chain.declareLost(false, false, faulty.toArray(Integer[]::new)))
                 || tryDeclaration(
                     "ledger=%d operators=%s".formatted(epoch.ledger(), faulty),
-                    () -> chain.declareLostToLedger(epoch.ledger(), faulty)));
+                    () -> chain.declareLostToLedger(epoch.ledger(), faulty, isForced)));
     if (!isDeclared && !hasMajority) {
       model.recordUnsafeDeclaration(epoch.ledger());
     }

@@ -196,8 +196,8 @@ public final class SimulatedChain implements ChainReader {
   }
 
   /** As {@link #declareLost}, for the frozen epoch of ledger only. */
-  public void declareLostToLedger(int ledger, List<Integer> members) {
-    submitAsAdministrator(chain.createLedgerDeclaration(ledger, members, false));
+  public void declareLostToLedger(int ledger, List<Integer> members, boolean isForced) {
+    submitAsAdministrator(chain.createLedgerDeclaration(ledger, members, isForced));
   }
 
   /** Queues the declaration of search's base; throws if it has an obstacle or is refused. */
