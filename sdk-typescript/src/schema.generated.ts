@@ -876,6 +876,7 @@ export interface VaultEvent {
   wallet?: string;
   orderId?: string;
   voidHead?: VoidHead;
+  hasSurvivors?: boolean;
 }
 export type VaultEvent_Kind = "deposit" | "add_liquidity" | "forfeit_liquidity" | "draw" | "base_declared" | "void_withdrawal" | "repair_approved";
 export type Verdict = "blameless" | "unresponsive" | "fraud";
@@ -910,6 +911,7 @@ export interface ChannelCursor {
   inboundHead: string;
   acknowledgedSequence: bigint;
   acknowledgedHead: string;
+  pendingSequence?: bigint;
 }
 export interface ChannelMessage {
   sequence: bigint;
@@ -927,6 +929,7 @@ export interface ChannelMessage_Credit {
   chainHeight?: bigint;
   terms?: RequestTerms;
   nonce?: string;
+  endsGrant?: boolean;
 }
 export type ChannelMessage_Payload =
   | ({ kind: "credit" } & ChannelMessage_Credit)
@@ -1815,7 +1818,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Vacancy": {"fields":[["cause","cause","Vacancy.Cause"],["epoch","epoch","int"],["vacatedAt","vacated_at","long"],["revealers","revealers","int[]"],["rankedAt","ranked_at","long"],["ranking","ranking","int[]"],["passed","passed","int[]"],["successor","successor","int"]]},
   "Vacancy.Cause": {"constants":["resignation","silence","censorship","fraud"]},
   "Vault": {"fields":[["balance","balance","long"],["paidToPool","paid_to_pool","long"],["drawnFromPool","drawn_from_pool","long"],["withdrawn","withdrawn","long"],["anchoredHeight","anchored_height","long"]]},
-  "VaultEvent": {"fields":[["ledger","ledger","int"],["kind","kind","VaultEvent.Kind"],["amount","amount","long"],["account","account","public_key?"],["wallet","wallet","public_key?"],["orderId","order_id","uuid?"],["voidHead","void_head","VoidHead?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2,4]},
+  "VaultEvent": {"fields":[["ledger","ledger","int"],["kind","kind","VaultEvent.Kind"],["amount","amount","long"],["account","account","public_key?"],["wallet","wallet","public_key?"],["orderId","order_id","uuid?"],["voidHead","void_head","VoidHead?"],["hasSurvivors","has_survivors","boolean"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2,4,5]},
   "VaultEvent.Kind": {"constants":["deposit","add_liquidity","forfeit_liquidity","draw","base_declared","void_withdrawal","repair_approved"]},
   "Verdict": {"constants":["blameless","unresponsive","fraud"]},
   "VoidHead": {"fields":[["peer","peer","int"],["head","head","hash"]]},
@@ -1823,10 +1826,10 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "MerklePath": {"fields":[["index","index","int"],["siblings","siblings","hash[]"]]},
   "Attestation": {"domain":11,"fields":[["kind","kind","Attestation.Kind"],["update","update","UpdateId"]]},
   "Attestation.Kind": {"constants":["propose","vote","cosign","prevote"]},
-  "ChannelCursor": {"domain":153,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["peer","peer","int"],["chainHeight","chain_height","long"],["inboundSequence","inbound_sequence","long"],["inboundHead","inbound_head","hash"],["acknowledgedSequence","acknowledged_sequence","long"],["acknowledgedHead","acknowledged_head","hash"]]},
+  "ChannelCursor": {"domain":153,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["peer","peer","int"],["chainHeight","chain_height","long"],["inboundSequence","inbound_sequence","long"],["inboundHead","inbound_head","hash"],["acknowledgedSequence","acknowledged_sequence","long"],["acknowledgedHead","acknowledged_head","hash"],["pendingSequence","pending_sequence","long"]],"plainFieldCount":8,"formats":[1,1,1,1,1,1,1,1,5]},
   "ChannelMessage": {"domain":7,"fields":[["sequence","sequence","long"],["acknowledged","acknowledged","long"],["payload","payload","ChannelMessage.Payload"]]},
   "ChannelMessage.Acknowledgement": {"fields":[]},
-  "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"],["chainHeight","chain_height","long"],["terms","terms","RequestTerms?"],["nonce","nonce","uuid?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2,3,4]},
+  "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"],["chainHeight","chain_height","long"],["terms","terms","RequestTerms?"],["nonce","nonce","uuid?"],["endsGrant","ends_grant","boolean"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2,3,4,5]},
   "ChannelMessage.Payload": {"variants":[[1,"credit","ChannelMessage.Credit"],[2,"refund","ChannelMessage.Refund"],[3,"acknowledgement","ChannelMessage.Acknowledgement"]]},
   "ChannelMessage.Refund": {"fields":[["creditSequence","credit_sequence","long"]]},
   "Entry": {"variants":[[1,"submission","Entry.Submission"],[2,"delivery","Entry.Delivery"],[3,"acknowledge","Entry.Acknowledge"],[4,"allocation","Entry.Allocation"],[5,"pruned_delivery","Entry.PrunedDelivery"],[6,"channel_repair","Entry.ChannelRepair"]]},

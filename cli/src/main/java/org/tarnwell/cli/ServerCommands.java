@@ -42,6 +42,7 @@ final class ServerCommands {
     FreezeCommands.DeclareLostCommand.class,
     FreezeCommands.DeclareBaseCommand.class,
     FreezeCommands.ApproveRepairCommand.class,
+    WaiveRepairCommand.class,
     CapacityCommands.AdmitCommand.class,
     CapacityCommands.DefineClassesCommand.class,
     CapacityCommands.SetClassCommand.class,

@@ -141,7 +141,9 @@ class DeclareBaseIT {
             .isEqualTo(String.valueOf(expected.getValue() + (customer.equals(bob) ? 3000 : 0)));
       }
       cluster.runChain("approve-repair", 0, 4, "00").requireFailure("64 hexadecimal digits");
-      cluster.runChain("approve-repair", 0, 4, "00".repeat(32)).requireSuccess();
+      cluster.runChain("approve-repair", 0, 4, "01".repeat(32)).requireSuccess();
+      cluster.runChain("waive-repair", 0, 4).requireFailure("--force");
+      cluster.runChain("waive-repair", 0, 4, "--force").requireSuccess();
       TestCluster.waitUntil(() -> cluster.runChain("status"), run -> run.exitCode() == 0);
       assertThat(TestCluster.listBlocks(client))
           .flatMap(block -> block.operators())

@@ -107,6 +107,7 @@ class MainTest {
         "chain declare-lost",
         "chain declare-base",
         "chain approve-repair",
+        "chain waive-repair",
         "operator resign"
       })
   void everyCommandHasHelpAndJsonAndIsDocumented(String command) throws IOException {

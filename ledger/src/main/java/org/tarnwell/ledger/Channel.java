@@ -156,6 +156,17 @@ final class Channel {
     return sum;
   }
 
+  /** Returns the sequence of the outbox's newest credit from below chainHeight, or 0. */
+  long getLastCreditSequence(long chainHeight) {
+    for (QueuedMessage queued : outbox.reversed()) {
+      if (queued.message.payload() instanceof ChannelMessage.Credit credit
+          && credit.chainHeight() < chainHeight) {
+        return queued.message.sequence();
+      }
+    }
+    return 0;
+  }
+
   long getOwedCount() {
     return owedCount;
   }

@@ -45,6 +45,7 @@ public record ChannelHistory(
     private long headSequence;
 
     private long lastDebitSequence;
+    private boolean hasFormatFiveDebit;
 
     Outcomes(ExecutedUpdate executed, int peer) {
       Header header = executed.update().header();
@@ -60,6 +61,7 @@ public record ChannelHistory(
             && entry.type() == EntryType.DEBIT
             && Objects.requireNonNull(entry.counterparty()).ledger() == peer) {
           lastDebitSequence = entry.channelSequence();
+          hasFormatFiveDebit = !entry.predatesFormatFive();
         }
       }
     }
@@ -169,7 +171,8 @@ public record ChannelHistory(
               transfer.memo(),
               outcomes.chainHeight,
               transfer.terms(),
-              request.nonce()));
+              request.nonce(),
+              outcomes.hasFormatFiveDebit && request.grant() != null && request.grant().isFinal()));
     }
     return request.listRowRequests().stream()
         .flatMap(row -> listCredits(row, peer, outcomes).stream())

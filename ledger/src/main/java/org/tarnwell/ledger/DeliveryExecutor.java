@@ -1,10 +1,8 @@
 package org.tarnwell.ledger;
 
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
@@ -43,6 +41,7 @@ final class DeliveryExecutor {
       if (message.payload() instanceof ChannelMessage.Credit credit) {
         applyCredit(channel, message.sequence(), credit);
       }
+      state.heldChannels.removeIfComplete(source, message.sequence());
     }
     channel.setInboundHead(
         knownHead == null ? channel.computeInboundHead(messages, state.workers) : knownHead);
@@ -67,8 +66,9 @@ final class DeliveryExecutor {
     postCredit(channel, message.sequence(), state.wallets.openIfAbsent(credit.recipient()), credit);
     RequestTerms terms = credit.terms();
     if (terms != null
-        && state.paidRequests.canRepeatPayment(
-            terms, computeRequestId(terms, credit), state.timeMillis)) {
+        && state.paidRequests.checkRepeatedPayment(
+                terms, computeRequestId(terms, credit), state.timeMillis)
+            == null) {
       recordRequestPayment(channel, terms, credit);
     }
   }
@@ -85,11 +85,11 @@ final class DeliveryExecutor {
 
   private void applyCredit(Channel channel, long sequence, ChannelMessage.Credit credit) {
     int recipientIndex = state.wallets.findIndex(credit.recipient());
-    Reason reason = checkCredit(channel.peer, recipientIndex, credit);
-    if (reason == null && credit.terms() != null && !state.heldChannels.isEmpty()) {
-      // A repair may still credit this request. Waiting for it would block the channel.
-      reason = Reason.LEDGER_FULL;
-    }
+    boolean isPending = state.heldChannels.isPendingCredit(channel.peer, sequence);
+    Reason reason =
+        isPending
+            ? checkPendingCredit(recipientIndex, credit)
+            : checkNewCredit(channel.peer, recipientIndex, credit);
     if (reason != null) {
       if (reason == Reason.NO_HEADROOM) {
         state.accounting.recordRefusedCredit(credit.amount(), state.chainHeight);
@@ -100,11 +100,53 @@ final class DeliveryExecutor {
       }
       return;
     }
-    postCredit(channel, sequence, recipientIndex, credit);
+    postCredit(
+        channel,
+        sequence,
+        isPending ? state.wallets.openIfAbsent(credit.recipient()) : recipientIndex,
+        credit);
     RequestTerms terms = credit.terms();
     if (terms != null) {
       recordRequestPayment(channel, terms, credit);
     }
+    if (isPending) {
+      context.advances.collectRepayments();
+    }
+  }
+
+  private @Nullable Reason checkNewCredit(
+      int source, int recipientIndex, ChannelMessage.Credit credit) {
+    Reason reason = checkCredit(source, recipientIndex, credit);
+    // A repair may still credit this request. Waiting for it would block the channel.
+    return reason == null
+            && credit.terms() != null
+            && state.heldChannels.mayRepeatCredit(state.chainHeight)
+        ? Reason.LEDGER_FULL
+        : reason;
+  }
+
+  /**
+   * Checks a credit that a void update may have accepted. Its payer has processed no refund, so it
+   * is either completed or open. It is refused only for what no void update can have changed.
+   */
+  private @Nullable Reason checkPendingCredit(int recipientIndex, ChannelMessage.Credit credit) {
+    if (recipientIndex == WalletTable.ABSENT
+        && state.wallets.getWalletCount() >= LedgerLimits.MAX_WALLETS) {
+      return Reason.UNKNOWN_RECIPIENT;
+    }
+    if (!RepairRules.hasValidMemo(credit)) {
+      return Reason.NOT_PERMITTED;
+    }
+    RequestTerms terms = credit.terms();
+    Reason requestReason =
+        terms == null
+            ? null
+            : state.paidRequests.checkRepeatedPayment(
+                terms, computeRequestId(terms, credit), state.timeMillis);
+    return requestReason != null
+        ? requestReason
+        : state.accounting.checkCredit(
+            credit.amount(), state.advances.getOwedAmount(credit.recipient()));
   }
 
   private void postCredit(
@@ -146,7 +188,7 @@ final class DeliveryExecutor {
     if (recipientIndex == WalletTable.ABSENT) {
       return Reason.UNKNOWN_RECIPIENT;
     }
-    if (credit.memo().getBytes(StandardCharsets.UTF_8).length > Limits.MAX_MEMO_BYTES) {
+    if (!RepairRules.hasValidMemo(credit)) {
       return Reason.NOT_PERMITTED;
     }
     RequestTerms terms = credit.terms();
@@ -155,7 +197,7 @@ final class DeliveryExecutor {
             ? null
             : state.paidRequests.checkPayment(
                 terms, computeRequestId(terms, credit), source, state.timeMillis);
-    return requestReason != null ? requestReason : state.accounting.checkCredit(credit.amount());
+    return requestReason != null ? requestReason : state.accounting.checkCredit(credit.amount(), 0);
   }
 
   /** A refund of anything but an unacknowledged credit moves no value. */

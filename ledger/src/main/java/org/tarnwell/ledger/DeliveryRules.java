@@ -108,8 +108,9 @@ final class DeliveryRules {
   }
 
   /**
-   * Returns how many of messages precede the first credit that should wait for headroom. A credit
-   * waits only if settling the net position would make room for it.
+   * Returns how many of messages precede the first credit that should wait. A credit waits for
+   * headroom only if settling the net position would make room for it. One that a void update may
+   * have accepted waits without a timeout, unless it exceeds all that the ledger can have had.
    *
    * @param messages from the channel's next expected message
    * @param overdueSequence messages up to this one have waited long enough
@@ -138,9 +139,25 @@ final class DeliveryRules {
           limit += sent.amount();
         }
       }
-      if (message.payload() instanceof ChannelMessage.Credit credit
-          && credit.amount() > 0
-          && state.wallets.findIndex(credit.recipient()) != WalletTable.ABSENT) {
+      if (!(message.payload() instanceof ChannelMessage.Credit credit) || credit.amount() <= 0) {
+        continue;
+      }
+      boolean isPending = state.heldChannels.isPendingCredit(source, message.sequence());
+      // Another channel's repair may pay the same request within this delay.
+      if (credit.terms() != null
+          && state.heldChannels.defersSpending(chainHeight)
+          && (!isPending || state.heldChannels.mayRepeatDebit(chainHeight))) {
+        return index;
+      }
+      if (isPending) {
+        long uncovered = credit.amount() - state.advances.getOwedAmount(credit.recipient());
+        if (uncovered <= limit) {
+          limit -= credit.amount();
+        } else if (uncovered - state.advances.sumAdvances() <= liquidity
+            && state.heldChannels.getHold(source).isAwaited(chainHeight)) {
+          return index;
+        }
+      } else if (state.wallets.findIndex(credit.recipient()) != WalletTable.ABSENT) {
         if (credit.amount() <= limit) {
           limit -= credit.amount();
         } else if (credit.amount() <= liquidity

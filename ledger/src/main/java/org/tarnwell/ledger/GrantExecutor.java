@@ -50,6 +50,13 @@ final class GrantExecutor {
     }
   }
 
+  /** Ends the grant in whose scope id is, if there is one. */
+  static void removeGrant(LedgerState state, int walletIndex, UUID id) {
+    if (state.grants.findRow(walletIndex, id) != null) {
+      state.grants.removeRow(walletIndex, id.getMostSignificantBits());
+    }
+  }
+
   /** Returns a refunded debit to its grant, if that is open and in the debit's period. */
   static void recordRefund(
       LedgerState state, int walletIndex, UUID id, long amount, long fee, int peer, long sequence) {

@@ -77,7 +77,8 @@ final class GrantRules {
    */
   static boolean mayHaveLostPayment(LedgerState state, Request request) {
     GrantRow row = Objects.requireNonNull(findRow(state, request, request.id()));
-    return !state.heldChannels.isEmpty() && row.grant().terms().payee() == null;
+    return row.grant().terms().payee() == null
+        && state.heldChannels.mayRepeatDebit(state.chainHeight);
   }
 
   /** Returns why the terms of grant forbid transfer, or null. */

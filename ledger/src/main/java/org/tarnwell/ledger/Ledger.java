@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.Workers;
@@ -24,6 +25,7 @@ import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.FeedState;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.RepairStep;
 import org.tarnwell.protocol.update.RunningTotals;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
@@ -414,9 +416,34 @@ public final class Ledger {
     return AcknowledgementPolicy.listUrgentPeers(state);
   }
 
-  /** Returns the ledgers whose channels await a repair, in ascending order. */
+  /** Returns the ledgers whose channels process no message, in ascending order. */
   public List<Integer> listHeldPeers() {
-    return state.heldChannels.listHolds().stream().map(HeldChannels.Hold::peer).toList();
+    return listPeers(hold -> !hold.isReleased());
+  }
+
+  /** Returns the held peers, and those that have yet to deliver their pending credits again. */
+  public List<Integer> listRepairingPeers() {
+    return listPeers(_ -> true);
+  }
+
+  /** Returns the repairing peers that are not waived. Their payments have no proof of an expiry. */
+  public List<Integer> listAwaitedPeers() {
+    return listPeers(hold -> hold.isAwaited(state.chainHeight));
+  }
+
+  private List<Integer> listPeers(Predicate<HeldChannels.Hold> isListed) {
+    return state.heldChannels.listHolds().stream()
+        .filter(isListed)
+        .map(HeldChannels.Hold::peer)
+        .toList();
+  }
+
+  /** Returns whether the repair has a cursor of an epoch that is live at the newest block. */
+  public boolean hasLiveCursor(int peer, ChainReader chain) {
+    HeldChannels.Hold hold = state.heldChannels.findHold(peer);
+    return hold != null
+        && (hold.isReleased() || hold.findTarget() != null)
+        && RepairRules.hasLiveCursor(state, hold, chain.getHeight(), chain);
   }
 
   public boolean isChannelHeld(int peer) {
@@ -445,12 +472,19 @@ public final class Ledger {
         channel.getInboundSequence(),
         channel.getInboundHead(),
         channel.getAcknowledgedSequence(),
-        channel.getAcknowledgedHead());
+        channel.getAcknowledgedHead(),
+        channel.getLastCreditSequence(chainHeight));
   }
 
   /** Returns what {@link UpdateBuilder#addEntry} would answer at the newest chain height. */
   public Admission checkRepair(Entry.ChannelRepair repair, ChainReader chain) {
     return RepairRules.checkRepair(state, repair, chain.getHeight(), chain);
+  }
+
+  /** Returns whether step's cursor leads to a void update, at any age. Checks no signature. */
+  public boolean hasVoidHead(RepairStep.Cursor step, ChainReader chain) {
+    HeldChannels.Hold hold = state.heldChannels.findHold(step.cursor().ledger());
+    return hold != null && RepairRules.hasVoidHead(hold, step, chain);
   }
 
   /**

@@ -163,12 +163,12 @@ final class LedgerAccounting {
     return amount > 0 && isSumInRange(drawnFromPool, Math.max(netPosition, 0), amount, 0);
   }
 
-  /** Returns why a credit of amount must be refused, or null. */
-  @Nullable Reason checkCredit(long amount) {
+  /** Returns why a credit of amount, which repays up to owedAmount, must be refused, or null. */
+  @Nullable Reason checkCredit(long amount, long owedAmount) {
     if (!isCreditInRange(amount)) {
       return Reason.AMOUNT_OVERFLOW;
     }
-    return amount > getCreditLimit() ? Reason.NO_HEADROOM : null;
+    return amount - owedAmount > getCreditLimit() ? Reason.NO_HEADROOM : null;
   }
 
   /** A negative net position is omitted: a credit cancels it before it uses any headroom. */

@@ -113,6 +113,11 @@ final class LedgerState {
     return upgradeFormat >= 5;
   }
 
+  /** Returns whether the ids of expired requests stay, since a pending credit can pay those. */
+  boolean retainsExpiredRequests() {
+    return hasFormatFiveRules() && heldChannels.mayRepeatCredit(chainHeight);
+  }
+
   boolean hasRoomForFingerprints(int count) {
     int limit =
         hasFormatFourRules()

@@ -96,13 +96,17 @@ final class PaidRequests {
   }
 
   /**
-   * Returns whether a repeated credit counts as the request's payment. The request may have expired
-   * since the void update.
+   * Returns why a repeated credit is not the request's payment, or null. The request may have
+   * expired since the void update.
    */
-  boolean canRepeatPayment(RequestTerms terms, UUID id, long timeMillis) {
-    return terms.expires() <= timeMillis / 1000 + Limits.MAX_REQUEST_LIFETIME_SECONDS
-        && !containsId(computeHour(terms.expires()), id)
-        && !isFull();
+  @Nullable Reason checkRepeatedPayment(RequestTerms terms, UUID id, long timeMillis) {
+    if (terms.expires() > timeMillis / 1000 + Limits.MAX_REQUEST_LIFETIME_SECONDS) {
+      return Reason.EXPIRY_TOO_FAR;
+    }
+    if (containsId(computeHour(terms.expires()), id)) {
+      return Reason.ALREADY_PAID;
+    }
+    return isFull() ? Reason.LEDGER_FULL : null;
   }
 
   boolean isFull() {

@@ -26,7 +26,7 @@ final class RepairExecutor {
     Hold old = state.heldChannels.getHold(repair.peer());
     Hold hold =
         switch (repair.step()) {
-          case RepairStep.Cursor step -> setTarget(old, step.cursor());
+          case RepairStep.Cursor step -> applyCursor(old, step.cursor());
           case RepairStep.Checkpoint step -> {
             long nearestSequence = old.getCheckpoints(step.isSent()).getLast().sequence();
             yield old.withCheckpoint(
@@ -37,17 +37,38 @@ final class RepairExecutor {
         };
     Channel channel = state.channels.getChannel(hold.peer());
     if (channel.getOutboundSequence() >= hold.sent().getFirst().sequence()) {
-      state.heldChannels.removeHold(hold.peer());
-      context.proveBacklog(channel);
+      releaseChannel(hold, channel);
     } else {
       state.heldChannels.putHold(hold);
+      state.heldChannels.revokeSurvivorWaivers();
     }
   }
 
-  private static Hold setTarget(Hold hold, ChannelCursor cursor) {
-    return hold.withCheckpoints(
-        List.of(new Checkpoint(cursor.inboundSequence(), cursor.inboundHead())),
-        List.of(new Checkpoint(cursor.acknowledgedSequence(), cursor.acknowledgedHead())));
+  private Hold applyCursor(Hold old, ChannelCursor cursor) {
+    Hold hold =
+        RepairRules.createTarget(cursor).equals(old.findTarget())
+            ? old
+            : old.withCheckpoints(
+                List.of(new Checkpoint(cursor.inboundSequence(), cursor.inboundHead())),
+                List.of(new Checkpoint(cursor.acknowledgedSequence(), cursor.acknowledgedHead())));
+    return state.hasFormatFiveRules()
+        ? hold.withCursor(cursor.epoch(), cursor.pendingSequence(), old.isReleased())
+        : hold;
+  }
+
+  private void releaseChannel(Hold hold, Channel channel) {
+    // The bound exceeds any outbox. It limits the wallets that a peer's majority can open.
+    long pendingSequence =
+        hold.waiver() == HeldChannels.Waiver.SURVIVORS
+            ? 0
+            : Math.min(
+                hold.pendingSequence(),
+                channel.getInboundSequence() + 2L * LedgerLimits.MAX_UPDATE_MESSAGES);
+    state.heldChannels.putHold(
+        hold.withCheckpoints(List.of(), List.of())
+            .withCursor(hold.cursorEpoch(), pendingSequence, true));
+    state.heldChannels.removeIfComplete(hold.peer(), channel.getInboundSequence());
+    context.proveBacklog(channel);
   }
 
   private Hold repeatMessages(Hold hold, RepairStep.Messages step) {
@@ -92,6 +113,9 @@ final class RepairExecutor {
     GrantExecutor.recordDebit(
         state, payerIndex, credit.id(), credit.amount(), fee, channel.peer, message.sequence());
     GrantExecutor.recordLostScope(state, payerIndex, credit.id());
+    if (credit.endsGrant()) {
+      GrantExecutor.removeGrant(state, payerIndex, credit.id());
+    }
     context.log.appendNonce(credit.nonce());
     context.log.postEntry(
         payerIndex,

@@ -74,14 +74,18 @@ final class RepairRules {
     if (hold == null) {
       return Admission.DUPLICATE;
     }
+    boolean hasLiveCursor = hasLiveCursor(state, hold, chainHeight, chain);
     if (!EntryChecks.fitsEmptyUpdate(repair)) {
       return Admission.INVALID;
     }
     Channel channel = state.channels.getChannel(repair.peer());
     return switch (repair.step()) {
-      case RepairStep.Cursor step -> checkCursor(channel, hold, step, chainHeight, chain);
+      case RepairStep.Cursor step ->
+          checkCursor(channel, hold, hasLiveCursor, step, chainHeight, chain);
       case RepairStep.Checkpoint step ->
           isValidCheckpoint(channel, hold, step) ? Admission.APPLIED : Admission.INVALID;
+      case RepairStep.Messages _ when !hasLiveCursor && hold.findTarget() != null ->
+          Admission.DEFERRED;
       case RepairStep.Messages step ->
           checkMessages(
               state,
@@ -93,6 +97,19 @@ final class RepairRules {
   }
 
   /**
+   * Returns whether the epoch that signed the hold's cursor is live, which format 4 assumed. Once
+   * it has ended, a declared base of the peer may have voided the messages of the target.
+   */
+  static boolean hasLiveCursor(LedgerState state, Hold hold, long chainHeight, ChainReader chain) {
+    if (!state.hasFormatFiveRules()) {
+      return true;
+    }
+    EpochRecord epoch =
+        hold.cursorEpoch() == 0 ? null : chain.findEpoch(hold.peer(), hold.cursorEpoch());
+    return epoch != null && epoch.isLiveAt(chainHeight);
+  }
+
+  /**
    * Returns whether request pays into a held channel, spends a balance that a repair may still
    * need, cancels an id that a repair may still debit, or takes money out of a vault that has a
    * deficit.
@@ -101,7 +118,7 @@ final class RepairRules {
     boolean hasDeficit = state.advances.getDeficit() > 0;
     Action action = request.action();
     if (action instanceof Action.Cancel) {
-      return !state.heldChannels.isEmpty();
+      return state.heldChannels.mayRepeatDebit(state.chainHeight);
     }
     if ((state.heldChannels.isEmpty() && !hasDeficit)
         || action instanceof Action.Open
@@ -118,7 +135,7 @@ final class RepairRules {
                 peer -> peer != state.ledgerId && (hasDeficit || state.heldChannels.isHeld(peer)));
   }
 
-  private static RepairTarget createTarget(ChannelCursor cursor) {
+  static RepairTarget createTarget(ChannelCursor cursor) {
     return new RepairTarget(
         cursor.inboundSequence(),
         cursor.inboundHead(),
@@ -127,7 +144,12 @@ final class RepairRules {
   }
 
   private static Admission checkCursor(
-      Channel channel, Hold hold, RepairStep.Cursor step, long chainHeight, ChainReader chain) {
+      Channel channel,
+      Hold hold,
+      boolean hasLiveCursor,
+      RepairStep.Cursor step,
+      long chainHeight,
+      ChainReader chain) {
     ChannelCursor cursor = step.cursor();
     EpochRecord epoch = chain.findEpoch(cursor.ledger(), cursor.epoch());
     // At heldAt no epoch with void updates is live, so the peer's cursor can no longer advance.
@@ -139,6 +161,9 @@ final class RepairRules {
         || !isLinkedToVoidHead(step)) {
       return Admission.INVALID;
     }
+    if (hold.isReleased() && hasLiveCursor) {
+      return Admission.DUPLICATE;
+    }
     long sequence = cursor.inboundSequence();
     if (sequence <= channel.getOutboundSequence()) {
       // A peer below the acknowledged message has lost updates too, and repairs its own end.
@@ -147,12 +172,17 @@ final class RepairRules {
           ? Admission.APPLIED
           : Admission.INVALID;
     }
-    if (createTarget(cursor).equals(hold.findTarget())) {
-      return Admission.DUPLICATE;
+    if (hold.isReleased()) {
+      return Admission.INVALID;
     }
-    ResultProof voidHead = step.voidHead();
+    if (createTarget(cursor).equals(hold.findTarget())) {
+      return hasLiveCursor ? Admission.DUPLICATE : Admission.APPLIED;
+    }
+    // With the peer's majority, keys that have no stake left could certify invented debits. So a
+    // void certificate counts only as long as the chain trusts an ended epoch.
     return cursor.inboundHead().equals(hold.approvedHead())
-            || (voidHead != null && isTrusted(hold, voidHead, chainHeight, chain))
+            || (chainHeight <= hold.heldAt() + Limits.ENDED_EPOCH_BLOCKS
+                && hasVoidHead(hold, step, chain))
         ? Admission.APPLIED
         : Admission.INVALID;
   }
@@ -174,15 +204,15 @@ final class RepairRules {
         && QuorumChecks.isLinked(proof);
   }
 
-  /**
-   * With the peer's majority, keys that have no stake left could certify invented debits. So only
-   * the epochs from the base on count, and only as long as the chain trusts an ended epoch.
-   */
-  private static boolean isTrusted(
-      Hold hold, ResultProof voidHead, long chainHeight, ChainReader chain) {
+  /** Returns whether step leads to a void update, of the base's epoch or a later one. */
+  static boolean hasVoidHead(Hold hold, RepairStep.Cursor step, ChainReader chain) {
+    ResultProof voidHead = step.voidHead();
+    if (voidHead == null || !isLinkedToVoidHead(step)) {
+      return false;
+    }
     Header certified = voidHead.header().certificate().header();
     EpochRecord epoch = chain.findEpoch(certified.ledger(), certified.epoch());
-    return chainHeight <= hold.heldAt() + Limits.ENDED_EPOCH_BLOCKS
+    return step.cursor().peer() == hold.base().ledger()
         && certified.height() > hold.base().height()
         && certified.epoch() >= hold.base().epoch()
         && epoch != null
@@ -297,7 +327,7 @@ final class RepairRules {
         && credit.amount() + fee - balance <= state.accounting.getHeadroom();
   }
 
-  private static boolean hasValidMemo(ChannelMessage.Credit credit) {
+  static boolean hasValidMemo(ChannelMessage.Credit credit) {
     return credit.memo().getBytes(StandardCharsets.UTF_8).length <= Limits.MAX_MEMO_BYTES;
   }
 

@@ -164,7 +164,10 @@ final class RequestExecutor {
                 memo,
                 state.isFormatOne() ? 0 : state.chainHeight,
                 transfer.terms(),
-                nonce));
+                nonce,
+                state.hasFormatFiveRules()
+                    && request.grant() != null
+                    && request.grant().isFinal()));
     state.accounting.bookDebit(amount + fee);
     log.postEntry(senderIndex, EntryType.DEBIT, amount, fee, id, recipient, sequence, memo);
     return sequence;

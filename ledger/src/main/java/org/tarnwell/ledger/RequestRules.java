@@ -343,7 +343,9 @@ final class RequestRules {
     Reason reason =
         state.paidRequests.checkPayment(terms, requestId, state.ledgerId, state.timeMillis);
     // A repair may still credit this request. Waiting would let any stalled ledger block it.
-    return reason == null && !state.heldChannels.isEmpty() ? Reason.LEDGER_FULL : reason;
+    return reason == null && state.heldChannels.mayRepeatCredit(state.chainHeight)
+        ? Reason.LEDGER_FULL
+        : reason;
   }
 
   private @Nullable Reason checkWithdrawal(long balance, long amount) {

@@ -244,7 +244,9 @@ final class ResultLog {
     UUID bits = Hashing.computeFingerprint(new SaltInput(salt, resultIndex));
     // A new field would mark the format too, but clients of format 2 could not decode it.
     long mask = state.hasFormatThreeRules() ? -1L >>> Integer.SIZE : -1L;
-    UUID entrySalt = new UUID(bits.getMostSignificantBits() & mask, bits.getLeastSignificantBits());
+    long lowMask = state.hasFormatFiveRules() ? -1L << Integer.SIZE : -1L;
+    UUID entrySalt =
+        new UUID(bits.getMostSignificantBits() & mask, bits.getLeastSignificantBits() & lowMask);
     return rowDebits.get(resultIndex) ? RowSalts.markSalt(entrySalt) : entrySalt;
   }
 }

@@ -177,7 +177,7 @@ public final class SnapshotReader {
 
   private void readPaidRows(SnapshotChunk.PaidRows paid) {
     long timeSeconds = state.timeMillis / 1000;
-    if (paid.hour() < PaidRequests.computeHour(timeSeconds)
+    if ((paid.hour() < PaidRequests.computeHour(timeSeconds) && !state.hasFormatFiveRules())
         || paid.hour()
             > PaidRequests.computeHour(timeSeconds + Limits.MAX_REQUEST_LIFETIME_SECONDS)) {
       throw new MalformedException(

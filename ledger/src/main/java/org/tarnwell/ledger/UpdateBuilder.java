@@ -68,7 +68,6 @@ public final class UpdateBuilder {
       state.idHorizon.advanceChainHeight(state.chainHeight, state.timeMillis, start.chainHeight());
     }
     state.timeMillis = start.timeMillis();
-    state.paidRequests.removeExpired(state.timeMillis);
     state.grants.removeExpired(state.timeMillis);
     state.replayWindow.removeExpired(start.chainHeight());
     log = new ResultLog(state, start.salt());
@@ -83,6 +82,9 @@ public final class UpdateBuilder {
       if (chainHeight > state.chainHeight) {
         context.advanceChainHeight(chainHeight, ledger.getHeadId());
       }
+    }
+    if (!state.retainsExpiredRequests()) {
+      state.paidRequests.removeExpired(state.timeMillis);
     }
   }
 

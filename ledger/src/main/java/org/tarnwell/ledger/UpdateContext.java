@@ -98,8 +98,9 @@ final class UpdateContext {
   /** Marks a payment request as paid by the preceding CREDIT. */
   void recordRequestPayment(RequestTerms terms, Result.RequestPayment payment) {
     long hour = PaidRequests.computeHour(terms.expires());
-    // Only a repeated credit can pay a request of a past hour, which needs no row.
-    if (hour >= PaidRequests.computeHour(state.timeMillis / 1000)) {
+    // Only a repeated credit can pay a request of a past hour.
+    if (state.retainsExpiredRequests()
+        || hour >= PaidRequests.computeHour(state.timeMillis / 1000)) {
       state.paidRequests.addRow(
           hour, new PaidRequests.Row(payment.requestId(), payment.payer().ledger()));
     }
@@ -179,23 +180,28 @@ final class UpdateContext {
       case ADD_LIQUIDITY -> state.accounting.bookLiquidity(getAccount(event), event.amount());
       case FORFEIT_LIQUIDITY -> state.accounting.setDebt(getAccount(event), 0);
       case DRAW -> state.accounting.bookDraw(event.amount());
-      case BASE_DECLARED -> holdChannels(parent);
+      case BASE_DECLARED ->
+          holdChannels(parent, state.hasFormatFiveRules() && event.hasSurvivors());
       case VOID_WITHDRAWAL -> advances.repeatWithdrawal(event, getGuarantor(parent));
       case REPAIR_APPROVED -> {
         VoidHead voidHead = Objects.requireNonNull(event.voidHead());
-        state.heldChannels.approveHead(voidHead.peer(), voidHead.head());
+        if (state.hasFormatFiveRules() && voidHead.isWaiver()) {
+          state.heldChannels.waiveRepair(voidHead.peer());
+        } else {
+          state.heldChannels.approveHead(voidHead.peer(), voidHead.head());
+        }
       }
     }
   }
 
   /** Holds the unused channels too, since a void update may have been the first to use one. */
-  private void holdChannels(UpdateId base) {
+  private void holdChannels(UpdateId base, boolean hasSurvivors) {
     PublicKey guarantor = getGuarantor(base);
     for (LedgerRecord peer = chain.findLedger(0);
         peer != null && peer.createdAt() <= state.chainHeight;
         peer = chain.findLedger(peer.id() + 1)) {
       if (peer.id() != state.ledgerId) {
-        state.heldChannels.holdChannel(peer.id(), state.chainHeight, base, guarantor);
+        state.heldChannels.holdChannel(peer.id(), state.chainHeight, base, guarantor, hasSurvivors);
       }
     }
   }

@@ -234,6 +234,61 @@ final class ChannelRepairTest {
     assertThat(ledger.operator.getOwedAmount(payer.key())).isEqualTo(80_005 + 2 * FEE);
   }
 
+  /** The credit of 60,000 is void on both ledgers, while a verified plan still lists it. */
+  @Test
+  void targetDoesNotOutliveALossOfThePeer() {
+    Address funded = ledger.getAddress(7);
+    addLiquidity(LIQUIDITY);
+    baseHeight = ledger.updates.size();
+    long peerBaseHeight = peer.updates.size();
+    ledger.applyEntries(
+        ledger.createTransfer(1, payer, 90_000),
+        ledger.createRequest(payer, new Action.Withdraw(payer.key(), 190_000)));
+    Result.WalletEntry paid = listEntries().getLast();
+    ledger.applyEntries(ledger.createRequest(funded, new Action.Open()));
+    peer.applyEntries(peer.createTransfer(0, funded, 60_000));
+    deliverMessages(peer, ledger);
+    ledger.applyEntries(new Entry.Acknowledge(peer.id));
+    deliverMessages(ledger, peer);
+    ledger.rollBackTo(baseHeight);
+    chain.declareBase(ledger.id);
+    chain.addEvent(TestRepairs.createWithdrawalEvent(paid));
+    ledger.applyEntries();
+    repairChannel(ledger, peer);
+    assertThat(ledger.operator.findRepairTarget(peer.id)).isNotNull();
+
+    peer.rollBackTo(peerBaseHeight);
+    chain.declareBase(peer.id);
+    peer.applyEntries();
+    repairChannel(peer, ledger);
+    addLiquidity(LIQUIDITY);
+    repairChannel(ledger, peer);
+
+    assertThat(peer.getBalance(payee)).isEqualTo(BALANCE);
+    assertThat(ledger.operator.findWallet(funded.key())).isNull();
+    peer.applyEntries(peer.createTransfer(0, neighbor, 9));
+    deliverMessages(peer, ledger);
+    assertThat(ledger.getBalance(neighbor)).isEqualTo(BALANCE + 9);
+  }
+
+  @Test
+  void laterEpochOfThePeerConfirmsTheTargetWithoutAProof() {
+    ChannelMessage debit = loseProcessedDebit();
+    TestRepairs.applyCursor(ledger, peer);
+    chain.advanceBlocks(Limits.ENDED_EPOCH_BLOCKS + 1);
+    chain.freezeEpoch(peer.id);
+    chain.startEpoch(peer.id);
+    Entry messages =
+        new Entry.ChannelRepair(peer.id, new RepairStep.Messages(List.of(debit), List.of()));
+    assertThat(ledger.offerEntry(messages)).isEqualTo(Admission.DEFERRED);
+
+    Entry cursor = createCursorStep(readCursor(ledger, peer), null);
+    ledger.applyEntries(cursor);
+
+    assertThat(ledger.offerEntry(cursor)).isEqualTo(Admission.DUPLICATE);
+    assertThat(ledger.offerEntry(messages)).isEqualTo(Admission.APPLIED);
+  }
+
   @Test
   void deficitOfAPaidWithdrawalStopsOutflowsUntilItIsCovered() {
     ledger.applyEntries(ledger.createTransfer(1, payer, 90_000));
@@ -326,7 +381,7 @@ final class ChannelRepairTest {
     Hash forgedHead =
         Channel.extendHead(Hash.ZERO, new ChannelMessage(1, 0, createCredit(payer, payee, 500)));
     ChannelCursor forged =
-        new ChannelCursor(peer.id, 1, ledger.id, chain.getHeight(), 1, forgedHead, 0, Hash.ZERO);
+        new ChannelCursor(peer.id, 1, ledger.id, chain.getHeight(), 1, forgedHead, 0, Hash.ZERO, 0);
     ResultProof proof = TestRepairs.findNewestProof(ledger, peer);
     TestRepairs.approveHead(ledger, readCursor(ledger, peer));
 
@@ -406,7 +461,8 @@ final class ChannelRepairTest {
             1,
             peer.operator.getInboundHead(ledger.id),
             1,
-            Channel.extendHead(Hash.ZERO, invented));
+            Channel.extendHead(Hash.ZERO, invented),
+            0);
     ledger.applyEntries(createCursorStep(cursor, TestRepairs.findNewestProof(ledger, peer)));
 
     Entry repair =

@@ -419,6 +419,36 @@ class GrantTest {
     assertThat(payAsGrantee(grantId, payee, 1)).isNull();
   }
 
+  @Test
+  void repairEndsTheHoldOfALostFinalCapture() {
+    Address remotePayee = peer.getAddress(0);
+    UUID holdId = createHold(remotePayee, 100);
+    long baseHeight = ledger.updates.size();
+    assertThat(applyEntry(signAsGrantee(holdId, createTransfer(remotePayee, 70), true))).isNull();
+    ChannelHistoryAssertions.assertLogYieldsMessages(ledger, peer.id);
+    peer.applyEntries(ledger.createDelivery(peer));
+    ledger.rollBackTo(baseHeight);
+    chain.declareBase(ledger.id);
+    ledger.applyEntries();
+
+    TestRepairs.repairChannel(ledger, peer);
+
+    assertThat(payAsGrantee(holdId, remotePayee, 30)).isEqualTo(Reason.NO_GRANT);
+    assertThat(getAvailableAmount()).isEqualTo(1000 - 70 - FEE);
+  }
+
+  @Test
+  void grantWithoutAPayeePaysBesideASilentPeerIfTheMembersSurvived() {
+    UUID grantId = createGrant(GrantTerms.createGrant(KEY, 100));
+    chain.declareBase(ledger.id, true);
+    ledger.applyEntries();
+    assertThat(ledger.offerEntry(signAsGrantee(grantId, createTransfer(payee, 1), false)))
+        .isEqualTo(Admission.DESTINATION_UNAVAILABLE);
+    chain.advanceBlocks(HeldChannels.SPENDING_DELAY_BLOCKS);
+
+    assertThat(payAsGrantee(grantId, payee, 1)).isNull();
+  }
+
   /** Voids a grant with a limit of 100, and its payment of 70 that the peer has credited. */
   private void loseGrantAndPayment(UUID grantId) {
     ledger.applyEntries();

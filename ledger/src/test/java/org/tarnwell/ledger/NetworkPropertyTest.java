@@ -108,7 +108,7 @@ final class NetworkPropertyTest {
   }
 
   private void repairChannel(TestLedger ledger, TestLedger peer) {
-    if (ledger.operator.isChannelHeld(peer.id)) {
+    if (ledger.operator.listRepairingPeers().contains(peer.id)) {
       TestRepairs.repairChannel(ledger, peer);
     }
   }
@@ -137,6 +137,7 @@ final class NetworkPropertyTest {
     long paidAmount = voidWithdrawalAmount;
     for (TestLedger ledger : ledgers) {
       Totals totals = ledger.operator.getTotals();
+      assertThat(ledger.operator.listRepairingPeers()).isEmpty();
       assertThat(totals.pendingOutbound()).isZero();
       assertThat(totals.netPosition()).isZero();
       assertThat(totals.reserves() + totals.withdrawn())

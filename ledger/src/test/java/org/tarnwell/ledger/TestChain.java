@@ -66,10 +66,14 @@ final class TestChain implements ChainReader {
 
   /** Starts a block and an epoch, after a declaration that selected ledger's base. */
   void declareBase(int ledger) {
+    declareBase(ledger, false);
+  }
+
+  void declareBase(int ledger, boolean hasSurvivors) {
     advanceBlocks(1);
     freezeEpoch(ledger);
     startEpoch(ledger);
-    addEvent(new VaultEvent(ledger, VaultEvent.Kind.BASE_DECLARED, 0, null, null));
+    addEvent(VaultEvent.createBaseDeclared(ledger, hasSurvivors));
   }
 
   /** Anchors a header that may be stale. */

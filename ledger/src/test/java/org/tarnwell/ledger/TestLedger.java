@@ -48,6 +48,9 @@ final class TestLedger {
   final Map<Integer, Map<Long, ChannelMessage>> sentMessages = new HashMap<>();
   final Map<Integer, Map<Long, ChannelMessage>> receivedMessages = new HashMap<>();
 
+  /** By peer. As in a replica, a plan outlasts the updates of the peer that served it. */
+  final Map<Integer, RepairPlan> repairPlans = new HashMap<>();
+
   Ledger operator;
   Ledger member;
   long clockMillis = 1_000_000;
@@ -189,6 +192,7 @@ final class TestLedger {
     updates.clear();
     results.clear();
     headProofs.clear();
+    repairPlans.clear();
     sentMessages.clear();
     receivedMessages.clear();
     operator = Ledger.createEmpty(id);

@@ -51,16 +51,13 @@ final class TestRepairs {
   }
 
   static void approveHead(TestLedger ledger, ChannelCursor cursor) {
+    approveHead(ledger, new VoidHead(cursor.ledger(), cursor.inboundHead()));
+  }
+
+  static void approveHead(TestLedger ledger, VoidHead head) {
     ledger.chain.advanceBlocks(1);
     ledger.chain.addEvent(
-        new VaultEvent(
-            ledger.id,
-            VaultEvent.Kind.REPAIR_APPROVED,
-            0,
-            null,
-            null,
-            null,
-            new VoidHead(cursor.ledger(), cursor.inboundHead())));
+        new VaultEvent(ledger.id, VaultEvent.Kind.REPAIR_APPROVED, 0, null, null, null, head));
   }
 
   /** Applies peer's cursor, with the administrator's approval if no void proof is accepted. */
@@ -92,10 +89,19 @@ final class TestRepairs {
     return plan;
   }
 
-  /** Repairs ledger's channel as far as the headroom allows, restoring the member at each step. */
+  /**
+   * Repairs ledger's channel as far as the headroom allows, restoring the member at each step. Like
+   * a replica, it asks for a cursor only if it has no plan or the ledger needs another.
+   */
   static void repairChannel(TestLedger ledger, TestLedger peer) {
-    applyCursor(ledger, peer);
-    RepairPlan plan = createPlan(ledger, peer);
+    RepairPlan plan = ledger.repairPlans.get(peer.id);
+    if (plan == null || !ledger.operator.hasLiveCursor(peer.id, ledger.chain)) {
+      applyCursor(ledger, peer);
+    }
+    if (plan == null || !plan.getTarget().equals(ledger.operator.findRepairTarget(peer.id))) {
+      plan = createPlan(ledger, peer);
+      ledger.repairPlans.put(peer.id, plan);
+    }
     while (plan != null && ledger.operator.findRepairStep(plan, ledger.chain) != null) {
       ledger.restoreMember();
       UpdateBuilder builder = ledger.beginUpdate();

@@ -211,6 +211,21 @@ final class Declarations {
     return risks;
   }
 
+  /** Returns whether each commit of the frozen epoch has a voter with an intact report. */
+  static boolean hasSurvivors(ChainState state, LedgerState ledger) {
+    EpochRecord epoch = ledger.getCurrentEpoch();
+    Thresholds thresholds = epoch.getThresholds();
+    List<Integer> members = epoch.listMembers();
+    int requiredCount =
+        members.stream().anyMatch(state::isConvicted) || mayHaveUnacknowledgedCommit(ledger, epoch)
+            ? thresholds.majority()
+            : thresholds.memberCount() - thresholds.voteThreshold() + 1;
+    return members.stream()
+            .filter(member -> ledger.hasIntactReport(member) && !state.isConvicted(member))
+            .count()
+        >= requiredCount;
+  }
+
   /**
    * Returns whether epoch's last commit may predate format 4, so that only the co-signing majority
    * holds its lock.

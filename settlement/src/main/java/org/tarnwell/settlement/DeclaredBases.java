@@ -111,7 +111,7 @@ final class DeclaredBases {
             List.of(),
             retainedMembers,
             TakeoverOutcome.BaseSource.DECLARATION));
-    epochs.resumeAtDeclaredBase(ledger, base);
+    epochs.resumeAtDeclaredBase(ledger, base, false);
     epochs.voidUpdatesAfter(ledger, base);
     // Their hashes count from an epoch's former start, so they would now convict honest members.
     ledger.pastReports = List.of();

@@ -63,9 +63,10 @@ final class Epochs {
   }
 
   /** As resumeLedger, and makes the ledger hold its channels, because base may void commits. */
-  void resumeAtDeclaredBase(LedgerState ledger, UpdateId base) {
+  void resumeAtDeclaredBase(LedgerState ledger, UpdateId base, boolean hasSurvivors) {
     resumeLedger(ledger, base);
-    state.addVaultEvent(new VaultEvent(ledger.id, VaultEvent.Kind.BASE_DECLARED, 0, null, null));
+    state.addVaultEvent(
+        VaultEvent.createBaseDeclared(ledger.id, hasSurvivors && state.hasFormatFiveRules()));
   }
 
   /**

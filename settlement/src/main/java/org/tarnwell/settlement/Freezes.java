@@ -232,7 +232,7 @@ final class Freezes {
     if (ledger.isRegistered(decision.handoverEpoch())) {
       epochs.completeHandover(ledger, decision.handoverEpoch(), base);
     } else if (decision.source() == TakeoverOutcome.BaseSource.DECLARATION) {
-      epochs.resumeAtDeclaredBase(ledger, base);
+      epochs.resumeAtDeclaredBase(ledger, base, Declarations.hasSurvivors(state, ledger));
     } else {
       epochs.resumeLedger(ledger, base);
     }

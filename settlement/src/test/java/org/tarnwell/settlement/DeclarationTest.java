@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -113,8 +114,22 @@ class DeclarationTest {
     assertThat(network.getOutcome(0).base()).isEqualTo(UpdateId.createOrigin(0));
     assertThat(network.getOutcome(0).baseSource()).isEqualTo(BaseSource.DECLARATION);
     assertThat(network.follower.listVaultEvents(0, 1, network.getHeight()))
-        .extracting(VaultEvent::kind)
-        .contains(VaultEvent.Kind.BASE_DECLARED);
+        .contains(VaultEvent.createBaseDeclared(0, false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesSurvivorsOnlyIfEveryCommitHasAnIntactVoter(boolean hasSurvivors) {
+    List<Integer> lostMembers = hasSurvivors ? List.of(1, 2, 3) : List.of(1, 2, 3, 4);
+    network.commitTransactions(network.createDeclaration(lostMembers, false, true));
+    commitReports(createReport(5, first));
+    if (hasSurvivors) {
+      commitReports(createReport(4, first));
+    }
+    runUntilResumed();
+
+    assertThat(network.follower.listVaultEvents(0, 1, network.getHeight()))
+        .contains(VaultEvent.createBaseDeclared(0, hasSurvivors));
   }
 
   @Test

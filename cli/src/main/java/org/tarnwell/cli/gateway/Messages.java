@@ -127,7 +127,7 @@ final class Messages {
           ? new Event(
               "evt_" + event.wallet() + "_" + event.sequence(), "wallet.withheld", null, data)
           : new Event(
-              "evt_" + entry.computeHash(),
+              EventIds.deriveId(event.wallet(), entry),
               "wallet." + entry.type().name().toLowerCase(Locale.ROOT),
               Objects.requireNonNull(row).time(),
               data);

@@ -96,7 +96,7 @@ class ChannelRepairTest extends LostCommitFixture {
     completePayment(0, 4);
     SimulatedNetwork.MessageFilter deliveries =
         scenario.dropMessages((_, _, message) -> Scenario.isDelivery(message));
-    submitRequest(4, signTransfer(4, scenario.wallets.getAddress(0, 99), 1000));
+    submitRequest(4, signRefusedPayment(1000));
     scenario.simulation.runBlocks(0.02);
     restoreMessages(deliveries);
     SimulatedNetwork.MessageFilter cursors = withholdRepair();
@@ -107,6 +107,48 @@ class ChannelRepairTest extends LostCommitFixture {
 
     assertThat(scenario.getBalance(4)).isEqualTo(OPENING_BALANCE + 5);
     assertThat(scenario.getReplica(awaitLeader(0)).divergedLedgers()).isNull();
+  }
+
+  private SimulatedRequest payRequest(int source, long amount, long lifetimeSeconds) {
+    long expires = getState().getHead().timeMillis() / 1000 + lifetimeSeconds;
+    return scenario.wallets.submitRequest(
+        signRequestPayment(source, scenario.getWallet(0), amount, expires));
+  }
+
+  /** The request expires during the freeze, and ledger 5 stays silent. */
+  @Test
+  void completedPaymentOfARequestIsCreditedAgain() {
+    List<DiskImage> images = captureDisks();
+    assertThat(scenario.awaitOutcome(payRequest(4, 500, 20), 2)).isEqualTo(State.COMPLETED);
+    SimulatedNetwork.MessageFilter cursors =
+        scenario.dropMessages(
+            (_, _, message) ->
+                message instanceof PeerMessage.SignedCursor answer
+                    && answer.cursor().ledger() == 5);
+    voidUpdatesAfter(images);
+
+    assertThat(getState().listRepairingPeers()).containsExactly(5);
+    assertThat(scenario.getBalance(0)).isEqualTo(OPENING_BALANCE + 500 - PROBE_AMOUNT - getFee(0));
+    restoreMessages(cursors);
+    awaitRepair();
+  }
+
+  @Test
+  void waiverLetsRequestsBePaidBesideASilentPeer() {
+    List<DiskImage> images = captureDisks();
+    completePayment(0, 4);
+    SimulatedNetwork.MessageFilter cursors = withholdRepair();
+    voidUpdatesAfter(images);
+    assertThat(scenario.awaitOutcome(payRequest(3, 500, 3600), 3)).isEqualTo(State.REFUNDED);
+
+    scenario.world.getChain().approveRepair(0, VoidHead.createWaiver(4));
+    scenario.simulation.runBlocks(3);
+
+    assertThat(scenario.awaitOutcome(payRequest(3, 500, 3600), 3)).isEqualTo(State.COMPLETED);
+    restoreMessages(cursors);
+    awaitRepair();
+    assertThat(scenario.getBalance(0))
+        .isEqualTo(OPENING_BALANCE + 500 - 5 - PROBE_AMOUNT - 2 * getFee(0));
   }
 
   /** Loses a debit of the opening balance and 50, and the local payment that funded it. */
@@ -291,6 +333,28 @@ class ChannelRepairTest extends LostCommitFixture {
         .isEqualTo(OPENING_BALANCE - 5 - PROBE_AMOUNT - 2 * getFee(0));
   }
 
+  @Test
+  void formerParticipantKeepsTheVoidCertificateWhenItDeletesTheLedger() {
+    List<DiskImage> images = captureDisks();
+    completePayment(0, 4);
+    int holder = scenario.world.getChain().listParticipants(4).getLast();
+    scenario.simulation.runBlocks(1);
+    scenario.faults.killNode(holder, 9);
+    scenario.simulation.runUntil(
+        "the deletion of ledger 4",
+        80,
+        () ->
+            scenario.world.getNode(holder).getDisk().getValue(Table.LOG_STATE.createKey(4))
+                == null);
+    for (int node : scenario.world.getChain().listParticipants(4)) {
+      scenario.world.getNode(node).getDisk().deleteKey(Table.SOURCE_PROOF.createKey(4, 0));
+    }
+    lowerBase(images);
+    awaitRepair();
+
+    assertThat(scenario.getBalance(0)).isEqualTo(OPENING_BALANCE - 5 - getFee(0));
+  }
+
   /** The void certificate is either too old to trust, or on no disk. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -307,7 +371,10 @@ class ChannelRepairTest extends LostCommitFixture {
     restoreMessages(cursors);
     scenario.simulation.runBlocks(31);
     Hash head = Objects.requireNonNull(scenario.world.getNode(5).copyLedger(4)).getInboundHead(0);
-    assertThat(details).contains("peer_ledger=4 awaits=approval head=" + head);
+    assertThat(details)
+        .contains(
+            "peer_ledger=4 blocks_requests=true awaits=approval head=%s certificate=%s"
+                .formatted(head, isProofLost ? "missing" : "late"));
     assertThat(scenario.getReplica(awaitLeader(0)).health()).isEqualTo(Health.DEGRADED);
 
     scenario.world.getChain().approveRepair(0, new VoidHead(4, head));

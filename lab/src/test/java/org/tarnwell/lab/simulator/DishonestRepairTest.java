@@ -88,7 +88,7 @@ class DishonestRepairTest extends LostCommitFixture {
   private ChannelCursor createCursor(long inboundSequence, Hash inboundHead) {
     ChannelCursor actual = getTrueCursor();
     return new ChannelCursor(
-        4, actual.epoch(), 0, actual.chainHeight(), inboundSequence, inboundHead, 0, Hash.ZERO);
+        4, actual.epoch(), 0, actual.chainHeight(), inboundSequence, inboundHead, 0, Hash.ZERO, 0);
   }
 
   private ChannelMessage createDebit(long sequence) {
@@ -247,7 +247,8 @@ class DishonestRepairTest extends LostCommitFixture {
             actual.inboundSequence(),
             actual.inboundHead(),
             1,
-            Hashing.combineHashes(Hash.ZERO, Hashing.hashRecord(credit)));
+            Hashing.combineHashes(Hash.ZERO, Hashing.hashRecord(credit)),
+            0);
     for (int node : listPeerMembers()) {
       forgeMessages(
           node,

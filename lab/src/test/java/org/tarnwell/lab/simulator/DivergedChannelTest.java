@@ -427,14 +427,14 @@ class DivergedChannelTest extends LostCommitFixture {
     assertThat(creditedAmount).isEqualTo(5);
   }
 
-  /** Wallet 99 is not open. Its refund gets the sequence number of the void debit. */
+  /** The refund gets the sequence number of the void debit. */
   @Test
   void paymentInFlightOnADivergedChannelIsRefunded() {
     List<DiskImage> images = captureDisks();
     completePayment(0, 4);
     long payerBalance = getBalance(4);
     scenario.dropMessages((_, _, message) -> Scenario.isDelivery(message));
-    submitRequest(4, signTransfer(4, scenario.wallets.getAddress(0, 99), 1000));
+    submitRequest(4, signRefusedPayment(1000));
     scenario.simulation.runBlocks(0.02);
     assertThat(getBalance(4)).isEqualTo(payerBalance - 1000 - getFee(4));
     scenario.world.getNetwork().getDropFilters().clear();

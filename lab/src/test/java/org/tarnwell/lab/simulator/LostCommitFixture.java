@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
 import org.tarnwell.lab.simulator.runtime.Interceptor;
@@ -21,6 +22,7 @@ import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.RequestTerms;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
@@ -123,6 +125,18 @@ abstract class LostCommitFixture {
         scenario.getWallet(source),
         new Action.Transfer(recipient, amount, 10, ""),
         Limits.MAX_EXPIRY_BLOCKS / 2);
+  }
+
+  SignedRequest signRequestPayment(int source, Address recipient, long amount, long expires) {
+    return scenario.wallets.signRequest(
+        scenario.getWallet(source),
+        new Action.Transfer(recipient, amount, 10, "", new RequestTerms(expires, new UUID(1, 1))),
+        Limits.MAX_EXPIRY_BLOCKS / 2);
+  }
+
+  /** Every update of ledger 0, void or not, refuses this payment of ledger 4 for its expiry. */
+  SignedRequest signRefusedPayment(long amount) {
+    return signRequestPayment(4, scenario.getWallet(0), amount, RequestTerms.MAX_EXPIRES);
   }
 
   /** Submits once, whereas a simulated wallet repeats a deferred request. */

@@ -13,6 +13,8 @@ import org.tarnwell.protocol.encoding.Since;
  * @param wallet non-null only for DEPOSIT and VOID_WITHDRAWAL
  * @param orderId the id of the order that caused it, if any
  * @param voidHead non-null only for REPAIR_APPROVED
+ * @param hasSurvivors true only for a BASE_DECLARED whose base holds every commit, unless a member
+ *     has omitted one from its intact report
  */
 public record VaultEvent(
     int ledger,
@@ -21,7 +23,19 @@ public record VaultEvent(
     @Nullable PublicKey account,
     @Nullable PublicKey wallet,
     @Since(2) @Nullable UUID orderId,
-    @Since(4) @Nullable VoidHead voidHead) {
+    @Since(4) @Nullable VoidHead voidHead,
+    @Since(5) boolean hasSurvivors) {
+  public VaultEvent(
+      int ledger,
+      Kind kind,
+      long amount,
+      @Nullable PublicKey account,
+      @Nullable PublicKey wallet,
+      @Nullable UUID orderId,
+      @Nullable VoidHead voidHead) {
+    this(ledger, kind, amount, account, wallet, orderId, voidHead, false);
+  }
+
   public VaultEvent(
       int ledger,
       Kind kind,
@@ -35,6 +49,10 @@ public record VaultEvent(
   public VaultEvent(
       int ledger, Kind kind, long amount, @Nullable PublicKey account, @Nullable PublicKey wallet) {
     this(ledger, kind, amount, account, wallet, null);
+  }
+
+  public static VaultEvent createBaseDeclared(int ledger, boolean hasSurvivors) {
+    return new VaultEvent(ledger, Kind.BASE_DECLARED, 0, null, null, null, null, hasSurvivors);
   }
 
   /** The order is part of the wire format. */

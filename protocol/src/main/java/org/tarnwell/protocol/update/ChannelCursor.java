@@ -2,6 +2,7 @@ package org.tarnwell.protocol.update;
 
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.encoding.Since;
 
 /**
  * What ledger has processed of its channel with peer, whose base was declared. The members of
@@ -10,6 +11,8 @@ import org.tarnwell.protocol.crypto.Hash;
  * @param chainHeight the signer holds a certified update of ledger at or above this chain height
  * @param inboundSequence how many of peer's messages ledger has processed
  * @param acknowledgedSequence how many of ledger's messages peer has acknowledged
+ * @param pendingSequence ledger's newest unacknowledged credit that was debited below chainHeight,
+ *     or 0. A void update of peer may have accepted the credits up to it
  */
 @Domain(153)
 public record ChannelCursor(
@@ -20,4 +23,5 @@ public record ChannelCursor(
     long inboundSequence,
     Hash inboundHead,
     long acknowledgedSequence,
-    Hash acknowledgedHead) {}
+    Hash acknowledgedHead,
+    @Since(5) long pendingSequence) {}

@@ -26,6 +26,7 @@ public record ChannelMessage(long sequence, long acknowledged, Payload payload) 
    * @param chainHeight that of the debit, which limits the wait for headroom; 0 in format 1
    * @param terms null unless the transfer pays a payment request
    * @param nonce that of the request, if it has one, for a repair that repeats the debit
+   * @param endsGrant whether the debit was a grant's final payment, likewise for a repair
    */
   @Tag(1)
   public record Credit(
@@ -36,7 +37,8 @@ public record ChannelMessage(long sequence, long acknowledged, Payload payload) 
       String memo,
       @Since(2) long chainHeight,
       @Since(3) @Nullable RequestTerms terms,
-      @Since(4) @Nullable UUID nonce)
+      @Since(4) @Nullable UUID nonce,
+      @Since(5) boolean endsGrant)
       implements Payload {
     public Credit(PublicKey sender, PublicKey recipient, UUID id, long amount, String memo) {
       this(sender, recipient, id, amount, memo, 0);
@@ -49,7 +51,7 @@ public record ChannelMessage(long sequence, long acknowledged, Payload payload) 
         long amount,
         String memo,
         long chainHeight) {
-      this(sender, recipient, id, amount, memo, chainHeight, null, null);
+      this(sender, recipient, id, amount, memo, chainHeight, null, null, false);
     }
   }
 

@@ -136,6 +136,11 @@ public sealed interface Result {
       return salt == null || salt.getMostSignificantBits() >>> Integer.SIZE != 0;
     }
 
+    /** Returns whether an earlier format wrote this entry. Later salts end with 32 zero bits. */
+    public boolean predatesFormatFive() {
+      return salt == null || (int) salt.getLeastSignificantBits() != 0;
+    }
+
     /** Returns the value of the next entry's previous, which only the wallet's readers learn. */
     public Hash computeLinkHash() {
       return Hashing.hashRecord(this);

@@ -47,7 +47,7 @@ final class MemberStatements {
             new Address(log.getLedgerId(), call.wallet()),
             certificate.header().chainHeight(),
             lacksHistory ? List.of() : unindexedIds,
-            ledger.listHeldPeers()));
+            ledger.listAwaitedPeers()));
   }
 
   Answer getCommit(Call.GetCommit call) {

@@ -1,5 +1,6 @@
 package org.tarnwell.replication.repair;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,14 +37,14 @@ public final class ChannelRepairs {
   /** Must follow each change of the ledger's state. */
   public void followState() {
     Ledger ledger = log.findLedger();
-    List<Integer> heldPeers = ledger == null ? List.of() : ledger.listHeldPeers();
+    List<Integer> heldPeers = ledger == null ? List.of() : ledger.listRepairingPeers();
     if (heldPeers.isEmpty() && channels.isEmpty()) {
       return;
     }
     for (int peer : List.copyOf(channels.keySet())) {
       HeldChannel channel = Objects.requireNonNull(channels.get(peer));
       if (ledger == null
-          || !ledger.isChannelHeld(peer)
+          || Collections.binarySearch(heldPeers, peer) < 0
           || ledger.getHeldAt(peer) != channel.heldAt) {
         channel.endFetch();
         channels.remove(peer);

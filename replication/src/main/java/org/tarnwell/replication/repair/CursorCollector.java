@@ -10,6 +10,7 @@ import org.tarnwell.ledger.Admission;
 import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.update.ChannelCursor;
 import org.tarnwell.protocol.update.Entry;
@@ -20,9 +21,6 @@ import org.tarnwell.replication.message.PeerMessage;
 
 /** Builds the first step of a channel's repair from the answers of the peer ledger's nodes. */
 final class CursorCollector {
-  /** A newcomer has no proof of a delivery, so the participants of this many epochs are asked. */
-  private static final int MAX_HOLDER_EPOCHS = 16;
-
   private final NodeContext context;
   private final PeerMessage.FetchCursor request;
 
@@ -39,6 +37,9 @@ final class CursorCollector {
   /** Its signatures are valid. */
   private Entry.@Nullable ChannelRepair entry;
 
+  /** The newest inbound head that led to a void certificate with valid signatures. */
+  private @Nullable Hash provenHead;
+
   CursorCollector(NodeContext context, PeerMessage.FetchCursor request) {
     this.context = context;
     this.request = request;
@@ -51,8 +52,17 @@ final class CursorCollector {
         : null;
   }
 
+  /** Returns null unless a majority of a live epoch has signed one. */
   @Nullable ChannelCursor findAgreedCursor() {
-    return agreedStep == null ? null : agreedStep.cursor();
+    ChannelCursor cursor = agreedStep == null ? null : agreedStep.cursor();
+    EpochRecord epoch =
+        cursor == null ? null : context.chain().findEpoch(cursor.ledger(), cursor.epoch());
+    return epoch != null && epoch.isLiveAt(context.chain().getHeight()) ? cursor : null;
+  }
+
+  /** Returns whether a void certificate proves the agreed cursor, but has come too late. */
+  boolean hasLateProof() {
+    return agreedStep != null && agreedStep.cursor().inboundHead().equals(provenHead);
   }
 
   void requestCursors() {
@@ -95,12 +105,13 @@ final class CursorCollector {
     return false;
   }
 
+  /** A newcomer has no proof of an earlier delivery, so every former participant is asked. */
   private void requestVoidHeads(int currentEpoch, ChannelCursor cursor) {
     askedHolders.clear();
     PeerMessage fetch =
         new PeerMessage.FetchVoidHead(
             request.ledger(), request.peerLedger(), cursor.inboundSequence());
-    for (int number = currentEpoch; number > currentEpoch - MAX_HOLDER_EPOCHS; number--) {
+    for (int number = currentEpoch; number >= 1; number--) {
       EpochRecord epoch = context.chain().findEpoch(request.ledger(), number);
       for (int node : epoch == null ? List.<Integer>of() : epoch.listParticipants()) {
         if (askedHolders.add(node)) {
@@ -126,9 +137,17 @@ final class CursorCollector {
   private boolean offerStep(Ledger ledger, RepairStep.Cursor step) {
     Entry.ChannelRepair candidate = new Entry.ChannelRepair(request.ledger(), step);
     List<SignatureCheck> checks = EntryChecks.listChecks(candidate, context.chain());
+    boolean isApplicable = ledger.checkRepair(candidate, context.chain()) == Admission.APPLIED;
+    boolean isNewProof = !hasLateProof() && ledger.hasVoidHead(step, context.chain());
     if (checks == null
-        || ledger.checkRepair(candidate, context.chain()) != Admission.APPLIED
+        || !(isApplicable || isNewProof)
         || !checks.stream().allMatch(context.settings().verifier()::verifySignature)) {
+      return false;
+    }
+    if (isNewProof) {
+      provenHead = step.cursor().inboundHead();
+    }
+    if (!isApplicable) {
       return false;
     }
     entry = candidate;

@@ -60,6 +60,10 @@ final class HeldChannel {
     return fetch == null ? null : fetch.findPlan();
   }
 
+  private boolean hasLiveCursor() {
+    return getLedger().hasLiveCursor(peer, context.chain());
+  }
+
   boolean isDue() {
     return isDue;
   }
@@ -71,7 +75,7 @@ final class HeldChannel {
   private void checkStep() {
     RepairPlan plan = findPlan();
     isDue =
-        (plan == null
+        (plan == null || !hasLiveCursor()
                 ? cursors.findEntry(getLedger())
                 : getLedger().findRepairStep(plan, context.chain()))
             != null;
@@ -82,11 +86,13 @@ final class HeldChannel {
 
   void addSteps(UpdateBuilder builder) {
     RepairPlan plan = findPlan();
-    Entry.ChannelRepair entry = plan == null ? cursors.findEntry(getLedger()) : null;
-    if (plan != null) {
+    if (plan != null && hasLiveCursor()) {
       builder.addRepairSteps(plan);
-    } else if (entry != null) {
-      builder.addEntry(entry);
+    } else {
+      Entry.ChannelRepair entry = cursors.findEntry(getLedger());
+      if (entry != null) {
+        builder.addEntry(entry);
+      }
     }
     isDue = false;
   }
@@ -128,7 +134,7 @@ final class HeldChannel {
     }
     // A peer that loses updates too can no longer serve the target, and signs another cursor.
     if (!isDue
-        && findPlan() == null
+        && (!hasLiveCursor() || (fetch != null && findPlan() == null))
         && (isBlockTick || (fetch == null && tickCount < FIRST_LOG_TICK))) {
       cursors.requestCursors();
     }
@@ -163,24 +169,35 @@ final class HeldChannel {
   }
 
   /**
-   * Returns for how long a leader has omitted a step. A further cursor does not count, or the
-   * peer's majority could replace leaders at will.
+   * Returns for how long a leader has omitted a step. A further cursor of one epoch does not count,
+   * or the peer's majority could replace leaders at will.
    */
   long advanceTimer(long elapsedMicros) {
-    waitMicros = isDue && (fetch == null || findPlan() != null) ? waitMicros + elapsedMicros : 0;
+    waitMicros = isDue && (findPlan() != null || !hasLiveCursor()) ? waitMicros + elapsedMicros : 0;
     return waitMicros;
   }
 
   private void logWait() {
-    ChannelCursor cursor = cursors.findAgreedCursor();
-    String reason;
-    if (fetch != null) {
-      reason = findPlan() == null ? "messages" : "headroom";
-    } else {
-      reason = cursor == null ? "cursor" : "approval head=" + cursor.inboundHead();
-    }
     context
         .host()
-        .logEvent("repair_waiting", log.getLedgerId(), "peer_ledger=" + peer + " awaits=" + reason);
+        .logEvent(
+            "repair_waiting",
+            log.getLedgerId(),
+            "peer_ledger=%d blocks_requests=%b awaits=%s"
+                .formatted(peer, getLedger().listAwaitedPeers().contains(peer), describeWait()));
+  }
+
+  private String describeWait() {
+    if (!hasLiveCursor()) {
+      ChannelCursor cursor = cursors.findAgreedCursor();
+      return cursor == null
+          ? "cursor"
+          : "approval head=%s certificate=%s"
+              .formatted(cursor.inboundHead(), cursors.hasLateProof() ? "late" : "missing");
+    }
+    if (fetch == null) {
+      return "credits";
+    }
+    return findPlan() == null ? "messages" : "headroom";
   }
 }

@@ -72,7 +72,6 @@ public enum Table {
           RECENT_CERTIFICATE,
           SCRUB,
           SOURCE_CERTIFICATE,
-          SOURCE_PROOF,
           REPAIR_MESSAGE,
           CONFIRMED_UPDATE,
           PURGE);
