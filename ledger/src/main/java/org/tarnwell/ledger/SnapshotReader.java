@@ -35,11 +35,7 @@ public final class SnapshotReader {
    * @throws MalformedException if no valid snapshot continues with bytes
    */
   public void readChunk(Bytes bytes) {
-    int length = bytes.getLength();
-    if (length > SnapshotChunk.MAX_BYTES) {
-      throw new MalformedException(
-          "snapshot chunk has " + length + " bytes; the limit is " + SnapshotChunk.MAX_BYTES);
-    }
+    requireValidLength(bytes);
     SnapshotChunk chunk = Encoding.decodeValue(SnapshotChunk.class, bytes.getArray());
     requireEqual("version", SnapshotChunk.VERSION, chunk.version());
     // Densely packed small items would retain many times the chunk's length in heap.
@@ -58,6 +54,15 @@ public final class SnapshotReader {
     state.idHorizon.computeDigest();
     state.grants.computeRoot();
     state.replayWindow.computeDigest();
+  }
+
+  /** Throws {@link MalformedException} if chunk is longer than any valid one. */
+  public static void requireValidLength(Bytes chunk) {
+    int length = chunk.getLength();
+    if (length > SnapshotChunk.MAX_BYTES) {
+      throw new MalformedException(
+          "snapshot chunk has " + length + " bytes; the limit is " + SnapshotChunk.MAX_BYTES);
+    }
   }
 
   /**

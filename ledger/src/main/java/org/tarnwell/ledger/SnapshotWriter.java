@@ -10,7 +10,6 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
@@ -22,8 +21,7 @@ import org.tarnwell.protocol.encoding.Encoding;
 public final class SnapshotWriter {
   // Upper bounds of encoded sizes.
   private static final int ROW_BYTES = 96;
-  private static final int ROW_WITH_KEYS_BYTES =
-      ROW_BYTES + (3 + Limits.MAX_VIEW_KEYS) * PublicKey.LENGTH;
+  private static final int ROW_WITH_KEYS_BYTES = ROW_BYTES + 3 * PublicKey.LENGTH;
   private static final int CHANNEL_ITEM_BYTES = 320;
   private static final int CHECKPOINT_BYTES = 48;
 
@@ -127,7 +125,9 @@ public final class SnapshotWriter {
   static int estimateBytes(SnapshotChunk.Item item) {
     return switch (item) {
       case SnapshotChunk.Wallet wallet ->
-          wallet.state().keys() == null ? ROW_BYTES : ROW_WITH_KEYS_BYTES;
+          wallet.state().keys() == null
+              ? ROW_BYTES
+              : ROW_WITH_KEYS_BYTES + wallet.state().keys().viewKeys().size() * PublicKey.LENGTH;
       case SnapshotChunk.Counters _,
           SnapshotChunk.DrawLimit _,
           SnapshotChunk.Debt _,

@@ -43,6 +43,7 @@ import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.log.Archive;
+import org.tarnwell.replication.log.GenesisImport;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.replica.FormerReplicas;
@@ -134,11 +135,11 @@ public final class Node implements NodeEvents {
   }
 
   @Override
-  public void startNode(List<Update> genesis) {
+  public void startNode(Iterable<Update> genesis) {
     State stored = rows.findRow(State.class, Table.NODE_STATE.createKey(0));
     if (stored == null) {
-      Archive.importGenesis(store, chain, genesis);
-      setLostStateHeight(genesis.isEmpty() || settings.restored() ? UNKNOWN_HEIGHT : 0);
+      boolean hasGenesis = GenesisImport.importUpdates(store, chain, genesis);
+      setLostStateHeight(!hasGenesis || settings.restored() ? UNKNOWN_HEIGHT : 0);
     } else if (!stored.equals(createState(stored.lostStateHeight()))) {
       throw new IllegalStateException(
           "the data directory holds "

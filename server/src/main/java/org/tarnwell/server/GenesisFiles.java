@@ -10,18 +10,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.tarnwell.protocol.encoding.Encoding;
-import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.server.storage.CorruptStoreException;
 import org.tarnwell.server.storage.DurableFiles;
-import org.tarnwell.server.storage.UnreadableSectors;
 
 /** The genesis updates that a node reads from {@code DATA/genesis} on its first start. */
 public final class GenesisFiles {
-  private static final int VERSION = 1;
+  static final int VERSION = 1;
   private static final String DIRECTORY = "genesis";
 
-  /** The content of one file. */
+  /** The content of one file, which {@link GenesisReader} decodes in parts. */
   public record Content(int version, List<Update> updates) {}
 
   private GenesisFiles() {}
@@ -42,18 +40,7 @@ public final class GenesisFiles {
   /** Returns all updates, ordered by ledger and height, or throws {@link CorruptStoreException}. */
   public static List<Update> readUpdates(Path dataDirectory) throws IOException {
     List<Update> updates = new ArrayList<>();
-    for (Path file : listFiles(dataDirectory)) {
-      try {
-        Content content = Encoding.decodeValue(Content.class, UnreadableSectors.readFile(file));
-        if (content.version() != VERSION) {
-          throw new MalformedException(
-              "version=" + content.version() + " is unsupported; expected " + VERSION);
-        }
-        updates.addAll(content.updates());
-      } catch (MalformedException exception) {
-        throw new CorruptStoreException(file, String.valueOf(exception.getMessage()), exception);
-      }
-    }
+    new GenesisReader(listFiles(dataDirectory)).forEachRemaining(updates::add);
     return updates;
   }
 

@@ -23,9 +23,9 @@ import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
-import org.tarnwell.protocol.update.Update;
 import org.tarnwell.replication.host.NodeFactory;
 import org.tarnwell.replication.host.NodeSettings;
+import org.tarnwell.replication.log.GenesisImport;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.IndexMigration;
 import org.tarnwell.server.config.NodeConfig;
@@ -214,12 +214,18 @@ public final class NodeServer {
             new RocksStore(dataDirectory.resolve(STORE_DIRECTORY), getLimits(), loop);
         NodeRuntime runtime = new NodeRuntime(loop, configFile, config, settings, store, factory)) {
       loop.setMinWakeInterval(Duration.ofMillis(periodMs).dividedBy(WAKES_PER_UPDATE_PERIOD));
-      List<Update> genesis = store.isEmpty() ? GenesisFiles.readUpdates(dataDirectory) : List.of();
+      boolean isUnfinished = GenesisImport.isUnfinished(store);
+      List<Path> genesisFiles =
+          store.isEmpty() || isUnfinished ? GenesisFiles.listFiles(dataDirectory) : List.of();
+      if (isUnfinished && genesisFiles.isEmpty()) {
+        throw new CorruptStoreException(
+            dataDirectory, "the files of an unfinished genesis import are missing", null);
+      }
       new IndexMigration(store, store::syncBlocking).migrateStore(new SecureRandom().nextLong());
       try {
-        runtime.startNode(genesis, () -> redeemer.monitorLoop(loop));
+        runtime.startNode(() -> new GenesisReader(genesisFiles), () -> redeemer.monitorLoop(loop));
       } catch (InvalidUpdateException exception) {
-        if (genesis.isEmpty()) {
+        if (genesisFiles.isEmpty()) {
           throw exception;
         }
         throw new CorruptStoreException(

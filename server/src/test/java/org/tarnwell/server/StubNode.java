@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
@@ -76,10 +77,10 @@ final class StubNode implements NodeEvents, NodeQueries {
   }
 
   @Override
-  public void startNode(List<Update> updates) {
+  public void startNode(Iterable<Update> updates) {
     hadState = store.getValue(STARTED_KEY) != null;
     store.putValue(STARTED_KEY, new byte[100]);
-    genesis = updates;
+    genesis = StreamSupport.stream(updates.spliterator(), false).toList();
   }
 
   @Override

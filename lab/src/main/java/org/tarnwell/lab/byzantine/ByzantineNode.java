@@ -67,7 +67,7 @@ public final class ByzantineNode implements NodeEvents {
   }
 
   @Override
-  public void startNode(List<Update> genesis) {
+  public void startNode(Iterable<Update> genesis) {
     node.startNode(genesis);
     started = true;
   }

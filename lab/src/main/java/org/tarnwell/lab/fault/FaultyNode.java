@@ -55,7 +55,7 @@ final class FaultyNode implements NodeEvents {
   }
 
   @Override
-  public void startNode(List<Update> genesis) {
+  public void startNode(Iterable<Update> genesis) {
     node.startNode(genesis);
     host.getState().behaviors().forEach(behavior -> node.setBehavior(behavior, true));
     applyNewState();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.runtime.CpuCosts;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
@@ -16,10 +18,12 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 /** A node executes a ledger more slowly than the quorum commits, and falls further behind. */
 class SlowReplicaTest {
   /** Members depose an operator that has not led for 6 blocks, and the load lasts longer. */
-  @Test
-  void slowOperatorStartsEveryViewThatItRequestsAndKeepsItsLedger() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowOperatorStartsEveryViewThatItRequestsAndKeepsItsLedger(boolean isHeapLow) {
     Scenario scenario =
         new Scenario(Topology.createTopology(6, 3).withEncoding(false).withSilenceBlocks(3), 1);
+    scenario.world.getNode(0).setHeapLow(isHeapLow);
     scenario.world.getNode(0).setCpuCosts(CpuCosts.TYPICAL.withEntryMicros(30_000));
     scenario.faults.pauseNode(0, 0.15);
     scenario.simulation.runBlocks(0.15);

@@ -119,4 +119,9 @@ public abstract class ForwardingHost implements NodeHost {
   public long getCallDelayMicros() {
     return host.getCallDelayMicros();
   }
+
+  @Override
+  public boolean isHeapLow() {
+    return host.isHeapLow();
+  }
 }

@@ -1,6 +1,5 @@
 package org.tarnwell.replication.host;
 
-import java.util.List;
 import java.util.function.Consumer;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
@@ -13,7 +12,7 @@ public interface NodeEvents {
   String LOCAL_CLIENT = "local";
 
   /** Loads durable state. Called once, first. genesis is empty except on a node's first start. */
-  void startNode(List<Update> genesis);
+  void startNode(Iterable<Update> genesis);
 
   /** Returns the height of the newest block applied; the host fetches blocks after it. */
   long getChainHeight();

@@ -108,4 +108,9 @@ public interface NodeHost {
 
   /** Returns for how long the oldest call that the host has not yet passed on has waited. */
   long getCallDelayMicros();
+
+  /** Returns whether the heap may soon be too full for a further copy of a ledger's state. */
+  default boolean isHeapLow() {
+    return false;
+  }
 }

@@ -90,6 +90,12 @@ public interface Store {
     return false;
   }
 
+  /**
+   * Makes all writes durable, which frees their memory. A crash may then split the writes of this
+   * event.
+   */
+  default void syncBlocking() {}
+
   default DiskLevel getDiskLevel() {
     return DiskLevel.NORMAL;
   }

@@ -1,29 +1,19 @@
 package org.tarnwell.replication.log;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
-import org.tarnwell.ledger.Execution;
-import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
-import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.update.ExecutedUpdate;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
-import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.LedgerLog;
-import org.tarnwell.replication.storage.SnapshotStore;
 
 /**
  * Serves a ledger's stored data to peers and auditors, also after the node has left the ledger. A
@@ -38,25 +28,6 @@ public final class Archive {
 
   public Archive(NodeContext context) {
     this.context = context;
-  }
-
-  /** Stores the genesis updates of the ledgers that a new node starts with. */
-  public static void importGenesis(Store store, ChainReader chain, List<Update> updates) {
-    Map<Integer, List<Update>> byLedger =
-        updates.stream().collect(Collectors.groupingBy(update -> update.header().ledger()));
-    byLedger.forEach(
-        (id, genesis) -> {
-          Ledger ledger = Ledger.createEmpty(id);
-          LedgerLog log = new LedgerLog(store, id);
-          for (Update update : genesis) {
-            Execution execution = ledger.executeUpdate(update, chain);
-            log.appendUpdate(
-                new ExecutedUpdate(update, execution.results()), execution.resultsTree());
-          }
-          SnapshotStore.Draft draft = new SnapshotStore(store, id).createDraft();
-          ledger.createSnapshot().forEach(draft::addChunk);
-          draft.commitSnapshot(genesis.getLast().header(), null);
-        });
   }
 
   public PeerMessage.Updates findUpdates(PeerMessage.FetchUpdates fetch) {
@@ -92,30 +63,6 @@ public final class Archive {
       return List.of();
     }
     return log.listUpdates(from, Math.min(through, from + maxCount - 1), MAX_BATCH_BYTES);
-  }
-
-  public @Nullable PeerMessage findSnapshotChunk(PeerMessage.FetchSnapshot fetch) {
-    SnapshotStore snapshots = new SnapshotStore(context.store(), fetch.ledger());
-    SnapshotManifest manifest = snapshots.findManifest();
-    if (manifest == null || !hasChunk(manifest, fetch)) {
-      return null;
-    }
-    LedgerEpochs epochs = new LedgerEpochs(context, fetch.ledger());
-    // If the snapshot's header became a declared base, the certificate in its proof can be void.
-    if (manifest.proof() != null
-        && epochs.isVoid(manifest.proof().certificate().header().computeId())
-        && epochs.isRecordedOnChain(manifest.header().computeId())) {
-      manifest = new SnapshotManifest(manifest.header(), null, manifest.chunkCount());
-    }
-    int index = fetch.chunkIndex();
-    return new PeerMessage.SnapshotChunk(
-        fetch.ledger(), manifest, index, snapshots.getChunk(index));
-  }
-
-  private static boolean hasChunk(SnapshotManifest manifest, PeerMessage.FetchSnapshot fetch) {
-    return (fetch.height() == 0 || fetch.height() == manifest.header().height())
-        && fetch.chunkIndex() >= 0
-        && fetch.chunkIndex() < manifest.chunkCount();
   }
 
   public Answer getUpdates(int ledger, long fromHeight) {

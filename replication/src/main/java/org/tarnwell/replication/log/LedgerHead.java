@@ -88,8 +88,7 @@ public final class LedgerHead implements LogView {
 
   /** Rebuilds the state from the snapshot and the log, passing each execution to listener. */
   public void loadState(Consumer<Execution> listener) {
-    clearCaches();
-    ledger = null;
+    releaseState();
     certificate = log.findCertificate(getCertifiedHeight());
     SnapshotManifest manifest = snapshots.findManifest();
     Ledger restored;
@@ -117,6 +116,12 @@ public final class LedgerHead implements LogView {
           cacheExecution(execution);
           listener.accept(execution);
         });
+  }
+
+  /** Frees the state. The same event must load it again or install a snapshot. */
+  public void releaseState() {
+    clearCaches();
+    ledger = null;
   }
 
   private boolean canStartEmpty() {

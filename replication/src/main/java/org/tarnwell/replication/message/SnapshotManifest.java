@@ -9,4 +9,7 @@ import org.tarnwell.protocol.update.HeaderProof;
  *
  * @param proof null if the chain records header as the end of the genesis or of an epoch
  */
-public record SnapshotManifest(Header header, @Nullable HeaderProof proof, int chunkCount) {}
+public record SnapshotManifest(Header header, @Nullable HeaderProof proof, int chunkCount) {
+  /** A request for this chunk index is answered with the manifest and no data. */
+  public static final int NO_CHUNK = -1;
+}

@@ -4,6 +4,7 @@ import org.tarnwell.ledger.Execution;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.log.Snapshotter;
+import org.tarnwell.replication.storage.SnapshotStore;
 import org.tarnwell.replication.sync.Backfill;
 import org.tarnwell.replication.sync.BranchFetcher;
 import org.tarnwell.replication.sync.LogWriter;
@@ -21,6 +22,8 @@ final class LogSync {
   final Synchronizer synchronizer;
   final UpdateIngest ingest;
   final BranchFetcher branchFetcher;
+  private final NodeContext context;
+  private final SnapshotStore snapshots;
   private final EpochSessions sessions;
 
   LogSync(
@@ -30,11 +33,19 @@ final class LogSync {
       EpochSessions sessions,
       Channels channels,
       ReplicaTimers timers) {
+    this.context = context;
     this.sessions = sessions;
+    snapshots = log.getSnapshots();
+    snapshots.deleteAbandonedChunks();
     snapshotter = new Snapshotter(context, log, channels.outbound::storeHeads);
     download =
         new SnapshotDownload(
-            context, log, writer, timers.meter::getMinNanosPerResult, this::getUnservedHeight);
+            context,
+            log,
+            writer,
+            snapshotter,
+            timers.meter::getMinNanosPerResult,
+            this::getUnservedHeight);
     backfill = new Backfill(context, log, writer, this::isHistoryAwaited);
     AppendPolicy policy =
         new AppendPolicy(context, log, sessions, channels.diverged, timers.timeBounds, this);
@@ -62,11 +73,13 @@ final class LogSync {
     synchronizer.onTick();
     download.onTick(isLeadDue);
     backfill.onTick();
+    snapshots.expireLeases(context.getTimeMicros());
   }
 
-  /** Abandons the snapshots that are being written or fetched. */
+  /** Abandons the snapshots that are being written or fetched, or kept for a peer. */
   void stopSnapshots() {
     download.stopDownload();
     snapshotter.resetSnapshot();
+    snapshots.expireLeases(Long.MAX_VALUE);
   }
 }

@@ -14,6 +14,8 @@ import org.tarnwell.replication.log.Archive;
 import org.tarnwell.replication.log.BranchReader;
 import org.tarnwell.replication.log.HistoryPages;
 import org.tarnwell.replication.log.LedgerEpochs;
+import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.log.SnapshotServer;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.repair.SourceProofs;
 import org.tarnwell.replication.storage.LedgerLog;
@@ -38,6 +40,7 @@ public final class PeerRequests {
   private final NodeContext context;
   private final Archive archive;
   private final HistoryServer historyServer;
+  private final SnapshotServer snapshotServer;
   private final Witness witness;
   private final Map<Integer, Long> spentBytes = new HashMap<>();
 
@@ -45,6 +48,7 @@ public final class PeerRequests {
     this.context = context;
     this.archive = new Archive(context);
     this.historyServer = new HistoryServer(context);
+    this.snapshotServer = new SnapshotServer(context);
     this.witness = new Witness(context);
   }
 
@@ -195,17 +199,20 @@ public final class PeerRequests {
 
   private void sendSnapshotChunk(
       int peer, PeerMessage.FetchSnapshot fetch, @Nullable Replica replica) {
+    boolean isFirstRequest = fetch.height() == 0 && fetch.chunkIndex() == 0;
     Runnable send =
         () -> {
-          PeerMessage chunk = createWithinBudget(peer, () -> archive.findSnapshotChunk(fetch));
+          LedgerHead log = replica == null || replica.log.isClosed() ? null : replica.log;
+          PeerMessage chunk =
+              createWithinBudget(peer, () -> snapshotServer.findChunk(peer, fetch, log));
           if (chunk != null) {
-            if (fetch.height() == 0 && replica != null) {
+            if (isFirstRequest && replica != null) {
               replica.writer.certificateSubmitter.sendUnrecordedHandover(peer);
             }
             context.sendMessage(peer, chunk);
           }
         };
-    if (fetch.height() == 0
+    if (isFirstRequest
         && replica != null
         && admitRequest(peer)
         && replica.sync.snapshotter.refreshSnapshot()) {

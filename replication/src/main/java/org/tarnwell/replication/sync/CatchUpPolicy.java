@@ -18,14 +18,18 @@ final class CatchUpPolicy {
   /** On a busy ledger each snapshot could be old enough on arrival to call for the next one. */
   private boolean hasInstalledSnapshot;
 
+  /** The updates that were committed during that snapshot's download, as during another one. */
+  private long missingCountAtInstall;
+
   /** Records an executed update, after which missingCount committed updates are still missing. */
   void onAppended(int resultCount, long missingCount) {
     meanResultCount += (resultCount - meanResultCount) / AVERAGING_UPDATES;
     hasInstalledSnapshot &= missingCount > 0;
   }
 
-  void onSnapshotInstalled() {
+  void onSnapshotInstalled(long missingCount) {
     hasInstalledSnapshot = true;
+    missingCountAtInstall = Math.max(0, missingCount);
   }
 
   /**
@@ -40,9 +44,11 @@ final class CatchUpPolicy {
 
   /** chunkCount is the size of the replica's own snapshot, which stands in for a peer's. */
   boolean prefersSnapshot(long missingCount, int chunkCount) {
+    if (hasInstalledSnapshot) {
+      return missingCount > MAX_UPDATES + 2 * missingCountAtInstall;
+    }
     return missingCount > MAX_UPDATES
-        || (!hasInstalledSnapshot
-            && missingCount * meanResultCount
-                > MIN_SKIPPED_RESULTS + (long) chunkCount * RESULTS_PER_CHUNK);
+        || missingCount * meanResultCount
+            > MIN_SKIPPED_RESULTS + (long) chunkCount * RESULTS_PER_CHUNK;
   }
 }

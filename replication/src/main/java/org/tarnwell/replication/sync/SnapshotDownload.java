@@ -6,9 +6,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.ledger.Ledger;
-import org.tarnwell.ledger.SnapshotReader;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
@@ -17,42 +15,44 @@ import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.log.LedgerHead;
+import org.tarnwell.replication.log.Snapshotter;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.SnapshotStore;
 
 /** Fetches and verifies a snapshot for a replica that has no state or is far behind. */
 public final class SnapshotDownload {
-  /**
-   * Chunks cannot be verified before the last one arrives, so the first round of peers may offer
-   * only this many. The limit, and the time that a peer gets, double with every round that fails.
-   */
-  private static final int INITIAL_CHUNK_LIMIT = 128;
-
-  private static final int MAX_CHUNK_LIMIT = 2048;
-  private static final int MIN_CHUNKS_PER_TICK = 8;
   private static final int ATTEMPTS_PER_PEER = 3;
 
   /** How long a replica asks for a committed update that a peer lacks, before it skips it. */
   private static final int MISSING_UPDATE_TICKS = 3 * NodeContext.TICKS_PER_BLOCK;
 
-  /** A snapshot that is restored and stored as its chunks arrive, so that no event takes long. */
-  private record Transfer(
-      SnapshotManifest manifest, SnapshotReader reader, SnapshotStore.Draft draft) {}
-
   private final NodeContext context;
   private final LedgerHead log;
   private final LogWriter writer;
+  private final Snapshotter snapshotter;
   private final LongSupplier getNanosPerResult;
   private final IntToLongFunction getUnservedHeight;
   private final CatchUpPolicy policy = new CatchUpPolicy();
   private final RotationDelay rotationDelay;
   private final TimeoutScale scale = new TimeoutScale();
-  private @Nullable Transfer transfer;
+  private SnapshotLimits limits = new SnapshotLimits();
+  private @Nullable SnapshotTransfer transfer;
+
+  /** The peer's first chunk, while the other holders are asked for the sizes of their snapshots. */
+  private PeerMessage.@Nullable SnapshotChunk offer;
+
   private int peer = -1;
   private int peerIndex;
   private int idleTickCount;
-  private int peerTickCount;
+
+  /** When the transfer's first chunk arrived. */
+  private long startMicros;
+
+  /** When the next chunk was first requested, and how long the previous one took. */
+  private long requestMicros;
+
+  private long responseMicros;
 
   /** This node's own time on the peer's chunks, which does not count against the peer. */
   private long restoreMicros;
@@ -60,12 +60,12 @@ public final class SnapshotDownload {
   private long lastTickHeight;
   private int unservedTickCount;
   private int attemptCount;
-  private int chunkLimit = INITIAL_CHUNK_LIMIT;
 
   public SnapshotDownload(
       NodeContext context,
       LedgerHead log,
       LogWriter writer,
+      Snapshotter snapshotter,
       LongSupplier getNanosPerResult,
       IntToLongFunction getUnservedHeight) {
     this.getUnservedHeight = getUnservedHeight;
@@ -73,6 +73,7 @@ public final class SnapshotDownload {
     this.context = context;
     this.log = log;
     this.writer = writer;
+    this.snapshotter = snapshotter;
     rotationDelay = new RotationDelay(context, log.getLedgerId(), this::startIfStateless);
   }
 
@@ -145,29 +146,45 @@ public final class SnapshotDownload {
     if (!isNeeded) {
       stopDownload();
       attemptCount = 0;
-      chunkLimit = INITIAL_CHUNK_LIMIT;
+      limits = new SnapshotLimits();
       scale.resetFactor();
     } else if (peer < 0) {
       if (!deferStart()) {
         switchPeer();
       }
+    } else if (offer != null) {
+      if (context.getTimeMicros() - requestMicros
+          >= context.getTickMicros() * scale.getFactor() / 2) {
+        decideOffer(offer);
+      }
     } else if (++idleTickCount >= (transfer == null ? 2 : ATTEMPTS_PER_PEER) * scale.getFactor()) {
       scale.recordTimeout(log.getEpochs().listHolders().size());
       switchPeer();
-    } else if (++peerTickCount
-        > chunkLimit / MIN_CHUNKS_PER_TICK * (long) scale.getFactor()
-            + restoreMicros / context.getTickMicros()) {
+    } else if (transfer != null && isTooSlow(transfer)) {
+      limits.recordSlowPeer();
       switchPeer();
-    } else if (scale.getFactor() == 1) {
-      // On a slow link, the answer to a repeated request would delay the next chunk.
-      requestChunk();
+    } else if (scale.getFactor() == 1
+        && context.getTimeMicros() - requestMicros >= 2 * responseMicros) {
+      // On a slow link, the answer to an earlier repeat would delay the next chunk.
+      sendRequest();
     }
+  }
+
+  /** A change of the peer discards the chunks, so the decision is made early. */
+  private boolean isTooSlow(SnapshotTransfer current) {
+    double elapsedTicks =
+        (context.getTimeMicros() - startMicros - restoreMicros)
+            / (double) (context.getTickMicros() * scale.getFactor());
+    return elapsedTicks >= ATTEMPTS_PER_PEER
+        && !limits.acceptsRate(
+            current.manifest.chunkCount(), current.draft.getChunkCount(), elapsedTicks);
   }
 
   public void stopDownload() {
     peer = -1;
+    offer = null;
     if (transfer != null) {
-      transfer.draft().discardChunks();
+      transfer.draft.discardChunks();
       transfer = null;
     }
   }
@@ -179,71 +196,140 @@ public final class SnapshotDownload {
       // The operator is first in the list and the busiest, so the members are tried before it.
       peer = holders.get(++peerIndex % holders.size());
       idleTickCount = 0;
-      peerTickCount = 0;
+      responseMicros = 0;
       restoreMicros = 0;
       if (++attemptCount > holders.size()) {
         attemptCount = 1;
-        chunkLimit = Math.min(2 * chunkLimit, MAX_CHUNK_LIMIT);
+        limits.finishRound();
       }
       requestChunk();
     }
   }
 
   private void requestChunk() {
-    long height = transfer == null ? 0 : transfer.manifest().header().height();
+    requestMicros = context.getTimeMicros();
+    sendRequest();
+  }
+
+  private void sendRequest() {
+    long height = transfer == null ? 0 : transfer.manifest.header().height();
     context.sendMessage(
         peer, new PeerMessage.FetchSnapshot(log.getLedgerId(), height, getNextChunkIndex()));
   }
 
   private int getNextChunkIndex() {
-    return transfer == null ? 0 : transfer.draft().getChunkCount();
+    return transfer == null ? 0 : transfer.draft.getChunkCount();
   }
 
   public void onChunk(int sender, PeerMessage.SnapshotChunk chunk) {
+    SnapshotManifest manifest = chunk.manifest();
+    if (chunk.chunkIndex() == SnapshotManifest.NO_CHUNK) {
+      onManifest(sender, manifest);
+      return;
+    }
     if (sender != peer) {
       scale.recordLateResponse();
     }
-    SnapshotManifest manifest = chunk.manifest();
     if (sender != peer
+        || offer != null
         || chunk.chunkIndex() != getNextChunkIndex()
-        || (transfer == null ? !isAcceptable(manifest) : !transfer.manifest().equals(manifest))) {
+        || (transfer == null ? !isAcceptable(manifest) : !transfer.manifest.equals(manifest))) {
       return;
     }
+    responseMicros = context.getTimeMicros() - requestMicros;
+    if (transfer != null || !limits.needsReference(manifest.chunkCount())) {
+      addChunk(chunk);
+      return;
+    }
+    offer = chunk;
+    requestMicros = context.getTimeMicros();
+    limits.recordSize(sender, manifest.chunkCount());
+    for (int holder : log.getEpochs().listHolders()) {
+      context.sendMessage(
+          holder, new PeerMessage.FetchSnapshot(log.getLedgerId(), 0, SnapshotManifest.NO_CHUNK));
+    }
+  }
+
+  private void onManifest(int sender, SnapshotManifest manifest) {
+    List<Integer> holders = log.getEpochs().listHolders();
+    if (peer >= 0 && holders.contains(sender)) {
+      limits.recordSize(sender, manifest.chunkCount());
+      if (offer != null && limits.hasSizes(holders)) {
+        decideOffer(offer);
+      }
+    }
+  }
+
+  private void decideOffer(PeerMessage.SnapshotChunk chunk) {
+    offer = null;
+    int chunkCount = chunk.manifest().chunkCount();
+    if (!limits.acceptsSize(chunkCount, log.getEpochs().listParticipants())) {
+      context
+          .host()
+          .logEvent(
+              "snapshot_refused",
+              log.getLedgerId(),
+              "peer=%d offers chunk_count=%d, far more than another holder has"
+                  .formatted(peer, chunkCount));
+      limits.recordLargeOffer();
+      switchPeer();
+    } else if (isAcceptable(chunk.manifest())) {
+      addChunk(chunk);
+    }
+  }
+
+  private void addChunk(PeerMessage.SnapshotChunk chunk) {
+    long arrivalMicros = context.getTimeMicros();
     if (transfer == null) {
-      transfer =
-          new Transfer(
-              manifest, new SnapshotReader(manifest.header()), log.getSnapshots().createDraft());
+      transfer = new SnapshotTransfer(chunk.manifest(), log.getSnapshots().createDraft());
+      startMicros = arrivalMicros;
     }
+    SnapshotTransfer current = transfer;
     idleTickCount = 0;
-    Ledger restored;
+    if (log.findLedger() != null && context.host().isHeapLow()) {
+      current.deferRestore();
+    }
     try {
-      restored = restoreChunk(transfer, chunk.data());
+      current.addChunk(chunk.data());
     } catch (MalformedException exception) {
-      context.host().logEvent("invalid_snapshot", log.getLedgerId(), "peer=" + sender);
-      stopDownload();
+      rejectSnapshot();
       return;
     }
-    if (restored == null) {
+    restoreMicros += context.getTimeMicros() - arrivalMicros;
+    if (!current.isComplete()) {
       requestChunk();
-    } else if (manifest.header().height() > log.getHeight()) {
-      SnapshotStore.Draft draft = transfer.draft();
-      transfer = null;
-      peer = -1;
-      installSnapshot(sender, manifest, draft, restored);
+    } else if (current.manifest.header().height() > log.getHeight()) {
+      finishTransfer(current);
     } else {
       stopDownload();
     }
   }
 
-  /** Returns the verified state after the last chunk, and null before. */
-  private @Nullable Ledger restoreChunk(Transfer current, Bytes chunk) {
-    long startMicros = context.getTimeMicros();
-    current.reader().readChunk(chunk);
-    current.draft().addChunk(chunk);
-    restoreMicros += context.getTimeMicros() - startMicros;
-    return current.draft().getChunkCount() < current.manifest().chunkCount()
-        ? null
-        : current.reader().createLedger();
+  /** A deferred restore replaces the state within this event, so no other part sees it missing. */
+  private void finishTransfer(SnapshotTransfer complete) {
+    if (complete.isRestoreDeferred()) {
+      snapshotter.resetSnapshot();
+      log.releaseState();
+    }
+    Ledger restored;
+    try {
+      restored = complete.createLedger();
+    } catch (MalformedException exception) {
+      rejectSnapshot();
+      if (complete.isRestoreDeferred()) {
+        writer.reloadState();
+      }
+      return;
+    }
+    int sender = peer;
+    transfer = null;
+    peer = -1;
+    installSnapshot(sender, complete.manifest, complete.draft, restored);
+  }
+
+  private void rejectSnapshot() {
+    context.host().logEvent("invalid_snapshot", log.getLedgerId(), "peer=" + peer);
+    stopDownload();
   }
 
   private boolean isAcceptable(SnapshotManifest offered) {
@@ -253,7 +339,6 @@ public final class SnapshotDownload {
         || header.height() <= log.getHeight()
         || header.chainHeight() > context.chain().getHeight()
         || offered.chunkCount() < 1
-        || offered.chunkCount() > chunkLimit
         || lacksHandover(header.epoch())) {
       return false;
     }
@@ -280,7 +365,7 @@ public final class SnapshotDownload {
         .host()
         .logEvent("snapshot_installed", log.getLedgerId(), "height=" + accepted.header().height());
     log.installSnapshot(accepted, draft, restored);
-    policy.onSnapshotInstalled();
+    policy.onSnapshotInstalled(getMissingCount());
     writer.onSnapshotInstalled(sender, accepted);
   }
 }

@@ -1,13 +1,19 @@
 package org.tarnwell.replication.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.ledger.GenesisUpdates;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MerkleTree;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -24,11 +30,13 @@ import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.replication.chain.ChainFixture;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.message.StoredUpdate;
 import org.tarnwell.replication.storage.HistoryIndex;
 import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.MemoryStore;
 import org.tarnwell.replication.storage.ResultStore;
+import org.tarnwell.replication.storage.SnapshotStore;
 import org.tarnwell.replication.storage.Table;
 import org.tarnwell.replication.storage.UpdatePart;
 
@@ -64,9 +72,9 @@ class ArchiveTest {
     }
   }
 
-  private static List<Update> createGenesis(int walletCount) {
+  private static List<Update> createGenesis(int ledger, int walletCount) {
     return GenesisUpdates.createUpdates(
-        0,
+        ledger,
         IntStream.range(0, walletCount)
             .mapToObj(index -> ByteBuffer.allocate(PublicKey.LENGTH).putInt(index).array())
             .map(key -> new Entry.OpeningBalance(PublicKey.wrapArray(key), 1))
@@ -92,7 +100,7 @@ class ArchiveTest {
 
   private static void appendUpdate(LedgerLog log, long height, List<Result> results) {
     MerkleTree tree = ResultStore.createTree(results);
-    Update genesis = createGenesis(1).getFirst();
+    Update genesis = createGenesis(0, 1).getFirst();
     Totals totals = new Totals(0, 0, 0, 0, 0, 0, 0);
     Header header =
         new Header(
@@ -209,11 +217,44 @@ class ArchiveTest {
   @Test
   void largeGenesisStoresNoIndexRun() {
     Store store = new MemoryStore();
-    Archive.importGenesis(store, fixture.view, createGenesis(100_000));
+    GenesisImport.importUpdates(store, fixture.view, createGenesis(0, 100_000));
 
     assertThat(new LedgerLog(store, 0).getState().headHeight()).isEqualTo(7);
     assertThat(store.scanRange(Table.INDEX_RUN.createKey(0), Table.INDEX_RUN.createKey(1), 1))
         .isEmpty();
+  }
+
+  /** The first import ends as in a crash, in the second of two ledgers or within the first. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void repeatedImportCompletesAnInterruptedOne(int storedCount) {
+    List<Update> genesis = new ArrayList<>(createGenesis(0, 40_000));
+    genesis.addAll(createGenesis(1, 40_000));
+    Store expected = new MemoryStore();
+    GenesisImport.importUpdates(expected, fixture.view, genesis);
+    Store store = new MemoryStore();
+    Iterable<Update> interrupted =
+        () ->
+            IntStream.iterate(0, index -> index + 1)
+                .mapToObj(genesis.subList(0, storedCount)::get)
+                .iterator();
+
+    assertThatThrownBy(() -> GenesisImport.importUpdates(store, fixture.view, interrupted))
+        .isInstanceOf(IndexOutOfBoundsException.class);
+    assertThat(GenesisImport.isUnfinished(store)).isTrue();
+    GenesisImport.importUpdates(store, fixture.view, genesis);
+
+    assertThat(GenesisImport.isUnfinished(store)).isFalse();
+    for (int ledger = 0; ledger < 2; ledger++) {
+      assertThat(new LedgerLog(store, ledger).getState())
+          .isEqualTo(new LedgerLog(expected, ledger).getState());
+      SnapshotStore snapshots = new SnapshotStore(store, ledger);
+      SnapshotManifest manifest = Objects.requireNonNull(snapshots.findManifest());
+      List<Bytes> chunks =
+          IntStream.range(0, manifest.chunkCount()).mapToObj(snapshots::getChunk).toList();
+      assertThat(Ledger.restoreLedger(manifest.header(), chunks).getWalletCount())
+          .isEqualTo(40_000);
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.crypto.Hash;
@@ -63,5 +64,52 @@ final class SnapshotStoreTest {
     Totals totals = new Totals(0, 0, 0, 0, 0, 0, 0);
     return new Header(
         0, 1, height, Hash.ZERO, 0, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, totals, 0);
+  }
+
+  private static void commitSnapshot(SnapshotStore snapshots, int height) {
+    SnapshotStore.Draft draft = snapshots.createDraft();
+    draft.addChunk(Bytes.wrapArray(new byte[height]));
+    draft.commitSnapshot(createHeader(height), null);
+  }
+
+  private int countStoredChunks() {
+    return store
+        .scanRange(Table.SNAPSHOT_CHUNK.createKey(0), Table.SNAPSHOT_CHUNK.createKey(1), 10)
+        .size();
+  }
+
+  @Test
+  void replacedSnapshotStaysUntilItsLastLeaseEnds() {
+    SnapshotStore snapshots = new SnapshotStore(store, 0);
+    commitSnapshot(snapshots, 1);
+    SnapshotStore.Committed leased = Objects.requireNonNull(snapshots.findSnapshot(7, 0));
+    snapshots.leaseSnapshot(7, leased, 100);
+    snapshots.leaseSnapshot(8, leased, 50);
+    commitSnapshot(snapshots, 2);
+    commitSnapshot(snapshots, 3);
+    snapshots.expireLeases(99);
+
+    assertThat(snapshots.findSnapshot(8, 1)).isNull();
+    assertThat(snapshots.findSnapshot(7, 1)).isEqualTo(leased);
+    assertThat(snapshots.getChunk(leased, 0).getLength()).isEqualTo(1);
+    assertThat(countStoredChunks()).isEqualTo(2);
+    snapshots.expireLeases(100);
+    assertThat(countStoredChunks()).isEqualTo(1);
+    assertStoredSnapshot(3, List.of(Bytes.wrapArray(new byte[3])));
+  }
+
+  @Test
+  void restartDeletesDraftsAndLeasedSnapshots() {
+    SnapshotStore snapshots = new SnapshotStore(store, 0);
+    commitSnapshot(snapshots, 1);
+    snapshots.leaseSnapshot(7, Objects.requireNonNull(snapshots.findSnapshot(7, 0)), 100);
+    commitSnapshot(snapshots, 2);
+    snapshots.createDraft().addChunk(Bytes.EMPTY);
+    assertThat(countStoredChunks()).isEqualTo(3);
+
+    new SnapshotStore(store, 0).deleteAbandonedChunks();
+
+    assertThat(countStoredChunks()).isEqualTo(1);
+    assertStoredSnapshot(2, List.of(Bytes.wrapArray(new byte[2])));
   }
 }

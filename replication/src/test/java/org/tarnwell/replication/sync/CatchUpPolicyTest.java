@@ -30,10 +30,18 @@ final class CatchUpPolicyTest {
 
   @Test
   void executesLargeUpdatesAfterASnapshotUntilItHasCaughtUp() {
-    policy.onSnapshotInstalled();
+    policy.onSnapshotInstalled(200);
     appendUpdates(6000, 200);
     assertThat(policy.prefersSnapshot(200, 50)).isFalse();
     policy.onAppended(6000, 0);
     assertThat(policy.prefersSnapshot(200, 50)).isTrue();
+  }
+
+  @Test
+  void executesTheUpdatesThatWereCommittedDuringALongDownload() {
+    policy.onSnapshotInstalled(50_000);
+    appendUpdates(10, 50_000);
+    assertThat(policy.prefersSnapshot(60_000, 500)).isFalse();
+    assertThat(policy.prefersSnapshot(110_000, 500)).isTrue();
   }
 }

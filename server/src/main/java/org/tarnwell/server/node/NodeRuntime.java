@@ -1,6 +1,9 @@
 package org.tarnwell.server.node;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -187,7 +190,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
    * Starts the state machine, and returns once all that it wrote is durable. onFirstTip runs when
    * the node first holds the chain's newest block.
    */
-  public void startNode(List<Update> genesis, Runnable onFirstTip) {
+  public void startNode(Iterable<Update> genesis, Runnable onFirstTip) {
     node.startNode(genesis);
     updateHostedLedgers();
     store.syncBlocking();
@@ -371,6 +374,15 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   @Override
   public int getLoadPercent() {
     return loadMeter.getLoadPercent();
+  }
+
+  /** Only the old generation supports a threshold. Its garbage errs on the safe side. */
+  @Override
+  public boolean isHeapLow() {
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+        .map(MemoryPoolMXBean::getUsage)
+        .anyMatch(usage -> usage.getUsed() > usage.getMax() / 4 * 3);
   }
 
   @Override

@@ -414,9 +414,7 @@ public final class RocksStore implements Store, AutoCloseable {
     }
   }
 
-  /**
-   * Makes all writes durable before it returns. Call it only where a crash may split the writes.
-   */
+  @Override
   public void syncBlocking() {
     finishBatch();
     callbacks.add(() -> {});

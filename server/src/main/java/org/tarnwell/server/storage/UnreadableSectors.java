@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +38,16 @@ public final class UnreadableSectors {
       return Files.readAllBytes(file);
     } catch (IOException failure) {
       throwIfDamaged(file, 0, Long.MAX_VALUE, failure);
+      throw failure;
+    }
+  }
+
+  /** As {@link #readFile}, for up to maxLength bytes from offset. */
+  public static byte[] readRange(Path file, long offset, int maxLength) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      return Channels.newInputStream(channel.position(offset)).readNBytes(maxLength);
+    } catch (IOException failure) {
+      throwIfDamaged(file, offset, maxLength, failure);
       throw failure;
     }
   }

@@ -74,6 +74,7 @@ public final class SimulatedNode {
   private int pauseCount;
   private long extraSyncMicros;
   private long failoverTimeoutMicros;
+  private boolean isHeapLow;
   private long diskBytesPerBlock = Long.MAX_VALUE;
   private long clockOffsetMicros;
   private long wallOffsetMillis;
@@ -128,6 +129,11 @@ public final class SimulatedNode {
   /** Sets {@link NodeSettings#failoverTimeoutMicros} for the next start. */
   public void setFailoverTimeout(long timeoutMicros) {
     failoverTimeoutMicros = timeoutMicros;
+  }
+
+  /** Sets the result of {@link NodeHost#isHeapLow}. */
+  public void setHeapLow(boolean isLow) {
+    isHeapLow = isLow;
   }
 
   public CpuCosts getCpuCosts() {
@@ -485,6 +491,11 @@ public final class SimulatedNode {
     @Override
     public void recordExecution(int entryCount) {
       thread.chargeTime(entryCount * cpuCosts.entryMicros());
+    }
+
+    @Override
+    public boolean isHeapLow() {
+      return isHeapLow;
     }
 
     @Override

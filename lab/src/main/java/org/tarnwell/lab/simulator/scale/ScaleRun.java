@@ -21,7 +21,7 @@ import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.lab.workload.Workload;
 import org.tarnwell.replication.host.CommitTuning;
 import org.tarnwell.replication.host.NodeSettings;
-import org.tarnwell.replication.log.Archive;
+import org.tarnwell.replication.log.GenesisImport;
 
 /** A workload's network and last phase in the simulator, without faults or reference ledgers. */
 public final class ScaleRun {
@@ -148,7 +148,7 @@ public final class ScaleRun {
             .map(
                 updates -> {
                   SimulatedDisk disk = new SimulatedDisk();
-                  Archive.importGenesis(disk, world.getChain(), updates);
+                  GenesisImport.importUpdates(disk, world.getChain(), updates);
                   return disk;
                 })
             .toList();

@@ -1,0 +1,59 @@
+package org.tarnwell.replication.sync;
+
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.ledger.SnapshotReader;
+import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.replication.message.SnapshotManifest;
+import org.tarnwell.replication.storage.SnapshotStore;
+
+/**
+ * The chunks of one snapshot that a peer has sent. Each is stored, and unless the restore is
+ * deferred also restored on arrival, so that no event takes long.
+ */
+final class SnapshotTransfer {
+  final SnapshotManifest manifest;
+  final SnapshotStore.Draft draft;
+  private @Nullable SnapshotReader reader;
+
+  SnapshotTransfer(SnapshotManifest manifest, SnapshotStore.Draft draft) {
+    this.manifest = manifest;
+    this.draft = draft;
+    reader = new SnapshotReader(manifest.header());
+  }
+
+  /** Frees the partial state. {@link #createLedger} then restores all stored chunks. */
+  void deferRestore() {
+    reader = null;
+  }
+
+  boolean isRestoreDeferred() {
+    return reader == null;
+  }
+
+  /** Throws MalformedException for a chunk that no valid snapshot has. */
+  void addChunk(Bytes chunk) {
+    if (reader == null) {
+      SnapshotReader.requireValidLength(chunk);
+    } else {
+      reader.readChunk(chunk);
+    }
+    draft.addChunk(chunk);
+  }
+
+  boolean isComplete() {
+    return draft.getChunkCount() == manifest.chunkCount();
+  }
+
+  /** Returns the verified state, or throws MalformedException. */
+  Ledger createLedger() {
+    if (reader != null) {
+      return reader.createLedger();
+    }
+    SnapshotReader deferred = new SnapshotReader(manifest.header());
+    for (int index = 0; index < manifest.chunkCount(); index++) {
+      deferred.readChunk(draft.getChunk(index));
+    }
+    return deferred.createLedger();
+  }
+}
