@@ -951,6 +951,7 @@ export interface Entry_Acknowledge {
 export interface Entry_Allocation {
   wallets: Entry_OpeningBalance[];
   salt?: string;
+  recoveryKey?: string;
 }
 export interface Entry_ChannelRepair {
   peer: number;
@@ -1834,7 +1835,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "ChannelMessage.Refund": {"fields":[["creditSequence","credit_sequence","long"]]},
   "Entry": {"variants":[[1,"submission","Entry.Submission"],[2,"delivery","Entry.Delivery"],[3,"acknowledge","Entry.Acknowledge"],[4,"allocation","Entry.Allocation"],[5,"pruned_delivery","Entry.PrunedDelivery"],[6,"channel_repair","Entry.ChannelRepair"]]},
   "Entry.Acknowledge": {"fields":[["source","source","int"]]},
-  "Entry.Allocation": {"fields":[["wallets","wallets","Entry.OpeningBalance[]"],["salt","salt","hash?"]],"plainFieldCount":1,"formats":[1,3]},
+  "Entry.Allocation": {"fields":[["wallets","wallets","Entry.OpeningBalance[]"],["salt","salt","hash?"],["recoveryKey","recovery_key","public_key?"]],"plainFieldCount":1,"formats":[1,3,5]},
   "Entry.ChannelRepair": {"fields":[["peer","peer","int"],["step","step","RepairStep"]]},
   "Entry.Delivery": {"fields":[["messages","messages","ChannelMessage[]"],["proof","proof","ResultProof"],["laterMessages","later_messages","hash[]"]],"plainFieldCount":2,"formats":[1,1,2]},
   "Entry.OpeningBalance": {"fields":[["key","key","public_key"],["balance","balance","long"]]},

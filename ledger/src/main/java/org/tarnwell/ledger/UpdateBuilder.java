@@ -28,6 +28,7 @@ import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.protocol.wallet.WalletKeys;
 import org.tarnwell.protocol.wallet.WalletState;
 
 /**
@@ -386,6 +387,7 @@ public final class UpdateBuilder {
           || total < 0
           || !state.accounting.canDeposit(total)
           || !keys.add(wallet.key())
+          || wallet.key().equals(allocation.recoveryKey())
           || state.wallets.findIndex(wallet.key()) != WalletTable.ABSENT) {
         return Admission.INVALID;
       }
@@ -393,6 +395,10 @@ public final class UpdateBuilder {
     for (Entry.OpeningBalance wallet : allocation.wallets()) {
       int index =
           state.wallets.appendWallet(new WalletState(wallet.key(), wallet.balance(), 0, Hash.ZERO));
+      if (allocation.recoveryKey() != null) {
+        state.wallets.setKeys(
+            index, new WalletKeys(wallet.key(), allocation.recoveryKey(), List.of()));
+      }
       if (allocation.salt() != null) {
         state.wallets.saltIfUntouched(index, allocation.salt());
       }

@@ -2,6 +2,7 @@ package org.tarnwell.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -104,5 +105,26 @@ final class DataStructureTest {
       chunks.add(writer.createNextChunk());
     }
     assertThat(chunks).hasSizeGreaterThan(2).isEqualTo(expected);
+  }
+
+  /** A wallet with a recovery key encodes to about 160 bytes. */
+  @Test
+  void genesisWalletsWithARecoveryKeyFillTheirChunks() {
+    PublicKey recoveryKey = PublicKey.wrapArray(Hashing.hashBytes(new byte[0]).getArray());
+    List<Entry.OpeningBalance> wallets =
+        IntStream.range(0, 16_000)
+            .mapToObj(index -> ByteBuffer.allocate(PublicKey.LENGTH).putInt(index).array())
+            .map(key -> new Entry.OpeningBalance(PublicKey.wrapArray(key), 1))
+            .toList();
+    Ledger ledger = Ledger.createEmpty(0);
+    GenesisUpdates.createUpdates(0, wallets, Hash.ZERO, recoveryKey)
+        .forEach(update -> ledger.executeUpdate(update, new TestChain()));
+
+    List<Bytes> chunks = ledger.createSnapshot();
+
+    assertThat(chunks).hasSize(3);
+    Ledger restored = Ledger.restoreLedger(ledger.getHead(), chunks);
+    assertThat(restored.findWallet(wallets.getLast().key()).getKeys().recoveryKey())
+        .isEqualTo(recoveryKey);
   }
 }

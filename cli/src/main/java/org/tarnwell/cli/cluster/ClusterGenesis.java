@@ -148,7 +148,7 @@ public record ClusterGenesis(
     List<Entry.OpeningBalance> wallets = new ArrayList<>(spec.wallets());
     wallets.add(new Entry.OpeningBalance(operatorKey, spec.operatorBalance()));
     return GenesisUpdates.createUpdates(
-        ledger, wallets, ClusterKeys.createGenesisSalt(seed, ledger));
+        ledger, wallets, ClusterKeys.createGenesisSalt(seed, ledger), spec.recoveryKey());
   }
 
   private static GenesisLedger createLedger(

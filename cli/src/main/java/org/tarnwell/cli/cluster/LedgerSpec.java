@@ -2,6 +2,8 @@ package org.tarnwell.cli.cluster;
 
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Entry;
 
 /**
@@ -11,6 +13,7 @@ import org.tarnwell.protocol.update.Entry;
  * @param wallets the customers' opening balances
  * @param operatorBalance the opening balance of the operator's own wallet
  * @param liquidity the operator's funds in the vault, which are the ledger's initial headroom
+ * @param recoveryKey that of every wallet of the genesis, or null
  */
 public record LedgerSpec(
     List<Integer> members,
@@ -18,7 +21,8 @@ public record LedgerSpec(
     long operatorBalance,
     long liquidity,
     long fee,
-    long minimumHeadroom) {
+    long minimumHeadroom,
+    @Nullable PublicKey recoveryKey) {
   public static final long DEFAULT_OPERATOR_BALANCE = 1_000_000_000_000L;
   public static final long DEFAULT_LIQUIDITY = 1_000_000_000_000L;
   public static final long DEFAULT_FEE = 1;
@@ -36,6 +40,16 @@ public record LedgerSpec(
     }
   }
 
+  public LedgerSpec(
+      List<Integer> members,
+      List<Entry.OpeningBalance> wallets,
+      long operatorBalance,
+      long liquidity,
+      long fee,
+      long minimumHeadroom) {
+    this(members, wallets, operatorBalance, liquidity, fee, minimumHeadroom, null);
+  }
+
   /** Returns a ledger with no customers and the default amounts. */
   public static LedgerSpec createSpec(List<Integer> members) {
     return new LedgerSpec(
@@ -43,10 +57,16 @@ public record LedgerSpec(
   }
 
   public LedgerSpec withWallets(List<Entry.OpeningBalance> newWallets) {
-    return new LedgerSpec(members, newWallets, operatorBalance, liquidity, fee, minimumHeadroom);
+    return new LedgerSpec(
+        members, newWallets, operatorBalance, liquidity, fee, minimumHeadroom, recoveryKey);
   }
 
   public LedgerSpec withLiquidity(long newLiquidity) {
-    return new LedgerSpec(members, wallets, operatorBalance, newLiquidity, fee, minimumHeadroom);
+    return new LedgerSpec(
+        members, wallets, operatorBalance, newLiquidity, fee, minimumHeadroom, recoveryKey);
+  }
+
+  public LedgerSpec withRecoveryKey(PublicKey key) {
+    return new LedgerSpec(members, wallets, operatorBalance, liquidity, fee, minimumHeadroom, key);
   }
 }

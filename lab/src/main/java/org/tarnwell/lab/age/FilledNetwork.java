@@ -52,7 +52,12 @@ final class FilledNetwork implements AutoCloseable {
         LocalCluster.isCluster(directory)
             ? LocalCluster.openCluster(directory)
             : new ClusterBuilder(
-                    spec.withLedger(0, spec.ledgers().getFirst().withWallets(balances)))
+                    spec.withLedger(
+                        0,
+                        spec.ledgers()
+                            .getFirst()
+                            .withWallets(balances)
+                            .withRecoveryKey(WalletDirectory.RECOVERY_KEY)))
                 .buildCluster(directory);
     // Servers in this process's session end with it on an interrupt from the terminal.
     cluster.listProcesses().forEach(ManagedProcess::shareSession);

@@ -220,7 +220,8 @@ public record SharedFiles(LocalCluster cluster, WalletDirectory wallets, long ge
         walletKeys.map(key -> new Entry.OpeningBalance(key, network.initialBalance())).toList();
     long liquidity =
         Math.round(network.liquidityPercent() / 100 * balances.size() * network.initialBalance());
-    return new LedgerSpec(members, balances, 0, liquidity, network.fee(), 0);
+    return new LedgerSpec(
+        members, balances, 0, liquidity, network.fee(), 0, WalletDirectory.RECOVERY_KEY);
   }
 
   /** Omits round_trip_ms, which may change between runs on one network. */

@@ -3,11 +3,16 @@ package org.tarnwell.lab.network;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 import org.tarnwell.protocol.crypto.Ed25519;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Address;
 
 /** The addresses of all funded wallets, in one array of public keys outside the object graph. */
 public final class WalletDirectory {
+  /** Every wallet has it, as those of wallet create have one. Nobody knows its private key. */
+  public static final PublicKey RECOVERY_KEY =
+      PublicKey.wrapArray(Hashing.hashBytes(new byte[0]).getArray());
+
   private final WalletLayout layout;
   private final ByteBuffer content;
 

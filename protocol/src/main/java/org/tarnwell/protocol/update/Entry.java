@@ -47,9 +47,18 @@ public sealed interface Entry {
    * Opens wallets backed by the genesis vault, with no history entry. Valid only in epoch 0.
    *
    * @param salt the secret from which each wallet's salt derives; null in formats 1 and 2
+   * @param recoveryKey that of each wallet, which gives a test network the state size of a real one
    */
   @Tag(4)
-  record Allocation(List<OpeningBalance> wallets, @Since(3) @Nullable Hash salt) implements Entry {}
+  record Allocation(
+      List<OpeningBalance> wallets,
+      @Since(3) @Nullable Hash salt,
+      @Since(5) @Nullable PublicKey recoveryKey)
+      implements Entry {
+    public Allocation(List<OpeningBalance> wallets, @Nullable Hash salt) {
+      this(wallets, salt, null);
+    }
+  }
 
   /** A {@link Delivery} without its evidence. Valid only in a pruned body. */
   @Tag(5)
