@@ -10,7 +10,11 @@
 
 **Fix.** Every proof of an ended epoch, except of its recorded end, needs a majority of the current members. Java polls no route whose epoch it knows to have ended.
 
-**What remains.** A client that has not learned of the end takes the former members for the current ones: during a chain outage, or for its first call after up to 10 (Java) or 30 (TypeScript) idle blocks.
+**Idle clients.** The first call after up to 10 (Java) or 30 (TypeScript) idle blocks still used the old route, and Java waited only a twentieth of a block for the chain.
+Both now wait if the route is 2 blocks old, until a fifth of a block (at least 1 s) after the query's start. So a silent chain delays only the first calls. It costs one round trip to the chain after an idle period.
+Tests: `EndedEpochAnswersTest.firstCallAfterAnIdlePeriodLearnsOfTheHandover`, and "the first proof after an idle period" in `statements.test.ts`.
+
+**What remains.** A client that has not learned of the end takes the former members for the current ones: during a chain outage, or within 2 blocks of the end.
 Closing that needs the chain for every answer, and payments must go on without it. The check of a receipt always asks the chain. The chain itself still accepts an ended epoch's certificate for 30 blocks ([chain.md](../../docs/chain.md)).
 
 **Why the rest is a limit.** The forgery needs a certificate, so a majority of one epoch's members. The promises assume an honest majority in each quorum, and the same coalition could have certified anything while it served.

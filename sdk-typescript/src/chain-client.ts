@@ -32,6 +32,7 @@ import { getProvenHeader } from "./verification.js";
 interface RouteCache {
   route?: ChainFact_Route;
   queriedAt?: Instant;
+  queryStartedAt?: Instant;
   query?: Promise<ChainFact_Route> | undefined;
   /** The highest verified certificate. */
   certificate?: QuorumProof_Certificate | undefined;
@@ -42,8 +43,11 @@ interface RouteCache {
   isFetchingEpochs?: boolean;
 }
 
-/** An epoch that ended this long ago is no longer trusted, so an older route is first refreshed. */
-const MAX_ROUTE_AGE_BLOCKS = 30;
+/** The members of an older route may be former ones, so a proof first waits for the chain. */
+const MAX_ROUTE_AGE_BLOCKS = 2;
+/** That wait ends this long after the query's start, since payments go on without the chain. */
+const ROUTE_WAIT_BLOCKS = 0.2;
+const MIN_ROUTE_WAIT_MS = 1000;
 const FREEZE_WATCH_BLOCKS = 6;
 /** In flight per ledger, while closed epochs are prefetched. */
 const MAX_EPOCH_QUERIES = 16;
@@ -131,12 +135,12 @@ export class ChainClient {
   async findEpoch(ledger: number, epoch: number): Promise<EpochRecord | undefined> {
     const finalRecord = this.#finalEpochs.get(`${ledger}/${epoch}`);
     if (finalRecord) return finalRecord;
-    const routeAgeMs = getAgeMs(this.#routes.get(ledger)?.queriedAt);
+    const cache = this.#routes.get(ledger);
     if (
-      this.#routes.get(ledger)?.route &&
-      routeAgeMs > MAX_ROUTE_AGE_BLOCKS * this.network.blockIntervalMs
+      cache?.route &&
+      getAgeMs(cache.queriedAt) > MAX_ROUTE_AGE_BLOCKS * this.network.blockIntervalMs
     )
-      await this.fetchRoute(ledger).catch(() => {});
+      await this.#waitForRouteQuery(ledger, cache);
     let route = this.getCachedRoute(ledger);
     const isForming = route?.epochs.some(
       (record) => record.epoch === epoch && record.state === "forming",
@@ -146,6 +150,17 @@ export class ChainClient {
     const routeRecord = route.epochs.find((record) => record.epoch === epoch);
     if (routeRecord || epoch < 1 || epoch >= route.ledger.nextEpoch) return routeRecord;
     return this.#fetchFinalEpoch(ledger, epoch);
+  }
+
+  async #waitForRouteQuery(ledger: number, cache: RouteCache): Promise<void> {
+    const query = this.fetchRoute(ledger).catch(() => {});
+    const waitMs = Math.max(MIN_ROUTE_WAIT_MS, ROUTE_WAIT_BLOCKS * this.network.blockIntervalMs);
+    const timer = new AbortController();
+    await Promise.race([
+      query,
+      waitForDelay(waitMs - getAgeMs(cache.queryStartedAt), timer.signal),
+    ]);
+    timer.abort();
   }
 
   /** Old proofs need closed epochs, which only the chain serves. After a failure, the next route query goes on. */
@@ -278,6 +293,7 @@ export class ChainClient {
     cache: RouteCache,
     minIntervalMs: number,
   ): Promise<ChainFact_Route> {
+    cache.queryStartedAt = new Instant();
     const delayMs = minIntervalMs - getAgeMs(cache.queriedAt);
     if (delayMs > 0) await waitForDelay(delayMs);
     const route = await this.#fetchFact(`/v1/ledgers/${ledger}`, "route");

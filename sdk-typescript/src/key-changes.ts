@@ -1,6 +1,7 @@
 // docs/client-operations.md, key changes.
 import { parseAddress } from "./address.js";
 import { ConflictError } from "./errors.js";
+import { mayBeInScope, type OpenGrant } from "./grants.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
 import type { RequestSender } from "./request-sender.js";
 import type { Action } from "./schema.generated.js";
@@ -62,12 +63,19 @@ export async function requireUnusedSigningKey(
 ): Promise<void> {
   let wasInstalled = parseAddress(reader.address).key === publicKey;
   let isUnused = false;
+  let installedMillis = 0n;
   for await (const entry of reader.readStatement(options)) {
-    if (!OUTCOME_TYPES.includes(entry.type)) continue;
+    // The key of a grant or hold signs the debits in its scope.
+    if (!OUTCOME_TYPES.includes(entry.type) || (entry.type === "debit" && mayBeInScope(entry.id)))
+      continue;
     isUnused = !wasInstalled && setsSigningKey(entry, publicKey);
     wasInstalled ||= isUnused;
+    installedMillis = entry.timeMillis ?? 0n;
   }
-  if (isUnused) return;
+  // A creation leaves no entry. The installation has ended every grant that is no hold.
+  const isOlderHold = (grant: OpenGrant) =>
+    grant.terms.isHold && grant.createdMillis <= installedMillis;
+  if (isUnused && (await reader.getGrants(options)).grants.every(isOlderHold)) return;
   throw new ConflictError(
     `key=${publicKey} already is the signing key and has been used, so nothing was revoked: keep it, and rotate to a new key`,
   );

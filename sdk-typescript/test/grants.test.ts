@@ -221,6 +221,25 @@ test("an omitted, altered or replayed grant does not verify", async () => {
   ]);
 });
 
+test("a repeated rotation counts a new grant as use, but no capture of an older hold", async () => {
+  const { wallet } = await createFundedWallet(4, 1000n);
+  const [holdKey, key] = [
+    createGrantKey(wallet.address),
+    createKeyForWallet(wallet.address, "signing"),
+  ];
+  await wallet.createHold({
+    key: holdKey,
+    to: treasury.address,
+    amount: 500n,
+    lifetimeSeconds: 3600,
+  });
+  await wallet.rotateKey(key);
+  await new Grantee(client, holdKey).captureHold({ to: treasury.address, amount: 5n });
+  assert.equal(await getSummary(wallet.rotateKey(key)), "completed repeat");
+  await new Wallet(client, key).createGrant({ key: createGrantKey(wallet.address), limit: 5n });
+  await assert.rejects(wallet.rotateKey(key), ConflictError);
+});
+
 test("a split debits all of its rows or none", async () => {
   const { wallet } = await createFundedWallet(0, 100n);
   const payees = await Promise.all([0, 1, 2].map((ledger) => createFundedWallet(ledger)));

@@ -23,6 +23,7 @@ import {
 } from "../src/index.js";
 import type { OutcomeReader } from "../src/outcome-reader.js";
 import { derivePublicKey, signHash } from "../src/signatures.js";
+import { waitForDelay } from "../src/timeouts.js";
 import { getProvenHeader, type Posting } from "../src/verification.js";
 import { waitUntil } from "./cluster.js";
 import {
@@ -130,6 +131,23 @@ test("a proof of an ended epoch needs a majority of the current members", async 
       message: /another update/,
     });
   }
+});
+
+test("the first proof after an idle period waits for the route", async () => {
+  let route = createRoute({ ...signingEpoch, state: "active", end: undefined });
+  const end = { ledger, epoch, height: height - 1n, hash: "11".repeat(32) };
+  const ended: ChainFact = {
+    kind: "epoch",
+    chainHeight: 1000n,
+    epoch: { ...signingEpoch, state: "ended", end },
+  };
+  const { client } = createClient((path) => (path.includes("/epochs/") ? ended : route));
+  await client.chain.fetchRoute(ledger);
+  route = currentRoute;
+  await waitForDelay(3 * client.network.blockIntervalMs);
+  await assert.rejects(client.verifier.verifyResult(ledger, receipt.debit), {
+    name: "VerificationError",
+  });
 });
 
 test("a request that may stay unsent shares no signature", async () => {

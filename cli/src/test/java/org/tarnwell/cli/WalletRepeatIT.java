@@ -215,6 +215,25 @@ class WalletRepeatIT {
   }
 
   @Test
+  void repeatedRecoveryCountsANewGrantAsUseButNoCaptureOfAnOlderHold() throws Exception {
+    Path hold = directory.resolve("hold.key");
+    Path first = recoverWallet("first.key");
+    Object[] holdOptions = {
+      "--to", payeeAddress, "--amount", 5, "--expires-in", "1d", "--output", hold
+    };
+    cluster.runWallet("hold create", first, holdOptions).requireSuccess();
+    cluster.runWallet("recover", recovery, "--output", first).requireFailure("no key was revoked");
+
+    Path second = recoverWallet("second.key");
+    cluster.runWallet("hold capture", hold, "--amount", 2).requireSuccess();
+    cluster.runWallet("recover", recovery, "--output", second).requireSuccess();
+    cluster
+        .runWallet("grant create", second, "--limit", 5, "--output", directory.resolve("grant.key"))
+        .requireSuccess();
+    cluster.runWallet("recover", recovery, "--output", second).requireFailure("no key was revoked");
+  }
+
+  @Test
   void failedRotationKeepsTheFileOfAnEarlierRun() throws Exception {
     // The ledger rejects the recovery key as the signing key.
     KeyFile key = KeyFiles.readKeyFile(recovery);

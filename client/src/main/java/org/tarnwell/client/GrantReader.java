@@ -7,6 +7,7 @@ import java.util.function.Function;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.verification.GrantChecks;
 import org.tarnwell.protocol.wallet.Address;
@@ -35,7 +36,8 @@ record GrantReader(LedgerCaller caller) {
   }
 
   /** Returns nothing if the grant has ended, which a majority of the members confirms. */
-  CompletableFuture<Optional<Grant>> readGrant(WalletReader wallet, UUID grantId, long deadlineNs) {
+  CompletableFuture<Optional<Grant>> readGrant(
+      WalletReader wallet, UUID grantId, PublicKey key, long deadlineNs) {
     Address address = wallet.address();
     Call.GetGrant call = new Call.GetGrant(address.key(), grantId, UUID.randomUUID());
     CompletableFuture<Optional<Grant>> grant =
@@ -46,7 +48,7 @@ record GrantReader(LedgerCaller caller) {
             answer -> {
               Answer.ProvenGrant proven =
                   AnswerHandler.requireType(Answer.ProvenGrant.class, answer);
-              GrantChecks.verifyGrant(caller.getProofs(), address.ledger(), call, proven);
+              GrantChecks.verifyGrant(caller.getProofs(), address.ledger(), call, key, proven);
               caller.recordCertificate(proven.header().certificate());
               return findCurrent(proven.grant(), proven.header());
             });

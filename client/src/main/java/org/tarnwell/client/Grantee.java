@@ -99,6 +99,8 @@ public final class Grantee {
    * Returns the verified grant in its current period, or nothing if it is not open for this key.
    */
   public CompletableFuture<Optional<Grant>> readGrant() {
-    return client.getGrantReader().readGrant(reader, grantId, client.computeDeadlineNs());
+    return client
+        .getGrantReader()
+        .readGrant(reader, grantId, payer.getSigner().getPublicKey(), client.computeDeadlineNs());
   }
 }

@@ -126,7 +126,8 @@ record KeyChanger(
 
   /**
    * Returns the result of the first rotation to newKey, if that is the wallet's newest applied
-   * request. A key that has signed since may have been stolen, and may have added view keys.
+   * request. A key that has signed since may have been stolen, and may have added view keys or
+   * grants.
    */
   private RequestResult confirmEarlierRotation(
       WalletReader newReader, PublicKey newKey, @Nullable PublicKey expectedRecoveryKey)
@@ -134,13 +135,24 @@ record KeyChanger(
     requireRecoveryKey(readKeys(newReader), newKey, expectedRecoveryKey);
     Result.WalletEntry newest =
         SigningKeyHistory.readHistory(client, newReader).findUnusedInstallation(newKey);
-    if (newest == null) {
+    if (newest == null || hasGrantSince(newReader, newest)) {
       throw new ClientException(
           ProblemCode.CONFLICT,
           "no key was revoked: key %s is the signing key already, and has been in use. To replace it, rotate to a new key"
               .formatted(newKey));
     }
     return UNCHANGED.withId(newest.id()).markAsRepeat();
+  }
+
+  /** A creation leaves no entry. The installation has ended every grant that is no hold. */
+  private boolean hasGrantSince(WalletReader wallet, Result.WalletEntry installation)
+      throws InterruptedException {
+    return Scheduler.awaitResult(
+            client.getGrantReader().readGrants(wallet, client.computeDeadlineNs()))
+        .grants()
+        .stream()
+        .anyMatch(
+            grant -> !grant.terms().isHold() || grant.createdMillis() > installation.timeMillis());
   }
 
   private void requireRecoveryKey(WalletKeys keys, PublicKey newKey, @Nullable PublicKey expected) {

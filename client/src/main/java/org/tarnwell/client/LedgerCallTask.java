@@ -12,7 +12,6 @@ import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.EpochRecord;
-import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.verification.UnknownEpochException;
 import org.tarnwell.protocol.verification.VerificationException;
 
@@ -92,10 +91,12 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
 
   CompletableFuture<T> startCall() {
     result.whenComplete((_, _) -> releaseResources());
-    if (directory.findRoute(startNs) != null && directory.isOutdated(startNs)) {
+    long routeWaitNs =
+        directory.findRoute(startNs) == null ? 0 : directory.computeRouteWaitNs(startNs);
+    if (routeWaitNs > 0) {
       synchronized (this) {
-        nextDirectAttemptNs = startNs + timing.getPollIntervalNs();
-        nextEscalationNs += timing.getPollIntervalNs();
+        nextDirectAttemptNs = startNs + routeWaitNs;
+        nextEscalationNs += routeWaitNs;
       }
       directory.refreshRoute().whenComplete((_, _) -> onEpochChange());
     }
@@ -313,7 +314,7 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
         }
         releasePermit(Feedback.ANSWERED);
       }
-      CompletableFuture<?> confirmation = caller.confirmHeaders(listHeaders(answer));
+      CompletableFuture<?> confirmation = caller.confirmHeaders(answer.listHeaders());
       if (confirmation == null) {
         result.complete(value);
         return;
@@ -346,21 +347,6 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
     } else {
       result.completeExceptionally(failure);
     }
-  }
-
-  /** A local credit is under the header of its debit. */
-  private static List<HeaderProof> listHeaders(Answer answer) {
-    return switch (answer) {
-      case Answer.Outcome outcome -> List.of(outcome.proof().header());
-      case Answer.WalletPage page ->
-          page.anchor() == null
-              ? List.of(page.header())
-              : List.of(page.header(), page.anchor().header());
-      case Answer.FeedHead head -> List.of(head.header());
-      case Answer.FeedPage page -> List.of(page.anchor().header());
-      case Answer.Head head -> List.of(new HeaderProof(List.of(), head.certificate()));
-      default -> List.of();
-    };
   }
 
   /** A leader that has lost its quorum still answers the other calls. */

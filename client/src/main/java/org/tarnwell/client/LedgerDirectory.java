@@ -21,7 +21,10 @@ import org.tarnwell.protocol.update.QuorumProof;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class LedgerDirectory {
-  private static final int MAX_IDLE_BLOCKS = 10;
+  /** The members of an older route may be former ones, so a call first waits for the chain. */
+  private static final int MAX_ROUTE_AGE_BLOCKS = 2;
+
+  private static final long MIN_ROUTE_WAIT_NS = TimeUnit.SECONDS.toNanos(1);
 
   /** Covers a stall that begins with the newest certificate, and the freeze that follows it. */
   private static final int FREEZE_WATCH_BLOCKS = 6;
@@ -51,6 +54,7 @@ final class LedgerDirectory {
 
   private volatile @Nullable LedgerRoute route;
   private volatile @Nullable CompletableFuture<LedgerRoute> routeQuery;
+  private volatile long lastQueryStartNs;
   private volatile long lastQueryEndNs;
   private volatile QuorumProof.@Nullable Certificate newestCertificate;
 
@@ -92,9 +96,16 @@ final class LedgerDirectory {
     return route;
   }
 
-  /** Returns whether the cache is so old that a call should briefly wait for the chain. */
-  boolean isOutdated(long nowNs) {
-    return nowNs - lastQueryEndNs > MAX_IDLE_BLOCKS * timing.blockNs();
+  /**
+   * Returns how long a call must wait for the query that {@link #findRoute} has started, or 0. The
+   * wait counts from the query's start, since payments go on without the chain.
+   */
+  long computeRouteWaitNs(long nowNs) {
+    return nowNs - lastQueryEndNs > MAX_ROUTE_AGE_BLOCKS * timing.blockNs()
+        ? Math.max(
+            0,
+            lastQueryStartNs - nowNs + Math.max(MIN_ROUTE_WAIT_NS, timing.getEscalationDelayNs()))
+        : 0;
   }
 
   LeaderTracker getLeaderTracker() {
@@ -221,6 +232,7 @@ final class LedgerDirectory {
       query = routeQuery;
       if (query == null) {
         CompletableFuture<LedgerRoute> newQuery = scheduler.createFuture();
+        lastQueryStartNs = System.nanoTime();
         routeQuery = newQuery;
         scheduler.scheduleTask(
             lastQueryEndNs + timing.getPollIntervalNs() - System.nanoTime(),

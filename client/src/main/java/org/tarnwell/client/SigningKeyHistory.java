@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.GrantIds;
 
 /**
  * The signing keys that a wallet has had. The ledger allows a rotation to any earlier key, so the
@@ -32,7 +33,9 @@ final class SigningKeyHistory {
     if (entry.type() == EntryType.SIGNING_KEY_SET) {
       keys.add(Objects.requireNonNull(entry.counterparty()).key());
     }
-    if (entry.type().isRequestOutcome()) {
+    // The key of a grant or hold signs the debits in its scope.
+    if (entry.type().isRequestOutcome()
+        && !(entry.type() == EntryType.DEBIT && GrantIds.mayBeInScope(entry.id()))) {
       newestRequest = entry;
     }
   }

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tarnwell.protocol.api.Answer;
@@ -70,6 +72,7 @@ final class FakeNetwork implements AutoCloseable {
   final AtomicInteger routeQueryCount = new AtomicInteger();
   final AtomicInteger blockQueryCount = new AtomicInteger();
   volatile int maxBodyBytes = Integer.MAX_VALUE;
+  volatile Duration chainDelay = Duration.ZERO;
   volatile boolean chainSilent;
   volatile Signer factSigner = CHAIN;
   volatile boolean chainDown;
@@ -307,6 +310,7 @@ final class FakeNetwork implements AutoCloseable {
     String[] path = exchange.getRequestURI().getPath().split("/");
     int status = 200;
     byte[] body;
+    LockSupport.parkNanos(chainDelay.toNanos());
     if (chainSilent) {
       return;
     } else if (!chainDown && path[2].equals("blocks")) {

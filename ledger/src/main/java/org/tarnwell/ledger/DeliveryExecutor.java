@@ -233,6 +233,7 @@ final class DeliveryExecutor {
         long fee = context.fees.getFeeAt(credit.chainHeight());
         state.accounting.bookAcknowledgement(credit.amount(), fee);
         context.earnFee(fee);
+        GrantExecutor.recordAcknowledgement(state, credit, channel.getAcknowledgedSequence());
       }
     }
   }

@@ -3,10 +3,11 @@ package org.tarnwell.ledger;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import org.tarnwell.protocol.chain.FeeSchedule;
+import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Grant;
 import org.tarnwell.protocol.wallet.GrantIds;
-import org.tarnwell.protocol.wallet.GrantTerms;
 import org.tarnwell.protocol.wallet.Request;
 
 /** Applies to grants and holds what {@link GrantRules} allows. */
@@ -14,10 +15,18 @@ final class GrantExecutor {
   private GrantExecutor() {}
 
   static void applyChange(
-      LedgerState state, int walletIndex, Request request, Action.GrantChange change, long fee) {
+      LedgerState state,
+      int walletIndex,
+      Request request,
+      Action.GrantChange change,
+      FeeSchedule fees) {
     switch (change) {
-      case Action.CreateGrant(GrantTerms terms, _) -> {
-        Grant grant = GrantRules.createGrant(request, terms, fee, state.timeMillis);
+      case Action.CreateGrant creation -> {
+        if (state.hasFormatFiveRules()) {
+          state.grants.removeExpiredBeforeCreation(walletIndex, state.timeMillis);
+        }
+        long fee = GrantRules.computeFee(state, fees, creation);
+        Grant grant = GrantRules.createGrant(request, creation.terms(), fee, state.timeMillis);
         state.grants.putRow(
             walletIndex, new GrantRow(grant, grant.reservedFees(), false, List.of()));
       }
@@ -35,8 +44,25 @@ final class GrantExecutor {
   static void recordDebit(
       LedgerState state, int walletIndex, UUID id, long amount, long fee, int peer, long sequence) {
     GrantRow row = state.grants.findRow(walletIndex, id);
-    if (row != null) {
-      state.grants.putRow(walletIndex, row.addDebit(amount, fee, peer, sequence, state.timeMillis));
+    if (row == null) {
+      return;
+    }
+    GrantRow debited = row.addDebit(amount, fee, peer, sequence, state);
+    state.grants.putRow(walletIndex, debited);
+    if (state.hasFormatFiveRules() && sequence == 0 && debited.isFullyCaptured()) {
+      state.grants.removeRow(walletIndex, id.getMostSignificantBits());
+    }
+  }
+
+  /** Ends a fully captured hold once the payee's ledger has accepted its last capture. */
+  static void recordAcknowledgement(
+      LedgerState state, ChannelMessage.Credit credit, long sequence) {
+    if (GrantIds.mayBeInScope(credit.id())) {
+      int walletIndex = state.wallets.findIndex(credit.sender());
+      GrantRow row = state.grants.findRow(walletIndex, credit.id());
+      if (row != null && row.isFullyCaptured() && row.isLastCapture(sequence)) {
+        state.grants.removeRow(walletIndex, credit.id().getMostSignificantBits());
+      }
     }
   }
 

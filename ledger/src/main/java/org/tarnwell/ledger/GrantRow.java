@@ -3,6 +3,7 @@ package org.tarnwell.ledger;
 import java.util.List;
 import java.util.stream.Stream;
 import org.tarnwell.protocol.crypto.Domain;
+import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.wallet.Grant;
 
 /**
@@ -15,20 +16,42 @@ import org.tarnwell.protocol.wallet.Grant;
 @Domain(174)
 record GrantRow(
     Grant grant, long feeReserve, boolean predatesRecovery, List<FirstDebit> firstDebits) {
-  /** The grant's debits to peer from this channel sequence on belong to its current period. */
-  record FirstDebit(int peer, long sequence) {}
+  /**
+   * The grant's debits to peer from this channel sequence on belong to its current period.
+   *
+   * @param lastSequence that of a hold's newest capture; 0 for other grants
+   */
+  record FirstDebit(int peer, long sequence, @Since(5) long lastSequence) {}
+
+  /** Returns whether this is a hold that only a refund can make usable again. */
+  boolean isFullyCaptured() {
+    return grant.terms().isHold() && grant.getRemainingAmount() == 0;
+  }
+
+  boolean isLastCapture(long channelSequence) {
+    return firstDebits.stream().anyMatch(first -> first.lastSequence() == channelSequence);
+  }
 
   /** channelSequence is 0 for a local payment, which cannot be refunded. */
-  GrantRow addDebit(long amount, long fee, int peer, long channelSequence, long timeMillis) {
-    Grant current = grant.advancePeriod(timeMillis);
+  GrantRow addDebit(long amount, long fee, int peer, long channelSequence, LedgerState state) {
+    Grant current = grant.advancePeriod(state.timeMillis);
     List<FirstDebit> debits =
         current.periodIndex() == grant.periodIndex() ? firstDebits : List.of();
     if (channelSequence != 0 && debits.stream().noneMatch(first -> first.peer() == peer)) {
       debits =
-          Stream.concat(debits.stream(), Stream.of(new FirstDebit(peer, channelSequence))).toList();
+          Stream.concat(debits.stream(), Stream.of(new FirstDebit(peer, channelSequence, 0)))
+              .toList();
+    }
+    if (state.hasFormatFiveRules() && grant.terms().isHold()) {
+      debits =
+          debits.stream()
+              .map(first -> new FirstDebit(first.peer(), first.sequence(), channelSequence))
+              .toList();
     }
     long reservedFees =
-        amount >= current.getRemainingAmount() ? 0 : Math.max(0, current.reservedFees() - fee);
+        !state.hasFormatFiveRules() && amount >= current.getRemainingAmount()
+            ? 0
+            : Math.max(0, current.reservedFees() - fee);
     return new GrantRow(
         addSpending(current, amount, fee, reservedFees), feeReserve, predatesRecovery, debits);
   }

@@ -1,9 +1,11 @@
 package org.tarnwell.ledger;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.chain.FeeSchedule;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Grant;
 import org.tarnwell.protocol.wallet.GrantIds;
@@ -18,7 +20,7 @@ final class GrantRules {
   /** A hold reserves the fees of this many captures, and any period may spend this many. */
   static final int RESERVED_FEE_COUNT = 4;
 
-  /** Per wallet, without the holds that predate a recovery. */
+  /** Per wallet, without the holds that predate a recovery or are fully captured. */
   static final int MAX_WALLET_GRANTS = 256;
 
   /** With those holds. A thief can therefore not use up the grants of a recovered wallet. */
@@ -108,6 +110,25 @@ final class GrantRules {
         + Math.min(reservedAmount, state.wallets.getBalance(walletIndex) - availableAmount);
   }
 
+  /**
+   * Returns the fee for which a new grant provides: the highest that can apply before its expiry.
+   * Only a hold guarantees its payments, so only its creation fails if a coming fee exceeds maxFee.
+   */
+  static long computeFee(LedgerState state, FeeSchedule fees, Action.CreateGrant creation) {
+    if (!state.hasFormatFiveRules()) {
+      return fees.getMaxAnnouncedFee(state.chainHeight);
+    }
+    GrantTerms terms = creation.terms();
+    long fee =
+        terms.lifetimeSeconds() == 0
+            ? fees.getMaxAnnouncedFee(state.chainHeight)
+            : fees.getMaxAnnouncedFee(
+                state.chainHeight, Duration.ofSeconds(terms.lifetimeSeconds()));
+    return terms.isHold()
+        ? fee
+        : Math.max(fees.getFeeAt(state.chainHeight), Math.min(fee, creation.maxFee()));
+  }
+
   static @Nullable Reason checkCreation(
       LedgerState state, int walletIndex, Request request, GrantTerms terms, long fee) {
     if (fee > (Long.MAX_VALUE - (terms.isHold() ? terms.limit() : 0)) / RESERVED_FEE_COUNT) {
@@ -124,12 +145,22 @@ final class GrantRules {
     if (state.lostScopes.containsMark(walletIndex, grant.computeScope())) {
       return Reason.NOT_PERMITTED;
     }
-    List<GrantRow> rows = state.grants.listRows(walletIndex);
-    int maxCount = state.grants.getRowCount() < SHARED_ROWS ? MAX_WALLET_GRANTS : MIN_WALLET_GRANTS;
-    return rows.size() < 2 * maxCount
-            && rows.stream().filter(row -> !row.predatesRecovery()).count() < maxCount
-        ? null
-        : Reason.TOO_MANY_GRANTS;
+    return hasRoom(state, walletIndex) ? null : Reason.TOO_MANY_GRANTS;
+  }
+
+  private static boolean hasRoom(LedgerState state, int walletIndex) {
+    boolean isFormatFive = state.hasFormatFiveRules();
+    List<GrantRow> rows =
+        state.grants.listRows(walletIndex).stream()
+            .filter(row -> !isFormatFive || row.grant().isOpenAt(state.timeMillis))
+            .toList();
+    long usableCount =
+        rows.stream()
+            .filter(row -> !row.predatesRecovery() && !(isFormatFive && row.isFullyCaptured()))
+            .count();
+    int sharedCount = isFormatFive ? state.grants.getOpenCount() : state.grants.getRowCount();
+    int maxCount = sharedCount < SHARED_ROWS ? MAX_WALLET_GRANTS : MIN_WALLET_GRANTS;
+    return rows.size() < 2 * maxCount && usableCount < maxCount;
   }
 
   static Grant createGrant(Request request, GrantTerms terms, long fee, long timeMillis) {

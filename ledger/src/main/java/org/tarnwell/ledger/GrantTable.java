@@ -67,6 +67,15 @@ final class GrantTable {
   private final SparseTree tree = new SparseTree(GrantTree.DEPTH);
   private int rowCount;
 
+  /** The rows that had expired at countedMillis, the time of the last {@link #removeExpired}. */
+  private int expiredCount;
+
+  private long countedMillis;
+
+  int getOpenCount() {
+    return rowCount - expiredCount;
+  }
+
   int getRowCount() {
     return rowCount;
   }
@@ -108,6 +117,7 @@ final class GrantTable {
         rowsByWallet.computeIfAbsent(walletIndex, _ -> LinkedHashMap.newLinkedHashMap(1));
     if (rows.put(scope, new HashedRow(row)) == null) {
       rowCount++;
+      expiredCount += row.grant().isOpenAt(countedMillis) ? 0 : 1;
       grantors.set(walletIndex);
       expiries.add(new Expiry(row.grant().getExpiryMillis(), walletIndex, scope));
     }
@@ -118,6 +128,7 @@ final class GrantTable {
     Map<Long, HashedRow> rows = getRows(walletIndex);
     Grant grant = Objects.requireNonNull(rows.remove(scope)).row.grant();
     rowCount--;
+    expiredCount -= grant.isOpenAt(countedMillis) ? 0 : 1;
     expiries.remove(new Expiry(grant.getExpiryMillis(), walletIndex, scope));
     if (rows.isEmpty()) {
       rowsByWallet.remove(walletIndex);
@@ -127,13 +138,33 @@ final class GrantTable {
   }
 
   void removeExpired(long timeMillis) {
-    for (int count = 0; count < MAX_REMOVALS_PER_UPDATE && !expiries.isEmpty(); count++) {
+    expiredCount +=
+        expiries.subSet(createUpperBound(countedMillis), createUpperBound(timeMillis)).size();
+    countedMillis = timeMillis;
+    removeOldest(MAX_REMOVALS_PER_UPDATE);
+  }
+
+  /**
+   * Expired rows count towards no limit. So a creation removes those of its wallet and one more,
+   * and neither the wallet's rows nor the table can grow by them.
+   */
+  void removeExpiredBeforeCreation(int walletIndex, long timeMillis) {
+    listRows(walletIndex).stream()
+        .map(GrantRow::grant)
+        .filter(grant -> !grant.isOpenAt(timeMillis))
+        .forEach(grant -> removeRow(walletIndex, grant.computeScope()));
+    removeOldest(1);
+  }
+
+  private void removeOldest(int maxCount) {
+    for (int count = 0; count < maxCount && expiredCount > 0; count++) {
       Expiry expiry = expiries.first();
-      if (expiry.timeMillis() > timeMillis) {
-        return;
-      }
       removeRow(expiry.walletIndex(), expiry.scope());
     }
+  }
+
+  private static Expiry createUpperBound(long timeMillis) {
+    return new Expiry(timeMillis, Integer.MAX_VALUE, 0);
   }
 
   Hash computeRoot() {

@@ -65,12 +65,7 @@ final class RequestExecutor {
       case Action.ReleaseLiquidity release -> applyRelease(request, walletIndex, release.amount());
       case Action.KeyChange change -> applyKeyChange(signed, walletIndex, change);
       case Action.GrantChange change -> {
-        GrantExecutor.applyChange(
-            state,
-            walletIndex,
-            request,
-            change,
-            context.fees.getMaxAnnouncedFee(state.chainHeight));
+        GrantExecutor.applyChange(state, walletIndex, request, change, context.fees);
         log.appendResult(new Result.GrantOutcome(request));
       }
       case Action.Cancel _ -> throw new IllegalStateException("a cancellation must be rejected");

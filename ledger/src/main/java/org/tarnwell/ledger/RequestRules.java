@@ -185,7 +185,7 @@ final class RequestRules {
 
   private @Nullable Reason checkGrantCreation(
       int walletIndex, Request request, Action.CreateGrant creation) {
-    long fee = ledger.getFees().getMaxAnnouncedFee(state.chainHeight);
+    long fee = GrantRules.computeFee(state, ledger.getFees(), creation);
     if (fee > creation.maxFee()) {
       return Reason.FEE_TOO_HIGH;
     }

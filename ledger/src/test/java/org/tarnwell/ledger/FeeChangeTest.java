@@ -113,11 +113,14 @@ class FeeChangeTest {
     ledger.applyEntries(creation);
     announceIncrease();
     Entry.Submission lateCreation = ledger.createRequest(wallet, grant);
-    assertThat(ledger.applyEntries(lateCreation))
-        .containsExactly(
-            new Result.Rejection(lateCreation.request().request(), Reason.FEE_TOO_HIGH));
+    ledger.applyEntries(lateCreation);
 
     chain.advanceBlocks(2);
+    assertNewFeeExceedsLimit(creation, key);
+    assertNewFeeExceedsLimit(lateCreation, key);
+  }
+
+  private void assertNewFeeExceedsLimit(Entry.Submission creation, PublicKey key) {
     UUID grantId = creation.request().request().id();
     UUID id = new UUID(GrantIds.computeScope(wallet.key(), key, grantId), 1);
     Request payment =

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.tarnwell.protocol.chain.FeeChange;
+import org.tarnwell.protocol.chain.FeeSchedule;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Entry;
@@ -227,6 +229,101 @@ class GrantTest {
   }
 
   @Test
+  void refundedFullCaptureKeepsTheFeesOfFourCaptures() {
+    UUID id = createHold(absentPayee, 500);
+    assertThat(payAsGrantee(id, absentPayee, 500)).isNull();
+    assertThat(applyAsOwner(createTransfer(payee, getAvailableAmount() - FEE))).isNull();
+    refundDebits();
+    for (int count = 0; count < GrantRules.RESERVED_FEE_COUNT; count++) {
+      assertThat(payAsGrantee(id, absentPayee, 125)).isNull();
+    }
+  }
+
+  @Test
+  void fullyCapturedHoldEndsOnceNoCaptureCanBeRefunded() {
+    assertThat(payAsGrantee(createHold(payee, 10), payee, 10)).isNull();
+    assertThat(listGrants()).isEmpty();
+
+    Address remotePayee = peer.getAddress(0);
+    UUID id = createHold(remotePayee, 10);
+    assertThat(payAsGrantee(id, remotePayee, 4)).isNull();
+    peer.applyEntries(ledger.createDelivery(peer), new Entry.Acknowledge(ledger.id));
+    assertThat(payAsGrantee(id, remotePayee, 6)).isNull();
+    ledger.applyEntries(peer.createDelivery(ledger));
+    ledger.restoreMember();
+    assertThat(listGrants()).hasSize(1);
+    peer.applyEntries(ledger.createDelivery(peer), new Entry.Acknowledge(ledger.id));
+    ledger.applyEntries(peer.createDelivery(ledger));
+    assertThat(listGrants()).isEmpty();
+    assertThat(getAvailableAmount()).isEqualTo(980 - 3 * FEE);
+  }
+
+  @Test
+  void formatFourKeepsAFullyCapturedHoldWhichThenTakesNoSlot() {
+    TestLedger old = new TestLedger(2, chain, 2, 100_000, 5000);
+    old.format = 4;
+    Address payer = old.getAddress(0);
+    Action hold = createAction(GrantTerms.createHold(KEY, old.getAddress(1), 1, DAY));
+    for (int count = 0; count < GrantRules.MAX_WALLET_GRANTS; count++) {
+      Entry.Submission creation = old.createRequest(payer, hold);
+      UUID id = creation.request().request().id();
+      Request capture =
+          new Request(
+              payer,
+              new UUID(GrantIds.computeScope(payer.key(), KEY, id), 1),
+              chain.getHeight(),
+              createTransfer(old.getAddress(1), 1),
+              new GrantUse(id, false));
+      old.applyEntries(
+          creation,
+          new Entry.Submission(new SignedRequest(capture, TestLedger.NO_SIGNATURE, KEY, null)));
+    }
+    assertThat(old.applyEntries(old.createRequest(payer, hold)).getFirst())
+        .isInstanceOf(Result.Rejection.class);
+    old.format = LedgerState.NEWEST_FORMAT;
+    assertThat(old.applyEntries(old.createRequest(payer, hold)).getFirst())
+        .isInstanceOf(Result.GrantOutcome.class);
+  }
+
+  @Test
+  void expiredRowsCountTowardsNoLimitAndDoNotGrowTheTable() {
+    ledger.applyEntries();
+    LedgerState state = ledger.operator.getState();
+    int walletIndex = state.wallets.findIndex(wallet.key());
+    GrantTerms terms = GrantTerms.createHold(KEY, payee, 1, DAY);
+    addRows(state, walletIndex + 1, terms, GrantRules.SHARED_ROWS + 1000);
+    state.timeMillis++;
+    addRows(state, walletIndex, terms, GrantRules.MAX_WALLET_GRANTS);
+    state.timeMillis += DAY.toMillis();
+    state.grants.removeExpired(state.timeMillis);
+    int rowCount = state.grants.getRowCount();
+    for (int count = 0; count < 10; count++) {
+      assertThat(checkCreation(state, walletIndex, terms)).isNull();
+      addRows(state, walletIndex, terms, 1);
+    }
+    assertThat(state.grants.getOpenCount()).isEqualTo(10);
+    assertThat(state.grants.getRowCount()).isEqualTo(rowCount - GrantRules.MAX_WALLET_GRANTS);
+  }
+
+  @Test
+  void announcedFeeRejectsOnlyAHoldThatItCanAffect() {
+    long height = chain.getHeight();
+    long noticeBlocks = FeeChange.computeNoticeBlocks(10_000);
+    chain.feeChanges.add(new FeeChange(height, height + noticeBlocks, 150));
+    createGrant(GrantTerms.createGrant(KEY, 100));
+    createGrant(GrantTerms.createHold(KEY, payee, 100, DAY.multipliedBy(30)));
+    assertThat(getAvailableAmount()).isEqualTo(900 - HOLD_FEES);
+
+    chain.feeChanges.set(
+        0, new FeeChange(height - noticeBlocks / 2, height + noticeBlocks / 2, 150));
+    createGrant(GrantTerms.createHold(KEY, payee, 100, DAY.multipliedBy(15)));
+    GrantTerms longHold = GrantTerms.createHold(KEY, payee, 100, DAY.multipliedBy(16));
+    assertThat(applyAsOwner(createAction(longHold))).isEqualTo(Reason.FEE_TOO_HIGH);
+    assertThat(applyAsOwner(new Action.CreateGrant(longHold, 150))).isNull();
+    assertThat(getAvailableAmount()).isEqualTo(700 - 2 * HOLD_FEES - 4 * 150);
+  }
+
+  @Test
   void refundsDoNotRaiseWhatAHoldReserves() {
     UUID id = createHold(absentPayee, 100);
     for (int count = 0; count < 10; count++) {
@@ -278,7 +375,11 @@ class GrantTest {
     for (int count = 0; count < rowCount; count++) {
       Request creation = createCreation(terms);
       GrantExecutor.applyChange(
-          state, walletIndex, creation, (Action.GrantChange) creation.action(), FEE);
+          state,
+          walletIndex,
+          creation,
+          (Action.GrantChange) creation.action(),
+          new FeeSchedule(FEE, List.of()));
     }
   }
 
@@ -415,7 +516,7 @@ class GrantTest {
 
     assertThat(payAsGrantee(holdId, remotePayee, 31)).isEqualTo(Reason.LIMIT_EXCEEDED);
     assertThat(payAsGrantee(holdId, remotePayee, 30)).isNull();
-    assertThat(getAvailableAmount()).isEqualTo(899 - 3 * FEE);
+    assertThat(getAvailableAmount()).isEqualTo(899 - FEE - HOLD_FEES);
     assertThat(payAsGrantee(grantId, payee, 1)).isNull();
   }
 

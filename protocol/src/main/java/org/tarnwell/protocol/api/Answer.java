@@ -20,6 +20,28 @@ import org.tarnwell.protocol.wallet.WalletState;
 /** A node's answer to a {@link Call}. Nothing in it is trusted before it is verified. */
 public sealed interface Answer {
   /**
+   * Returns the certified headers that this answer rests on. The switch has no default, so that a
+   * new kind of answer cannot escape the confirmation of ended epochs.
+   */
+  default List<HeaderProof> listHeaders() {
+    return switch (this) {
+      // A local credit is under the header of its debit.
+      case Outcome outcome -> List.of(outcome.proof().header());
+      case WalletPage page ->
+          page.anchor() == null
+              ? List.of(page.header())
+              : List.of(page.header(), page.anchor().header());
+      case GrantsPage grants -> grants.page().listHeaders();
+      case ProvenGrant grant -> List.of(grant.header());
+      case FeedHead head -> List.of(head.header());
+      case FeedPage page -> List.of(page.anchor().header());
+      case Head head -> List.of(new HeaderProof(List.of(), head.certificate()));
+      case ProvenTotals totals -> List.of(new HeaderProof(List.of(), totals.certificate()));
+      case UpdatePage _, Problem _, AgreementKey _, SignedStatement _ -> List.of();
+    };
+  }
+
+  /**
    * A saved result.
    *
    * @param credit the CREDIT entry of a transfer within one ledger

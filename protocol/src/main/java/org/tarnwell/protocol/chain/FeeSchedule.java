@@ -1,7 +1,10 @@
 package org.tarnwell.protocol.chain;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
 
 /**
  * A ledger's fee at each chain height. A change never affects a height up to its announcement, so
@@ -32,9 +35,23 @@ public record FeeSchedule(long openingFee, List<FeeChange> changes) {
 
   /** Returns the highest fee from chainHeight on, as far as it was announced by then. */
   public long getMaxAnnouncedFee(long chainHeight) {
-    List<FeeChange> announced =
-        changes.stream().filter(change -> change.announcedAt() <= chainHeight).toList();
-    return new FeeSchedule(openingFee, announced).getMaxFee(chainHeight, Long.MAX_VALUE);
+    return getMaxFee(chainHeight, change -> change.announcedAt() <= chainHeight);
+  }
+
+  /** As above, without the increases that cannot take effect within period. */
+  public long getMaxAnnouncedFee(long chainHeight, Duration period) {
+    // An update's chain height can lag behind the chain's.
+    long maxHeight = chainHeight + Limits.MAX_EXPIRY_BLOCKS;
+    return getMaxFee(
+        chainHeight,
+        change ->
+            change.announcedAt() <= chainHeight
+                && change.computeRemainingNotice(maxHeight).compareTo(period) <= 0);
+  }
+
+  private long getMaxFee(long fromHeight, Predicate<FeeChange> isIncluded) {
+    return new FeeSchedule(openingFee, changes.stream().filter(isIncluded).toList())
+        .getMaxFee(fromHeight, Long.MAX_VALUE);
   }
 
   /** Returns the newest change if it takes effect after chainHeight, or null. */

@@ -6,6 +6,7 @@ import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerklePath;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.GrantTree;
 import org.tarnwell.protocol.wallet.Grant;
 
@@ -29,12 +30,17 @@ public final class GrantChecks {
         path.computeRoot(GrantTree.createWalletTree(answer.grants()).getRoot()));
   }
 
-  /** Verifies that answer has the grant that call asks of ledger, as of a time after the call. */
+  /** Verifies that answer has key's grant that call asks of ledger, as of a time after the call. */
   public static void verifyGrant(
-      ProofVerifier proofs, int ledger, Call.GetGrant call, Answer.ProvenGrant answer) {
+      ProofVerifier proofs,
+      int ledger,
+      Call.GetGrant call,
+      PublicKey key,
+      Answer.ProvenGrant answer) {
     Grant grant = answer.grant();
     requireEqual("grant.wallet", call.wallet(), grant.wallet());
     requireEqual("grant.id", call.grantId(), grant.id());
+    requireEqual("grant.terms.key", key, grant.terms().key());
     requireEqual(
         "root of grantsPath",
         answer.header().getHeader().stateRoot(),
