@@ -49,7 +49,7 @@ A run of `bin/promise-check --minutes 4 --operators 8 --block-ms 2000` (seed 170
 - The overload scenario that needed `-Dsimulator.large` has run by default since `7f32d23`. The list of bugs was out of date.
 - `ParserFuzzTest` was skipped without `JAZZER_FUZZ`. It now runs its seed inputs in every build, so no test is skipped.
 - The flood test's changes made it stricter: it must outlast `silence_blocks`, reach each call's own limit, and have its read served.
-- The workload runner times a whole ledger from the debit once it has refused a call, which is wider than J25. It was not narrowed, because its log has no time of a refusal.
+- The workload runner timed a whole ledger from the debit once it had refused a call, and so printed "PASS" beside 263,928 late transfers. **Removed:** it times every transfer from its submission, and a workload above capacity now fails P2.
 - The random seeds found 9 of 21 planted defects on release 0.2. That was neither measured again nor improved.
 
 ## Second reading of the changed tests

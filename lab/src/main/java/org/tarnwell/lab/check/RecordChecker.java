@@ -17,7 +17,6 @@ import org.tarnwell.lab.record.TransferLog.Kind;
 import org.tarnwell.lab.record.TransferLog.Side;
 import org.tarnwell.lab.record.TransferLog.Status;
 import org.tarnwell.lab.record.TransferLog.Transfer;
-import org.tarnwell.lab.record.ViolationCount;
 import org.tarnwell.lab.record.Violations;
 import org.tarnwell.protocol.wallet.EntryType;
 
@@ -31,10 +30,6 @@ public final class RecordChecker {
 
   private final ClientRecord record;
   private final Violations violations;
-
-  /** The transfers that would violate P2 if an overloaded ledger were timed from the submission. */
-  private final Violations exempted = new Violations();
-
   private final WalletLayout layout;
   private final TransferHeights transferHeights;
   private final LiveBlocks liveBlocks;
@@ -96,11 +91,9 @@ public final class RecordChecker {
    *
    * @param audited the wallets whose whole history was replayed; the rest are on unavailable
    *     ledgers
-   * @param overloadedLedgers those with more load than capacity, whose transfers are timed only
-   *     from their debit
    * @return for each ledger, what this shard's transfers changed
    */
-  public List<LedgerBooks.Flows> checkTransfers(IntPredicate audited, BitSet overloadedLedgers) {
+  public List<LedgerBooks.Flows> checkTransfers(IntPredicate audited) {
     TransferLog log = record.transfers();
     long[] netInflows = new long[layout.getLedgerCount()];
     long[] paidFees = new long[layout.getLedgerCount()];
@@ -121,11 +114,7 @@ public final class RecordChecker {
         checkAtomicity(row, transfer, debited, credited, refunded);
         checkAnswer(row, transfer, debited, credited, refunded);
         if (log.getStatus(row) != Status.UNRESOLVED) {
-          boolean isExempt =
-              overloadedLedgers.get(layout.getLedger(transfer.sender()))
-                  || overloadedLedgers.get(layout.getLedger(transfer.receiver()));
           checkDuration(
-              isExempt ? exempted : violations,
               row,
               transfer,
               "submitted",
@@ -146,11 +135,6 @@ public final class RecordChecker {
         .toList();
   }
 
-  /** Counts the transfers that {@link #checkTransfers} found late, but excused by an overload. */
-  public List<ViolationCount> listExemptCounts() {
-    return exempted.listCounts();
-  }
-
   private void checkAtomicity(
       int row, Transfer transfer, boolean debited, boolean credited, boolean refunded) {
     if (credited && (!debited || refunded)) {
@@ -159,7 +143,6 @@ public final class RecordChecker {
       addViolation("P2", row, "debited, but neither credited nor refunded");
     } else if (debited) {
       checkDuration(
-          violations,
           row,
           transfer,
           "debited",
@@ -169,16 +152,10 @@ public final class RecordChecker {
   }
 
   private void checkDuration(
-      Violations target,
-      int row,
-      Transfer transfer,
-      String startEvent,
-      long startHeight,
-      long endHeight) {
+      int row, Transfer transfer, String startEvent, long startHeight, long endHeight) {
     int liveCount = liveBlocks.countConsecutiveLive(transfer, startHeight, endHeight);
     if (liveCount > ATOMICITY_BLOCKS) {
       addViolation(
-          target,
           "P2",
           row,
           "%s at chain height %d and ended at %d, although both ledgers committed updates at %d consecutive heights"
@@ -216,12 +193,8 @@ public final class RecordChecker {
   }
 
   private void addViolation(String promise, int row, String detail) {
-    addViolation(violations, promise, row, detail);
-  }
-
-  private void addViolation(Violations target, String promise, int row, String detail) {
     Transfer transfer = record.transfers().getTransfer(row);
-    target.addViolation(
+    violations.addViolation(
         promise,
         "transfer %s from ledger %d to %d, status %s, %s: %s"
             .formatted(

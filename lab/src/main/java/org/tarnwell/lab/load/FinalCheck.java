@@ -31,7 +31,6 @@ import org.tarnwell.lab.network.Seeds;
 import org.tarnwell.lab.network.WalletLayout;
 import org.tarnwell.lab.record.ChainState;
 import org.tarnwell.lab.record.ClientRecord;
-import org.tarnwell.lab.record.ViolationCount;
 import org.tarnwell.lab.record.Violations;
 import org.tarnwell.lab.report.ShardReport.CheckCounts;
 import org.tarnwell.lab.workload.Workload;
@@ -142,10 +141,9 @@ final class FinalCheck {
   }
 
   /** Checks the transfers, and returns each available ledger's books. Call it after the audits. */
-  List<LedgerBooks> closeBooks(
-      ChainState state, Map<Integer, LedgerTotals> openingTotals, BitSet overloadedLedgers)
+  List<LedgerBooks> closeBooks(ChainState state, Map<Integer, LedgerTotals> openingTotals)
       throws InterruptedException {
-    List<LedgerBooks.Flows> flows = checker.checkTransfers(this::isAvailable, overloadedLedgers);
+    List<LedgerBooks.Flows> flows = checker.checkTransfers(this::isAvailable);
     Predicate<Address> needsHistory =
         LedgerTotals.findCheaterParties(client, state, totals::containsKey);
     QuerySweep.runQueries(
@@ -164,10 +162,6 @@ final class FinalCheck {
                     end.getHoldings(),
                     flows.get(ledger))));
     return books;
-  }
-
-  List<ViolationCount> listExemptCounts() {
-    return checker.listExemptCounts();
   }
 
   List<Header> listHeaders() {

@@ -102,7 +102,6 @@ public final class LoadShard implements AutoCloseable {
   private record Verdict(
       List<Violation> violations,
       List<ViolationCount> violationCounts,
-      ShardReport.Exemptions exemptions,
       List<LedgerBooks> books,
       List<Integer> unavailableLedgers,
       ChainAudit chain,
@@ -119,7 +118,6 @@ public final class LoadShard implements AutoCloseable {
   private final Map<Integer, LedgerTotals> openingTotals = new ConcurrentHashMap<>();
   private final OperatorKeys operatorKeys;
   private final int threadCount;
-  private final OverloadObserver overloads;
   private final @Nullable ClientTracer tracer;
   private final ChainFaultTransport transport;
   private final NetworkClient trafficClient;
@@ -175,9 +173,10 @@ public final class LoadShard implements AutoCloseable {
                     MIN_QUERY_TIMEOUT,
                     Duration.ofMillis((long) DRAIN_BLOCKS * network.blockIntervalMs()))));
     tracer = ClientTracer.createIfEnabled(shard.index());
-    overloads = new OverloadObserver(tracer);
     trafficClient =
-        new NetworkClient(descriptor, options.withListener(overloads).withTransport(transport));
+        new NetworkClient(
+            descriptor,
+            (tracer == null ? options : options.withListener(tracer)).withTransport(transport));
     checkTransport = new NettyTransport(ioThreadCount, Duration.ZERO);
     checkClient = new NetworkClient(descriptor, options.withTransport(checkTransport));
   }
@@ -302,7 +301,6 @@ public final class LoadShard implements AutoCloseable {
                     Stream.concat(
                         violations.listCounts().stream(),
                         Stream.of(new ViolationCount(Violation.UNCHECKED, 1, Map.of())))),
-                new ShardReport.Exemptions(List.of(), List.of()),
                 List.of(),
                 List.of(),
                 new ChainChecker(
@@ -340,19 +338,13 @@ public final class LoadShard implements AutoCloseable {
               TimeUnit.SECONDS);
       check.probeLedgers(operatorKeys.authorizeClient(checkClient, observer.replayState()), impact);
       check.auditWallets(model, driver::getKnownSequence);
-      BitSet overloadedLedgers =
-          overloads.listOverloadedLedgers(impact.listAffectedLedgers(observer.replayState()));
       List<LedgerBooks> books =
           check.closeBooks(
-              operatorKeys.authorizeClient(checkClient, observer.replayState()),
-              openingTotals,
-              overloadedLedgers);
+              operatorKeys.authorizeClient(checkClient, observer.replayState()), openingTotals);
       ChainAudit chainAudit = checkChain(impact, clock, check.listHeaders());
       return new Verdict(
           violations.listViolations(),
           violations.listCounts(),
-          new ShardReport.Exemptions(
-              overloadedLedgers.stream().boxed().toList(), check.listExemptCounts()),
           books,
           check.listUnavailableLedgers(),
           chainAudit,
@@ -400,7 +392,6 @@ public final class LoadShard implements AutoCloseable {
         workload.network().blockIntervalMs(),
         verdict.violations(),
         verdict.violationCounts(),
-        verdict.exemptions(),
         collector.countStatuses(),
         phases,
         collector.collectTimeline(workload.getDurationS()),

@@ -121,7 +121,6 @@ public final class ReportMerger {
         first.workload(),
         listViolations(sums),
         countViolations(sums),
-        ShardReport.Exemptions.mergeAll(shards.stream().map(ShardReport::exemptions).toList()),
         idleIndexes,
         countTransfers(),
         IntStream.range(0, first.phases().size()).mapToObj(this::mergePhase).toList(),

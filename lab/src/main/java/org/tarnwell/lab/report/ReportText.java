@@ -103,15 +103,6 @@ public final class ReportText {
       lines.add(
           "shards " + report.idleShards() + " sent nothing, so the load was below the workload's");
     }
-    if (!report.exemptions().overloadedLedgers().isEmpty()) {
-      lines.add(
-          "overloaded ledgers, timed only from the debit: "
-              + report.exemptions().overloadedLedgers());
-    }
-    report
-        .exemptions()
-        .lateTransfers()
-        .forEach(count -> lines.add(formatCount("late but exempt", count)));
     report.violationCounts().forEach(count -> lines.add(formatCount("violations", count)));
     lines.add(
         report.violations().isEmpty()

@@ -12,7 +12,6 @@ public record RunReport(
     String workload,
     List<Violation> violations,
     List<ViolationCount> violationCounts,
-    ShardReport.Exemptions exemptions,
     List<Integer> idleShards,
     TransferCounts transfers,
     List<PhaseReport> phases,

@@ -27,7 +27,6 @@ public record ShardReport(
     int blockIntervalMs,
     List<Violation> violations,
     List<ViolationCount> violationCounts,
-    Exemptions exemptions,
     Map<TransferLog.Status, Long> statusCounts,
     List<PhaseSamples> phases,
     List<SecondSamples> timeline,
@@ -39,25 +38,7 @@ public record ShardReport(
     List<EpochService> epochs,
     CheckCounts check,
     Map<String, Long> clientErrors) {
-  public static final int VERSION = 4;
-
-  /**
-   * What P2 did not time from the submission.
-   *
-   * @param overloadedLedgers those that refused a call for overload, and that no fault affected
-   * @param lateTransfers their transfers that would otherwise be violations
-   */
-  public record Exemptions(List<Integer> overloadedLedgers, List<ViolationCount> lateTransfers) {
-    static Exemptions mergeAll(List<Exemptions> parts) {
-      return new Exemptions(
-          parts.stream()
-              .flatMap(part -> part.overloadedLedgers.stream())
-              .distinct()
-              .sorted()
-              .toList(),
-          ViolationCount.mergeCounts(parts.stream().flatMap(part -> part.lateTransfers.stream())));
-    }
-  }
+  public static final int VERSION = 5;
 
   /**
    * The payable transfers and the reads that were scheduled in one phase.

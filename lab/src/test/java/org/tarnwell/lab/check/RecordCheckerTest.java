@@ -3,10 +3,8 @@ package org.tarnwell.lab.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -24,7 +22,6 @@ import org.tarnwell.lab.record.TransferLog.Side;
 import org.tarnwell.lab.record.TransferLog.Status;
 import org.tarnwell.lab.record.TransferLog.Transfer;
 import org.tarnwell.lab.record.Violation;
-import org.tarnwell.lab.record.ViolationCount;
 import org.tarnwell.lab.record.Violations;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Result.WalletEntry;
@@ -61,8 +58,6 @@ class RecordCheckerTest {
   private final List<List<Posting>> postings =
       Stream.<List<Posting>>generate(ArrayList::new).limit(4).toList();
   private List<LedgerBooks.Flows> flows;
-  private List<ViolationCount> exemptCounts;
-  private final BitSet overloadedLedgers = new BitSet();
   private long nowUs;
 
   RecordCheckerTest() {
@@ -188,7 +183,7 @@ class RecordCheckerTest {
   }
 
   @Test
-  void timesTransferFromSubmissionUnlessLoadExceedsCapacity() {
+  void timesTransferFromSubmission() {
     nowUs = BLOCK_US;
     int row = startTransfer(Kind.PAYABLE, 0, 3, 10);
     for (long chainHeight = 2; chainHeight <= 4; chainHeight++) {
@@ -196,10 +191,6 @@ class RecordCheckerTest {
     }
     finishTransfer(row, 5, 5);
     assertViolation("P2", "submitted at chain height 1 and ended at 5");
-    assertThat(exemptCounts).isEmpty();
-    overloadedLedgers.set(0);
-    assertThat(listViolations()).isEmpty();
-    assertThat(exemptCounts).containsExactly(new ViolationCount("P2", 1, Map.of(0, 1L, 1, 1L)));
   }
 
   @Test
@@ -355,8 +346,7 @@ class RecordCheckerTest {
       history.forEach(audit::addEntry);
       audit.finishAudit(getState(wallet, history));
     }
-    flows = checker.checkTransfers(_ -> true, overloadedLedgers);
-    exemptCounts = checker.listExemptCounts();
+    flows = checker.checkTransfers(_ -> true);
     return violations.listViolations();
   }
 
