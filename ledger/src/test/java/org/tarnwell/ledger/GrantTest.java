@@ -291,7 +291,7 @@ class GrantTest {
     LedgerState state = ledger.operator.getState();
     int walletIndex = state.wallets.findIndex(wallet.key());
     GrantTerms terms = GrantTerms.createHold(KEY, payee, 1, DAY);
-    addRows(state, walletIndex + 1, terms, GrantRules.SHARED_ROWS + 1000);
+    addOtherWalletsRows(state, terms, GrantRules.SHARED_ROWS + 1000);
     state.timeMillis++;
     addRows(state, walletIndex, terms, GrantRules.MAX_WALLET_GRANTS);
     state.timeMillis += DAY.toMillis();
@@ -348,10 +348,11 @@ class GrantTest {
 
   @Test
   void walletHasOnlyItsOwnRowsPastTheSharedOnesWhateverItsRecoveries() {
+    ledger.applyEntries();
     LedgerState state = ledger.operator.getState();
     int walletIndex = state.wallets.findIndex(wallet.key());
     GrantTerms terms = GrantTerms.createHold(KEY, payee, 1, DAY);
-    addRows(state, walletIndex + 1, terms, GrantRules.SHARED_ROWS);
+    addOtherWalletsRows(state, terms, GrantRules.SHARED_ROWS);
     for (int roundCount = 0; roundCount < 2; roundCount++) {
       addRows(state, walletIndex, terms, GrantRules.MIN_WALLET_GRANTS - 1);
       assertThat(checkCreation(state, walletIndex, terms)).isNull();
@@ -368,6 +369,12 @@ class GrantTest {
 
   private Reason checkCreation(LedgerState state, int walletIndex, GrantTerms terms) {
     return GrantRules.checkCreation(state, walletIndex, createCreation(terms), terms, FEE);
+  }
+
+  private void addOtherWalletsRows(LedgerState state, GrantTerms terms, int rowCount) {
+    for (int index = 0; index < rowCount; index++) {
+      addRows(state, state.wallets.getWalletCount() + index, terms, 1);
+    }
   }
 
   /** Bypasses the rules and the hashing of updates. */
