@@ -1,6 +1,7 @@
 # The loss of every copy of an update that others processed stalled the ledger, or broke its channel
 
-**Status:** fixed. [ledger.md](../../docs/ledger.md#repair-after-a-declared-base) has the rules, and [What remains](#what-remains) their conditions.
+**Status:** fixed. [ledger.md](../../docs/ledger.md#repair-after-a-declared-base) has the rules, and [What remains](#what-remains) their conditions in format 4.
+Format 5 changes the rules for [an outdated target](outdated-target-creates-money.md), [unacknowledged credits](completed-request-refunded.md) and [silent peers](d2-silent-peer-blocks-requests.md).
 
 **Found by** an independent tester of the operator's tools.
 

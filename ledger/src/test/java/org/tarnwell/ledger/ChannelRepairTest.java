@@ -6,6 +6,7 @@ import static org.tarnwell.ledger.TestChain.FEE;
 import static org.tarnwell.ledger.TestRepairs.createCursorStep;
 import static org.tarnwell.ledger.TestRepairs.readCursor;
 import static org.tarnwell.ledger.TestRepairs.repairChannel;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -423,6 +424,102 @@ final class ChannelRepairTest {
     TestRepairs.approveHead(ledger, cursor);
 
     assertThat(ledger.offerEntry(createCursorStep(cursor, null))).isEqualTo(Admission.APPLIED);
+  }
+
+  @Test
+  void peerThatAnswersLateNeedsNoApproval() {
+    loseProcessedDebit();
+    chain.advanceBlocks(Limits.ENDED_EPOCH_BLOCKS + 1);
+
+    Admission admission =
+        ledger.offerEntry(
+            createCursorStep(readCursor(ledger, peer), TestRepairs.findNewestProof(ledger, peer)));
+
+    expectFailure(
+        "late-repair-needs-approval", () -> assertThat(admission).isEqualTo(Admission.APPLIED));
+  }
+
+  /** Otherwise the majorities of a void epoch and of the peer can invent one. */
+  @Test
+  void repeatedDebitNeedsItsPayersSignature() {
+    Entry repair =
+        new Entry.ChannelRepair(
+            peer.id, new RepairStep.Messages(List.of(loseProcessedDebit()), List.of()));
+    TestRepairs.applyCursor(ledger, peer);
+    assertThat(ledger.offerEntry(repair)).isEqualTo(Admission.APPLIED);
+
+    expectFailure(
+        "void-keys-invent-debits",
+        () -> assertThat(EntryChecks.listChecks(repair, chain)).isNotEmpty());
+  }
+
+  @Test
+  void lostLocalPaymentCostsNoLiquidity() {
+    ledger.applyEntries(
+        ledger.createTransfer(1, payer, 1000), ledger.createTransfer(0, payee, BALANCE + 900));
+    deliverMessages(ledger, peer);
+    resumeAtBase();
+
+    repairChannel(ledger, peer);
+
+    expectFailure(
+        "liquidity-pays-for-void-payment",
+        () -> assertThat(ledger.operator.getLiquidity(voidOperator.key())).isEqualTo(LIQUIDITY));
+  }
+
+  @Test
+  void channelThatDivergedInFormatThreeReopens() {
+    TestLedger old = new TestLedger(2, chain, 2, BALANCE, LIQUIDITY);
+    old.format = 3;
+    old.applyEntries();
+    long oldBaseHeight = old.updates.size();
+    old.applyEntries(old.createTransfer(0, payee, 5));
+    deliverMessages(old, peer);
+    old.rollBackTo(oldBaseHeight);
+    old.applyEntries(old.createTransfer(1, payee, 70));
+    old.format = LedgerState.NEWEST_FORMAT;
+    chain.declareBase(old.id);
+    old.applyEntries();
+
+    old.offerEntry(createCursorStep(readCursor(old, peer), TestRepairs.findNewestProof(old, peer)));
+
+    expectFailure(
+        "diverged-channel-stays-closed",
+        () -> assertThat(old.operator.isChannelHeld(peer.id)).isFalse());
+  }
+
+  /** The hash is the one that release 0.4.0 computes. */
+  @Test
+  void repairOfFormatFourReplaysAndContinuesInTheNewestFormat() {
+    TestLedger old = new TestLedger(2, chain, 2, BALANCE, LIQUIDITY);
+    TestLedger oldPeer = new TestLedger(3, chain, 2, BALANCE, 10 * LIQUIDITY);
+    old.format = 4;
+    oldPeer.format = 4;
+    old.applyEntries();
+    long oldBaseHeight = old.updates.size();
+    old.applyEntries(
+        old.createTransfer(0, oldPeer.getAddress(0), 5),
+        old.createTransfer(1, old.getAddress(0), 90_000),
+        old.createTransfer(0, oldPeer.getAddress(0), 180_000));
+    deliverMessages(old, oldPeer);
+    old.rollBackTo(oldBaseHeight);
+    chain.declareBase(old.id);
+    old.applyEntries();
+    TestRepairs.applyCursor(old, oldPeer);
+    chain.advanceBlocks(1);
+    chain.freezeEpoch(oldPeer.id);
+    chain.startEpoch(oldPeer.id);
+    old.applyEntries(old.operator.findRepairStep(TestRepairs.createPlan(old, oldPeer), chain));
+    assertThat(old.operator.getHeadId().hash())
+        .hasToString("f30afa0c85f2e9f41f643358a2551c62a3ad225bfdb4d2bd3980403b34a2c0c9");
+
+    old.format = LedgerState.NEWEST_FORMAT;
+    chain.advanceBlocks(1);
+    chain.addEvent(old.id, VaultEvent.Kind.ADD_LIQUIDITY, LIQUIDITY, payer.key(), null);
+    old.applyEntries();
+    repairChannel(old, oldPeer);
+
+    assertThat(old.operator.listRepairingPeers()).doesNotContain(oldPeer.id);
   }
 
   @Test

@@ -17,7 +17,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.audit.AuditReport.Check;
 import org.tarnwell.cli.audit.AuditReport.Finding;
@@ -44,6 +46,8 @@ import org.tarnwell.protocol.verification.QuorumChecks;
  */
 public final class Auditor {
   private static final int THREAD_COUNT = 16;
+  private static final String NO_HEAD_DETAIL =
+      "no node served a valid head certificate of at least this height";
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
 
   /**
@@ -134,37 +138,64 @@ public final class Auditor {
             auditedHeight);
       }
     }
-    long excess = 0;
-    for (int round = 0; round < CONSERVATION_ROUNDS; round++) {
-      if (findings.stream().anyMatch(finding -> finding.check() == Check.UNAVAILABLE)) {
-        return;
-      }
+    checkConservation(heads, auditedHeight);
+  }
+
+  private void checkConservation(Map<Integer, Reading> firstHeads, long auditedHeight)
+      throws IOException {
+    Map<Integer, Reading> heads = firstHeads;
+    Finding finding = null;
+    for (int round = 0; round < CONSERVATION_ROUNDS && !hasUnavailableLedger(); round++) {
       Map<Integer, Reading> laterHeads = readCertifiedHeads(chain.listLedgers());
-      excess =
-          laterHeads.keySet().equals(heads.keySet())
-              ? TransferBounds.computeExcess(heads, laterHeads)
-              : 0;
-      if (excess == 0) {
+      finding = compareReadings(heads, laterHeads, auditedHeight);
+      if (finding == null) {
         return;
       }
       heads = laterHeads;
     }
-    findings.add(
-        new Finding(
-            Check.CONSERVATION,
-            null,
-            auditedHeight,
-            "the ledgers' credits differ from their debits by at least " + excess));
+    if (finding != null && !hasUnavailableLedger()) {
+      findings.add(finding);
+    }
+  }
+
+  private boolean hasUnavailableLedger() {
+    return findings.stream().anyMatch(finding -> finding.check() == Check.UNAVAILABLE);
+  }
+
+  private @Nullable Finding compareReadings(
+      Map<Integer, Reading> heads, Map<Integer, Reading> laterHeads, long auditedHeight) {
+    long excess;
+    try {
+      excess = TransferBounds.computeExcess(heads, laterHeads);
+    } catch (FindingException exception) {
+      return exception.getFinding();
+    }
+    if (excess == 0) {
+      return null;
+    }
+    for (Reading reading : laterHeads.values()) {
+      int ledger = reading.header().ledger();
+      long baseHeight = chain.getCheckpointHeight(ledger);
+      if (reading.header().height() < baseHeight) {
+        // The updates up to that base may hold the missing debits or credits.
+        return new Finding(Check.UNAVAILABLE, ledger, baseHeight, NO_HEAD_DETAIL);
+      }
+    }
+    return new Finding(
+        Check.CONSERVATION,
+        null,
+        auditedHeight,
+        "the ledgers' credits differ from their debits by at least " + excess);
   }
 
   /**
    * Returns each ledger's highest certified header, preferably one with its credits, or a node
-   * could stop the audit by withholding them. A ledger that is still forming has none.
+   * could stop the audit by withholding them. A ledger that is still forming has none. The header
+   * may precede the start of the current epoch, which has no certificate until that epoch commits.
    */
   private Map<Integer, Reading> readCertifiedHeads(List<LedgerRecord> ledgers) throws IOException {
-    Map<Integer, Long> minimumHeights = new ConcurrentSkipListMap<>();
-    Map<Integer, List<NodeHead>> nodeHeads =
-        fetchHeads(ledgers, new Call.GetTotals(), minimumHeights);
+    Map<Integer, Long> minimumHeights = collectHeights(ledgers, chain::getSettledHeight);
+    Map<Integer, List<NodeHead>> nodeHeads = fetchHeads(ledgers, new Call.GetTotals());
     Map<Integer, Reading> heads = new ConcurrentSkipListMap<>();
     forEachLedger(
         ledgers,
@@ -182,30 +213,26 @@ public final class Auditor {
             heads.put(id, highest);
           } else if (chain.getCurrentEpoch(id).state() != EpochRecord.State.FORMING) {
             throw new FindingException(
-                Check.UNAVAILABLE,
-                id,
-                minimumHeight,
-                "no node served a valid head certificate of at least this height");
+                Check.UNAVAILABLE, id, Math.max(1, minimumHeight), NO_HEAD_DETAIL);
           }
         });
     return heads;
   }
 
-  /**
-   * Also notes the heights that the chain has relied on, and then reads the blocks that the heads
-   * may depend on.
-   */
-  private Map<Integer, List<NodeHead>> fetchHeads(
-      List<LedgerRecord> ledgers, Call call, Map<Integer, Long> minimumHeights) throws IOException {
+  private static Map<Integer, Long> collectHeights(
+      List<LedgerRecord> ledgers, Function<Integer, Long> getHeight) {
+    return ledgers.stream().map(LedgerRecord::id).collect(Collectors.toMap(id -> id, getHeight));
+  }
+
+  /** Afterwards reads the blocks that the heads may depend on. */
+  private Map<Integer, List<NodeHead>> fetchHeads(List<LedgerRecord> ledgers, Call call)
+      throws IOException {
     Map<Integer, List<NodeHead>> heads = new ConcurrentSkipListMap<>();
     forEachLedger(
         ledgers,
-        id -> {
-          minimumHeights.put(
-              id, chain.getCheckpoints(id).stream().mapToLong(UpdateId::height).max().orElse(0));
-          heads.put(
-              id, chain.listNodes(id).stream().map(node -> fetchHead(node, id, call)).toList());
-        });
+        id ->
+            heads.put(
+                id, chain.listNodes(id).stream().map(node -> fetchHead(node, id, call)).toList()));
     chain.advanceTo(source.fetchSummary().chainHeight());
     return heads;
   }
@@ -227,8 +254,8 @@ public final class Auditor {
     long auditedHeight = chain.getHeight();
     List<LedgerRecord> ledgers = chain.listLedgers();
     progress.accept("verified " + auditedHeight + " blocks; reading " + ledgers.size() + " heads");
-    Map<Integer, Long> minimumHeights = new ConcurrentSkipListMap<>();
-    Map<Integer, List<NodeHead>> heads = fetchHeads(ledgers, new Call.GetHead(), minimumHeights);
+    Map<Integer, Long> minimumHeights = collectHeights(ledgers, chain::getCheckpointHeight);
+    Map<Integer, List<NodeHead>> heads = fetchHeads(ledgers, new Call.GetHead());
     long cutMillis = findOldestHeadMillis(heads);
     forEachLedger(
         ledgers,

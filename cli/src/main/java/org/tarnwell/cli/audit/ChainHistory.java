@@ -41,6 +41,7 @@ final class ChainHistory implements ChainReader {
   private final Map<EpochKey, EpochRecord> epochs = new HashMap<>();
   private final Map<Integer, NavigableMap<Long, List<VaultEvent>>> events = new HashMap<>();
   private final Map<Integer, Set<UpdateId>> checkpoints = new HashMap<>();
+  private final Set<UpdateId> settledUpdates = new HashSet<>();
   private final Set<Integer> declaredLedgers = new HashSet<>();
   private final List<Hash> blockHashes = new ArrayList<>();
   private long height;
@@ -92,6 +93,19 @@ final class ChainHistory implements ChainReader {
   /** Returns the updates that the chain relied on: epoch starts, anchors and withdrawals. */
   Set<UpdateId> getCheckpoints(int ledger) {
     return checkpoints.getOrDefault(ledger, Set.of());
+  }
+
+  /** Returns the height of the ledger's highest checkpoint for which the vault has moved money. */
+  long getSettledHeight(int ledger) {
+    return getCheckpoints(ledger).stream()
+        .filter(settledUpdates::contains)
+        .mapToLong(UpdateId::height)
+        .max()
+        .orElse(0);
+  }
+
+  long getCheckpointHeight(int ledger) {
+    return getCheckpoints(ledger).stream().mapToLong(UpdateId::height).max().orElse(0);
   }
 
   /** Returns whether update is past the end of its epoch, in a ledger whose base was declared. */
@@ -182,15 +196,20 @@ final class ChainHistory implements ChainReader {
     }
     for (Transaction transaction : block.transactions()) {
       if (transaction instanceof Transaction.Anchor anchor) {
-        addCheckpoint(anchor.certificate().header().computeId());
+        addSettledUpdate(anchor.certificate().header().computeId());
       } else if (transaction instanceof Transaction.Withdrawal withdrawal) {
-        addCheckpoint(withdrawal.proof().header().certificate().header().computeId());
+        addSettledUpdate(withdrawal.proof().header().certificate().header().computeId());
       } else if (transaction instanceof Transaction.DeclareBase declared) {
         UpdateId base = declared.declaration().base();
         addCheckpoint(base);
         getCheckpoints(base.ledger()).removeIf(checkpoint -> checkpoint.height() > base.height());
       }
     }
+  }
+
+  private void addSettledUpdate(UpdateId id) {
+    addCheckpoint(id);
+    settledUpdates.add(id);
   }
 
   private void addCheckpoint(UpdateId id) {

@@ -1,7 +1,6 @@
 package org.tarnwell.cli.audit;
 
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.audit.AuditReport.Check;
 import org.tarnwell.protocol.update.Header;
@@ -20,7 +19,8 @@ final class TransferBounds {
   private TransferBounds() {}
 
   /**
-   * Returns the value certainly created (positive) or destroyed (negative), or else 0.
+   * Returns the value certainly created (positive) or destroyed (negative), or else 0. A ledger
+   * without an earlier reading has opened since.
    *
    * @throws FindingException if a ledger has advanced, and a reading lacks its credits
    */
@@ -28,28 +28,37 @@ final class TransferBounds {
     long created = 0;
     long unacknowledged = 0;
     for (Reading reading : readings.values()) {
-      Reading earlier = Objects.requireNonNull(earlierReadings.get(reading.header().ledger()));
-      Reading later = reading.header().height() < earlier.header().height() ? earlier : reading;
+      Reading earlier = earlierReadings.get(reading.header().ledger());
+      Reading later =
+          earlier != null && reading.header().height() < earlier.header().height()
+              ? earlier
+              : reading;
       long credited = computeCreditsBetween(earlier, later);
       Totals totals = later.header().totals();
       created += getNetCredits(totals) - credited - totals.pendingOutbound();
-      unacknowledged += getNetCredits(earlier.header().totals()) + credited;
+      unacknowledged += (earlier == null ? 0 : getNetCredits(earlier.header().totals())) + credited;
     }
     return created > 0 ? created : Math.min(0, unacknowledged);
   }
 
-  private static long computeCreditsBetween(Reading earlier, Reading later) {
-    if (earlier.header().equals(later.header())) {
-      return 0;
+  private static long computeCreditsBetween(@Nullable Reading earlier, Reading later) {
+    if (earlier == null) {
+      return getCreditedAmount(later);
     }
-    if (earlier.credits() == null || later.credits() == null) {
+    return earlier.header().equals(later.header())
+        ? 0
+        : getCreditedAmount(later) - getCreditedAmount(earlier);
+  }
+
+  private static long getCreditedAmount(Reading reading) {
+    if (reading.credits() == null) {
       throw new FindingException(
           Check.UNAVAILABLE,
-          later.header().ledger(),
-          later.header().height(),
+          reading.header().ledger(),
+          reading.header().height(),
           "no node proved the ledger's total of credits");
     }
-    return later.credits().creditedAmount() - earlier.credits().creditedAmount();
+    return reading.credits().creditedAmount();
   }
 
   /** Returns the credits that a ledger received, less those that it sent and saw acknowledged. */

@@ -286,6 +286,54 @@ final class AuditorTest {
     assertOnlyFinding(report, Check.UNAVAILABLE, 2, 1);
   }
 
+  /** The nodes of ledger 0 hold no certificate of the last update before its freeze. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keylessAuditNeedsAnUncertifiedBaseOnlyIfTheTotalsDiffer(boolean hasDebit)
+      throws IOException {
+    replays = false;
+    Answer certified = network.callNode(null, 0, new Call.GetTotals());
+    if (hasDebit) {
+      network.transferAmount(0, 1, 5);
+    } else {
+      network.saveUpdate(0);
+    }
+    network.freezeLedger(0);
+
+    AuditReport report =
+        runAudit(
+            (node, ledger, call) -> ledger == 0 ? certified : network.callNode(node, ledger, call));
+
+    assertThat(report.findings())
+        .extracting(Finding::check)
+        .isEqualTo(hasDebit ? List.of(Check.UNAVAILABLE) : List.of());
+  }
+
+  @Test
+  void keylessAuditComparesALedgerThatOpensBetweenItsReadings() {
+    network.forgeDelivery(
+        0,
+        1,
+        new ChannelMessage(
+            1,
+            0,
+            new ChannelMessage.Credit(
+                network.getAddress(0).key(), network.getAddress(1).key(), new UUID(0, 1), 7, "")));
+    Map<Integer, TransferBounds.Reading> earlier = Map.of(0, readTotals(0), 1, readTotals(1));
+    network.transferAmount(0, 2, 5);
+
+    assertThat(
+            TransferBounds.computeExcess(
+                earlier, Map.of(0, readTotals(0), 1, readTotals(1), 2, readTotals(2))))
+        .isEqualTo(7 - 5 - 1);
+  }
+
+  private TransferBounds.Reading readTotals(int ledger) {
+    Answer.ProvenTotals totals =
+        (Answer.ProvenTotals) network.callNode(null, ledger, new Call.GetTotals());
+    return new TransferBounds.Reading(totals.certificate().header(), totals.running().totals());
+  }
+
   @Test
   void findsAForgedWalletSignature() throws IOException {
     Request request = network.createRequest(1, new Action.Open()).request().request();

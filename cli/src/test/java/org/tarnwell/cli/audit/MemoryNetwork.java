@@ -215,8 +215,8 @@ final class MemoryNetwork implements AuditSource {
     createBlock();
   }
 
-  /** Ends ledger's epoch at its head by a freeze, then declares the update at height its base. */
-  void declareBase(int ledger, int height, List<Result> paidWithdrawals) {
+  /** Ends ledger's first epoch at its head, whose certificate it returns. */
+  QuorumProof.Certificate freezeLedger(int ledger) {
     QuorumProof.Certificate lost = certifyHead(ledger);
     List<SignedReport> reports = new ArrayList<>();
     for (int member : listMembers(ledger)) {
@@ -239,6 +239,12 @@ final class MemoryNetwork implements AuditSource {
     for (int count = 0; count < 10 && getEpoch(ledger) == 1; count++) {
       createBlock();
     }
+    return lost;
+  }
+
+  /** Ends ledger's epoch at its head by a freeze, then declares the update at height its base. */
+  void declareBase(int ledger, int height, List<Result> paidWithdrawals) {
+    QuorumProof.Certificate lost = freezeLedger(ledger);
     truncateHistory(ledger, height);
     QuorumProof.Certificate base = certifyHead(ledger);
     long withdrawn = chain.getReader().findLedger(ledger).vault().withdrawn();

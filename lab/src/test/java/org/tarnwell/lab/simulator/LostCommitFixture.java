@@ -35,7 +35,17 @@ abstract class LostCommitFixture {
   static final long PROBE_AMOUNT = 7;
 
   /** Ledger 7 has the members 0, 1 and 2, so it can lose commits too. */
-  final Scenario scenario = Scenario.createWithLostCommits(Topology.createTopology(8, 3), 1, 0, 7);
+  final Scenario scenario;
+
+  LostCommitFixture() {
+    this(Topology.AMPLE_LIQUIDITY);
+  }
+
+  LostCommitFixture(long liquidity) {
+    scenario =
+        Scenario.createWithLostCommits(
+            Topology.createTopology(8, 3).withLiquidity(liquidity), 1, 0, 7);
+  }
 
   List<DiskImage> captureDisks() {
     return scenario.listMembers().stream().map(scenario.faults::captureDisk).toList();

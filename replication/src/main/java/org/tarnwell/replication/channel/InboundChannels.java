@@ -121,7 +121,7 @@ public final class InboundChannels {
       return;
     }
     Entry.Delivery delivery = new Entry.Delivery(messages, received.proof());
-    if (!isLive(delivery)) {
+    if (!isLive(delivery) || ledger.isChannelHeld(source)) {
       expectMessages(source, getLastSequence(received), peer);
       return;
     }
@@ -352,6 +352,10 @@ public final class InboundChannels {
 
   /** Pulls for an expectation that is overdue. Returns whether it is still open. */
   private boolean pullIfOverdue(int source, Expectation expectation, Ledger ledger) {
+    // The source pushes nothing again when a repair releases the channel.
+    if (ledger.isChannelHeld(source)) {
+      return true;
+    }
     HeldDelivery waiting = held.get(source);
     long sequence =
         waiting == null ? ledger.getInboundSequence(source) : getLastSequence(waiting.delivery);

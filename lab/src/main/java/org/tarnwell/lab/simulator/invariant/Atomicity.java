@@ -42,6 +42,9 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
     /** Also true after a void refusal, whose refund the source may still process. */
     private boolean wasRefused;
 
+    /** Also true after a void credit, which a client may have reported as completed. */
+    private boolean wasCredited;
+
     Transfer(Result.WalletEntry debit) {
       this.debit = debit;
     }
@@ -114,6 +117,9 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
         case Result.Refusal refusal when !model.isCaptured(refusal.source()) -> {
           Position position = new Position(refusal.source(), ledger, refusal.channelSequence());
           Transfer transfer = getUndecided(position);
+          if (transfer.wasCredited) {
+            throw new InvariantViolation(NAME, "%s was completed, and has %s", position, refusal);
+          }
           transfer.isRefused = true;
           transfer.wasRefused = true;
         }
@@ -262,6 +268,7 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
     Transfer transfer = getUndecided(position);
     checkMatch(transfer.debit, credit);
     transfer.isCredited = true;
+    transfer.wasCredited = true;
     return transfer;
   }
 
