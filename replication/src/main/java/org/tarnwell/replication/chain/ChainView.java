@@ -400,6 +400,13 @@ public final class ChainView implements ChainReader {
     return lost == null ? List.of() : lost.members();
   }
 
+  /** Returns whether a block at or above height resumed ledger from a declared base. */
+  public boolean hasDeclaredBaseSince(int ledger, long height) {
+    return !rows.scanRows(
+            DeclaredBase.class, createBaseKey(ledger, height), createBaseKey(ledger + 1, 0), 1)
+        .isEmpty();
+  }
+
   /** Returns whether the block at height resumed ledger from a declared base. */
   public boolean hasDeclaredBase(int ledger, long height) {
     return rows.hasRow(createBaseKey(ledger, height));

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.encoding.Bytes;
@@ -30,20 +31,16 @@ public final class HistoryPages {
   private HistoryPages() {}
 
   /**
-   * A store that was moved aside for damage may hold the last intact copy of an update. Such stores
-   * may hold different forks, and only the requester knows the committed hash, so each fork gives a
-   * page.
+   * A store that was moved aside for damage may hold the last intact copy of an update. Any store
+   * may hold a fork, and only the requester knows the committed hash, so each fork gives a page.
    */
   public static List<PeerMessage.History> listPages(Store store, PeerMessage.FetchHistory fetch) {
-    PeerMessage.History history = readPage(store.getTolerantView(), fetch);
     Set<Header> headers = new HashSet<>();
-    return history != null
-        ? List.of(history)
-        : store.listQuarantinedStores().stream()
-            .map(quarantined -> readPage(quarantined, fetch))
-            .filter(Objects::nonNull)
-            .filter(page -> headers.add(getFirstHeader(page)))
-            .toList();
+    return Stream.concat(Stream.of(store.getTolerantView()), store.listQuarantinedStores().stream())
+        .map(view -> readPage(view, fetch))
+        .filter(Objects::nonNull)
+        .filter(page -> headers.add(getFirstHeader(page)))
+        .toList();
   }
 
   /** page must come from this class. */

@@ -1,18 +1,23 @@
 package org.tarnwell.replication.log;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.Vacancy;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.storage.DamagedUpdates;
+import org.tarnwell.replication.storage.LedgerLog;
 
 /** The chain's records of one ledger's epochs, as of this node's newest block. */
 public final class LedgerEpochs {
@@ -77,6 +82,31 @@ public final class LedgerEpochs {
     EpochRecord epoch = findEpoch(Math.max(1, update.epoch()));
     return epoch != null
         && update.equals(update.epoch() == 0 ? epoch.start() : findFinalUpdate(epoch));
+  }
+
+  /**
+   * Returns the highest header of log that the chain, or a certificate that is not void, proves.
+   */
+  public @Nullable Header findCommittedHeader(LedgerLog log) {
+    DamagedUpdates headers = log.getDamagedUpdates();
+    long headHeight = log.getState().headHeight();
+    Header head = headers.findHeader(headHeight);
+    EpochRecord epoch = head == null ? null : findEpoch(Math.max(1, head.epoch()));
+    List<Header> committed = new ArrayList<>();
+    if (epoch != null) {
+      for (UpdateId bound :
+          Stream.of(epoch.start(), findFinalUpdate(epoch)).filter(Objects::nonNull).toList()) {
+        Header stored = bound.height() > headHeight ? null : headers.findHeader(bound.height());
+        if (stored != null && stored.computeId().equals(bound)) {
+          committed.add(stored);
+        }
+      }
+    }
+    Header certified = headers.findHeader(log.getState().certifiedHeight());
+    if (certified != null && !isVoid(certified.computeId())) {
+      committed.add(certified);
+    }
+    return committed.stream().max(Comparator.comparingLong(Header::height)).orElse(null);
   }
 
   /** Returns the operators and members of the current and the pending epoch. */

@@ -32,6 +32,7 @@ import org.tarnwell.replication.storage.DroppedUpdates;
 import org.tarnwell.replication.storage.HistoryIndex;
 import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.Location;
+import org.tarnwell.replication.storage.PendingRollback;
 import org.tarnwell.replication.storage.SnapshotStore;
 
 /** A ledger's log, the state at its head, and the proofs that they yield. */
@@ -50,6 +51,7 @@ public final class LedgerHead implements LogView {
   private final DamagedUpdates damagedUpdates;
   private final SnapshotStore snapshots;
   private final DroppedUpdates droppedUpdates;
+  private final PendingRollback rollback;
   private final ConfirmedUpdates confirmedUpdates;
 
   /** The uncertified executions and the newest certified one. */
@@ -76,6 +78,7 @@ public final class LedgerHead implements LogView {
     this.damagedUpdates = log.getDamagedUpdates();
     this.snapshots = new SnapshotStore(context.store(), ledgerId);
     this.droppedUpdates = new DroppedUpdates(context.store(), ledgerId);
+    this.rollback = new PendingRollback(context.store(), log, ledgerId);
     this.confirmedUpdates = new ConfirmedUpdates(context.store(), ledgerId);
     this.lastCommitMicros = context.getTimeMicros();
   }
@@ -90,6 +93,9 @@ public final class LedgerHead implements LogView {
   public void loadState(Consumer<Execution> listener) {
     releaseState();
     certificate = log.findCertificate(getCertifiedHeight());
+    if (rollback.isPending()) {
+      return;
+    }
     SnapshotManifest manifest = snapshots.findManifest();
     Ledger restored;
     if (manifest != null) {
@@ -200,25 +206,48 @@ public final class LedgerHead implements LogView {
     log.getResults().clearCommitted();
   }
 
-  /** Removes the updates above height. The caller must {@link #loadState} afterwards. */
-  public void truncateLog(long height) {
+  /**
+   * Removes the updates above height, and no other. The caller must {@link #loadState} afterwards.
+   *
+   * @param mayBeCommitted whether the removed updates are kept for good, as void ones
+   */
+  public void truncateLog(long height, boolean mayBeCommitted) {
     for (long dropped = Math.max(height, getFinalHeight()) + 1; dropped <= getHeight(); dropped++) {
       droppedUpdates.addUpdate(log.getUpdate(dropped));
     }
     SnapshotManifest manifest = snapshots.findManifest();
-    if (manifest != null && manifest.header().height() > height) {
-      snapshots.deleteSnapshot();
-      log.truncateLog(0);
+    if (rollback.isPending() || (manifest != null && manifest.header().height() > height)) {
+      rollback.beginRollback(height, snapshots);
     } else {
+      if (mayBeCommitted) {
+        log.copyVoidUpdates(height + 1);
+      }
       log.truncateLog(height);
     }
     unchecked.discardAbove(getHeight());
   }
 
-  /** Replaces the state with a verified snapshot above the head. */
+  public PendingRollback getRollback() {
+    return rollback;
+  }
+
+  /** Returns whether a snapshot after header would advance the log, or give its head a state. */
+  public boolean acceptsSnapshot(Header header) {
+    return !rollback.hasVoidUpdates()
+        && (header.height() > getHeight()
+            || (rollback.isPending() && header.equals(findHeader(getHeight()))));
+  }
+
+  /** Replaces the state with a verified snapshot that {@link #acceptsSnapshot} accepts. */
   public void installSnapshot(
       SnapshotManifest manifest, SnapshotStore.Draft draft, Ledger restored) {
-    log.skipTo(manifest.header());
+    if (manifest.header().height() > getHeight()) {
+      Header committed = epochs.findCommittedHeader(log);
+      log.skipTo(
+          manifest.header(),
+          Math.max(getFinalHeight(), committed == null ? 0 : committed.height()));
+    }
+    rollback.finishRollback();
     unchecked.discardAbove(0);
     certificatesAhead.discardThrough(manifest.header().height() - 1);
     draft.commitSnapshot(manifest.header(), manifest.proof());
@@ -276,6 +305,11 @@ public final class LedgerHead implements LogView {
   @Override
   public UpdateId getId() {
     return ledger == null ? UpdateId.createOrigin(ledgerId) : ledger.getHeadId();
+  }
+
+  /** Returns the log's last update, also while the replica has no state. */
+  public UpdateId getStoredId() {
+    return ledger == null ? Objects.requireNonNullElse(findId(getHeight()), getId()) : getId();
   }
 
   public long getHeight() {
@@ -336,7 +370,12 @@ public final class LedgerHead implements LogView {
 
   /** Returns whether the state is at update or a descendant of it. */
   public boolean containsUpdate(UpdateId update) {
-    if (ledger == null || update.height() > getHeight()) {
+    return ledger != null && storesUpdate(update);
+  }
+
+  /** As {@link #containsUpdate}, also while the replica has no state. */
+  public boolean storesUpdate(UpdateId update) {
+    if (update.height() > getHeight()) {
       return false;
     }
     UpdateId own = findId(update.height());

@@ -12,12 +12,17 @@ import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.host.DiskLevel;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.log.HeldUpdates;
 import org.tarnwell.replication.log.LedgerEpochs;
+import org.tarnwell.replication.log.SnapshotRebuilder;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.PendingRollback;
+import org.tarnwell.replication.storage.SnapshotStore;
 
 /**
  * The ledgers that this node has left, and of whose history it may hold the last copy. A ledger
@@ -34,6 +39,9 @@ public final class FormerReplicas {
 
   /** For each ledger, the highest update that a store that was moved aside may hold. */
   private final Map<Integer, Long> quarantinedHeights = new TreeMap<>();
+
+  /** The listed ledgers whose snapshot is being replaced. */
+  private final Map<Integer, SnapshotRebuilder> rebuilders = new TreeMap<>();
 
   private int tickCount;
 
@@ -85,6 +93,10 @@ public final class FormerReplicas {
 
   public void removeLedger(int ledger) {
     holdersByLedger.remove(ledger);
+    SnapshotRebuilder rebuilder = rebuilders.remove(ledger);
+    if (rebuilder != null) {
+      rebuilder.cancelRebuild();
+    }
   }
 
   public void onTick() {
@@ -94,7 +106,37 @@ public final class FormerReplicas {
     for (int ledger : holdersByLedger.keySet()) {
       context.broadcastMessage(getEpoch(ledger).listMembers(), new PeerMessage.FetchStatus(ledger));
       submitCertificate(ledger);
+      replaceVoidSnapshot(ledger);
     }
+  }
+
+  /** Members without a state start from a snapshot, and refuse one that the chain has voided. */
+  private void replaceVoidSnapshot(int ledger) {
+    Store store = context.store();
+    if (rebuilders.containsKey(ledger) || store.getDiskLevel() == DiskLevel.FULL) {
+      return;
+    }
+    SnapshotStore snapshots = new SnapshotStore(store, ledger);
+    LedgerLog log = new LedgerLog(store, ledger);
+    SnapshotManifest manifest = snapshots.findManifest();
+    boolean isUnusable =
+        manifest == null ? new PendingRollback(store, log, ledger).isPending() : isVoid(manifest);
+    if (isUnusable && log.getState().backfillHeight() == 0) {
+      SnapshotRebuilder rebuilder =
+          SnapshotRebuilder.startRebuild(
+              context, ledger, log, snapshots, () -> rebuilders.remove(ledger));
+      if (rebuilder != null) {
+        rebuilders.put(ledger, rebuilder);
+      }
+    }
+  }
+
+  private boolean isVoid(SnapshotManifest manifest) {
+    LedgerEpochs epochs = new LedgerEpochs(context, manifest.header().ledger());
+    UpdateId id = manifest.header().computeId();
+    return !epochs.isRecordedOnChain(id)
+        && epochs.isVoid(
+            manifest.proof() == null ? id : manifest.proof().certificate().header().computeId());
   }
 
   /** A member that left in a rotation may hold the last certificate of the next epoch. */

@@ -89,7 +89,8 @@ public final class LedgerPurger {
     polls.clear();
     for (int ledger : listLedgers(Table.LOG_STATE)) {
       EpochRecord epoch = findConfirmingEpoch(ledger);
-      if (epoch != null) {
+      // An interrupted rollback has not yet copied its void updates.
+      if (epoch != null && store.getValue(Table.ROLLBACK.createKey(ledger)) == null) {
         startPoll(store.getTolerantView(), ledger, epoch, false);
       }
     }
@@ -245,10 +246,27 @@ public final class LedgerPurger {
 
   /** Without its first two rows, the ledger is empty for every reader. */
   private void purgeLedger(int ledger) {
+    copyVoidUpdates(ledger);
     store.deleteKey(Table.LOG_STATE.createKey(ledger));
     store.deleteKey(Table.SNAPSHOT_MANIFEST.createKey(ledger));
     store.putValue(Table.PURGE.createKey(ledger), new byte[0]);
     purgingLedgers.add(ledger);
     store.purgeLedger(ledger);
+  }
+
+  /**
+   * The members have confirmed only the certified updates. A declaration may have voided later
+   * ones.
+   */
+  private void copyVoidUpdates(int ledger) {
+    LedgerLog log = new LedgerLog(store, ledger);
+    Header head = log.getDamagedUpdates().findHeader(log.getState().headHeight());
+    EpochRecord epoch = head == null ? null : context.chain().findEpoch(ledger, head.epoch());
+    if (epoch != null && context.chain().hasDeclaredBaseSince(ledger, epoch.registeredAt())) {
+      Header committed = new LedgerEpochs(context, ledger).findCommittedHeader(log);
+      log.copyVoidUpdates(
+          Math.max(log.getState().backfillHeight(), committed == null ? 0 : committed.height())
+              + 1);
+    }
   }
 }

@@ -7,7 +7,6 @@ import org.tarnwell.replication.log.Snapshotter;
 import org.tarnwell.replication.storage.SnapshotStore;
 import org.tarnwell.replication.sync.Backfill;
 import org.tarnwell.replication.sync.BranchFetcher;
-import org.tarnwell.replication.sync.LogWriter;
 import org.tarnwell.replication.sync.SnapshotDownload;
 import org.tarnwell.replication.sync.Synchronizer;
 import org.tarnwell.replication.sync.UpdateIngest;
@@ -19,6 +18,7 @@ final class LogSync {
   final Snapshotter snapshotter;
   final SnapshotDownload download;
   final Backfill backfill;
+  final RollbackDriver rollback;
   final Synchronizer synchronizer;
   final UpdateIngest ingest;
   final BranchFetcher branchFetcher;
@@ -29,7 +29,7 @@ final class LogSync {
   LogSync(
       NodeContext context,
       LedgerHead log,
-      LogWriter writer,
+      LogUpdater writer,
       EpochSessions sessions,
       Channels channels,
       ReplicaTimers timers) {
@@ -47,6 +47,7 @@ final class LogSync {
             timers.meter::getMinNanosPerResult,
             this::getUnservedHeight);
     backfill = new Backfill(context, log, writer, this::isHistoryAwaited);
+    rollback = new RollbackDriver(context, log, writer::onRollbackFinished);
     AppendPolicy policy =
         new AppendPolicy(context, log, sessions, channels.diverged, timers.timeBounds, this);
     synchronizer = new Synchronizer(context, log, writer, download, channels.inboundTags, policy);
@@ -70,6 +71,7 @@ final class LogSync {
   }
 
   void onTick(boolean isLeadDue) {
+    rollback.onTick();
     synchronizer.onTick();
     download.onTick(isLeadDue);
     backfill.onTick();
@@ -79,6 +81,7 @@ final class LogSync {
   /** Abandons the snapshots that are being written or fetched, or kept for a peer. */
   void stopSnapshots() {
     download.stopDownload();
+    rollback.cancelRebuild();
     snapshotter.resetSnapshot();
     snapshots.expireLeases(Long.MAX_VALUE);
   }

@@ -87,14 +87,16 @@ final class LogUpdater implements LogWriter {
 
   /** Rolls back the updates that lie beyond, or on a fork of, their epoch's final update. */
   private void discardVoidUpdates() {
-    while (log.getId().epoch() > 0 && log.getEpochs().isVoid(log.getId())) {
-      EpochRecord epoch = Objects.requireNonNull(log.getEpochs().findEpoch(log.getId().epoch()));
+    for (UpdateId head = log.getStoredId();
+        head.epoch() > 0 && log.getEpochs().isVoid(head);
+        head = log.getStoredId()) {
+      EpochRecord epoch = Objects.requireNonNull(log.getEpochs().findEpoch(head.epoch()));
       UpdateId end =
           epoch.state() == EpochRecord.State.CANCELLED
               ? null
               : log.getEpochs().findFinalUpdate(epoch);
       rollBack(
-          end != null && log.containsUpdate(end)
+          end != null && log.storesUpdate(end)
               ? end.height()
               : Math.min((end == null ? log.getHeight() : end.height()) - 1, log.getFinalHeight()));
     }
@@ -103,6 +105,11 @@ final class LogUpdater implements LogWriter {
   @Override
   public void abandonFork(long conflictHeight) {
     EpochRecord epoch = log.getEpochs().findEpoch(log.getId().epoch());
+    if (epoch != null && log.getFinalHeight() == log.getHeight() && mayBeVoidFork(epoch)) {
+      // The next response shows whether the parent is on the fork too.
+      rollBack(log.getHeight() - 1);
+      return;
+    }
     EpochSession session = sessions.findSession(log.getId().epoch());
     // Without a session, or after the chain has decided the epoch, no report depends on the fork.
     if (epoch != null
@@ -130,9 +137,23 @@ final class LogUpdater implements LogWriter {
     rollBack(height);
   }
 
+  /** Returns whether a declared base above the head ended epoch, and so may not descend from it. */
+  private boolean mayBeVoidFork(EpochRecord epoch) {
+    UpdateId end = log.getEpochs().findFinalUpdate(epoch);
+    return end != null && end.height() > log.getHeight() && isOverruledByDeclaration();
+  }
+
+  /** A declared base may omit committed updates, of which this node need not hold a certificate. */
+  private boolean isOverruledByDeclaration() {
+    EpochRecord epoch = log.getEpochs().findEpoch(log.getStoredId().epoch());
+    return epoch != null
+        && epoch.state() == EpochRecord.State.ENDED
+        && context.chain().hasDeclaredBaseSince(log.getLedgerId(), epoch.registeredAt());
+  }
+
   private void rollBack(long height) {
-    if (height < log.getFinalHeight()) {
-      log.getStorage().copyVoidUpdates(height + 1);
+    boolean isCertified = height < log.getFinalHeight();
+    if (isCertified) {
       context
           .host()
           .logEvent(
@@ -144,10 +165,23 @@ final class LogUpdater implements LogWriter {
     context
         .host()
         .logEvent("rollback", log.getLedgerId(), "from=" + log.getHeight() + " to=" + height);
-    log.truncateLog(height);
+    sync.rollback.cancelRebuild();
+    log.truncateLog(height, isCertified || isOverruledByDeclaration());
     sessions.listSessions().forEach(session -> session.rules.onLogTruncated(log.getHeight()));
     calls.failPendingCalls("the node rolled back uncommitted updates");
     reloadState();
+    if (isCertified) {
+      // Peers refuse the stored snapshot if the certificate in its proof is void.
+      sync.snapshotter.snapshotHead();
+    }
+  }
+
+  void onRollbackFinished() {
+    sync.download.stopDownload();
+    timers.silence.resetTimer();
+    reloadState();
+    log.resetChecks();
+    applyChain();
   }
 
   @Override
@@ -167,6 +201,7 @@ final class LogUpdater implements LogWriter {
   @Override
   public void onSnapshotInstalled(int peer, SnapshotManifest manifest) {
     calls.failPendingCalls("the node replaced its state by a snapshot");
+    sync.rollback.cancelRebuild();
     sync.backfill.onSnapshotInstalled();
     timers.silence.resetTimer();
     sync.snapshotter.resetSnapshot();

@@ -68,6 +68,9 @@ public final class GapWriter {
     hasUnindexedRows = true;
     blockIndex = part.getNextBlock();
     if (blockIndex == 0) {
+      if (height - 1 == log.getState().backfillFloor()) {
+        log.verifyGapFloor(part.getHeader().parent());
+      }
       height = height - 1 > log.getState().backfillFloor() ? height - 1 : 0;
       hash = part.getHeader().parent();
     }

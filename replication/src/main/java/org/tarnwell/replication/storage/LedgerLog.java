@@ -224,18 +224,26 @@ public final class LedgerLog {
   /** Copies the updates from fromHeight to the head into rows that nothing deletes. */
   public void copyVoidUpdates(long fromHeight) {
     for (long height = fromHeight; height <= state.headHeight(); height++) {
-      Update update = findUpdate(height);
-      if (update != null) {
-        rows.putRow(
-            VoidUpdate.class,
-            Table.VOID_UPDATE
-                .beginKey(ledger, Integer.BYTES + Long.BYTES)
-                .putInt(update.header().epoch())
-                .putLong(height)
-                .array(),
-            new VoidUpdate(loadResults(update), findCertificate(height)));
-      }
+      copyVoidUpdate(height);
     }
+  }
+
+  /** Returns the number of copied results. */
+  int copyVoidUpdate(long height) {
+    Update update = findUpdate(height);
+    if (update == null) {
+      return 0;
+    }
+    ExecutedUpdate executed = loadResults(update);
+    rows.putRow(
+        VoidUpdate.class,
+        Table.VOID_UPDATE
+            .beginKey(ledger, Integer.BYTES + Long.BYTES)
+            .putInt(update.header().epoch())
+            .putLong(height)
+            .array(),
+        new VoidUpdate(executed, findCertificate(height)));
+    return executed.results().size();
   }
 
   /** Returns the first limit copies of {@link #copyVoidUpdates}, by epoch and height. */
@@ -249,43 +257,113 @@ public final class LedgerLog {
 
   /** Removes the updates above height. */
   public void truncateLog(long height) {
-    if (height < state.backfillHeight()) {
-      // Nothing above the gap remains to check a backfill against, so the log ends at its floor.
-      gapVersion++;
-      long floor = Math.min(height, state.backfillFloor());
-      setState(
-          new State(
-              state.headHeight(), state.certifiedHeight(), 0, Hash.ZERO, 0, state.indexedHeight()));
-      truncateLog(floor);
-      return;
+    for (long removed = state.headHeight(); removed > height; removed--) {
+      deleteUpdate(removed);
     }
+    lowerHead(height);
+    lowerTrimmedHeight();
+  }
+
+  /**
+   * Ends the log at height, or at the gap's floor if the gap lacks that header. It deletes no row.
+   */
+  void lowerHead(long height) {
+    State next = state;
+    if (height < state.backfillHeight()) {
+      gapVersion++;
+      // Only a header in the gap can be the anchor of a backfill.
+      SignedHeader anchor = height > state.backfillFloor() ? findArchivedHeader(height) : null;
+      next =
+          anchor == null
+              ? new State(
+                  state.backfillFloor(),
+                  state.certifiedHeight(),
+                  0,
+                  Hash.ZERO,
+                  0,
+                  state.indexedHeight())
+              : new State(
+                  height,
+                  state.certifiedHeight(),
+                  height,
+                  Hashing.hashRecord(anchor.header()),
+                  state.backfillFloor(),
+                  state.indexedHeight());
+    }
+    state = next;
+    long headHeight = Math.min(height, state.headHeight());
+    clearCaches();
+    setHeights(headHeight, findCertifiedHeight(Math.min(headHeight, state.certifiedHeight())));
+  }
+
+  /** Returns the height of the highest stored certificate through maxHeight, or 0. */
+  private long findCertifiedHeight(long maxHeight) {
+    long height = maxHeight;
+    while (height > 0 && findCertificate(height) == null) {
+      height--;
+    }
+    return height;
+  }
+
+  /** Must follow the deletion of all rows above the head, and precede the next append. */
+  void lowerTrimmedHeight() {
+    if (state.headHeight() < recent.getTrimmedHeight()) {
+      recent.setTrimmedHeight(state.headHeight());
+    }
+  }
+
+  void deleteUpdate(long height) {
+    clearCaches();
+    results.deleteResults(height);
+    recent.deleteRows(height);
+    for (Table table : List.of(Table.HEADER, Table.BODY, Table.CERTIFICATE)) {
+      rows.deleteRow(table.createKey(ledger, height));
+    }
+  }
+
+  private void clearCaches() {
     if (index != null) {
       index.clearCache();
     }
     headerProofs.clearEntries();
-    for (long removed = state.headHeight(); removed > height; removed--) {
-      results.deleteResults(removed);
-      recent.deleteRows(removed);
-      for (Table table : List.of(Table.HEADER, Table.BODY, Table.CERTIFICATE)) {
-        rows.deleteRow(table.createKey(ledger, removed));
-      }
-    }
-    if (height < recent.getTrimmedHeight()) {
-      recent.setTrimmedHeight(height);
-    }
-    long certifiedHeight = Math.min(height, state.certifiedHeight());
-    while (certifiedHeight > 0 && findCertificate(certifiedHeight) == null) {
-      certifiedHeight--;
-    }
-    setHeights(Math.min(height, state.headHeight()), certifiedHeight);
   }
 
-  /** Moves the head forward to a snapshot's header, leaving a gap for a {@link GapWriter}. */
+  /**
+   * Adds the update at the gap's floor to the gap, and keeps a copy, unless it has committedHash. A
+   * declared base can void certified updates below its own height.
+   */
+  void verifyGapFloor(Hash committedHash) {
+    long floor = state.backfillFloor();
+    Header own = floor == 0 ? null : damagedUpdates.findHeader(floor);
+    if (own == null || Hashing.hashRecord(own).equals(committedHash)) {
+      return;
+    }
+    copyVoidUpdate(floor);
+    deleteUpdate(floor);
+    setState(
+        new State(
+            state.headHeight(),
+            findCertifiedHeight(state.certifiedHeight()),
+            state.backfillHeight(),
+            state.backfillHash(),
+            floor - 1,
+            state.indexedHeight()));
+  }
+
+  /** As {@link #skipTo(Header, long)}, for a log whose committed updates are all certified. */
   public void skipTo(Header header) {
+    skipTo(header, state.certifiedHeight());
+  }
+
+  /**
+   * Moves the head forward to a snapshot's header, leaving a gap for a {@link GapWriter}. The
+   * updates through committedHeight, which is at least the certified height, stay.
+   */
+  public void skipTo(Header header, long committedHeight) {
     gapVersion++;
-    long floor = state.backfillHeight() > 0 ? state.backfillFloor() : state.certifiedHeight();
+    long floor = state.backfillHeight() > 0 ? state.backfillFloor() : committedHeight;
     // Nothing is stored in an earlier gap, which may span millions of heights.
-    truncateLog(Math.max(state.certifiedHeight(), state.backfillHeight()));
+    truncateLog(Math.max(committedHeight, state.backfillHeight()));
     Certificate newest = recent.findCertificate(state.certifiedHeight());
     if (newest != null) {
       archiveCertificate(newest);

@@ -46,7 +46,9 @@ public enum Table {
   WITNESS_STATE,
   SOURCE_PROOF,
   REPAIR_MESSAGE,
-  CONFIRMED_UPDATE;
+  CONFIRMED_UPDATE,
+  ROLLBACK,
+  VOID_SNAPSHOT;
 
   /**
    * The tables, keyed by ledger, that hold a copy of a ledger. What the node has signed, and the
@@ -74,6 +76,7 @@ public enum Table {
           SOURCE_CERTIFICATE,
           REPAIR_MESSAGE,
           CONFIRMED_UPDATE,
+          ROLLBACK,
           PURGE);
 
   /** The length of the ordinal and the id, with which every key starts. */

@@ -250,13 +250,15 @@ public final class Backfill {
       return;
     }
     int partCount = countAcceptedParts(page);
+    long floor = log.getStorage().getState().backfillFloor();
     page.parts().subList(0, partCount).forEach(current::storePart);
     long minHeight = page.parts().get(partCount - 1).getHeader().height();
     storedBytes += page.byteCount();
     failedTurnCount = 0;
     progressAtMicros = context.getTimeMicros();
     scale.startRound();
-    if (updatesWithoutCertificate > MAX_UPDATES_WITHOUT_CERTIFICATE) {
+    if (updatesWithoutCertificate > MAX_UPDATES_WITHOUT_CERTIFICATE
+        || floor != log.getStorage().getState().backfillFloor()) {
       window = null;
     }
     for (Certificate certificate : page.certificates()) {

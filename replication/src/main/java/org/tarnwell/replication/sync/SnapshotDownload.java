@@ -298,7 +298,7 @@ public final class SnapshotDownload {
     restoreMicros += context.getTimeMicros() - arrivalMicros;
     if (!current.isComplete()) {
       requestChunk();
-    } else if (current.manifest.header().height() > log.getHeight()) {
+    } else if (log.acceptsSnapshot(current.manifest.header())) {
       finishTransfer(current);
     } else {
       stopDownload();
@@ -336,7 +336,7 @@ public final class SnapshotDownload {
     Header header = offered.header();
     HeaderProof proof = offered.proof();
     if (header.ledger() != log.getLedgerId()
-        || header.height() <= log.getHeight()
+        || !log.acceptsSnapshot(header)
         || header.chainHeight() > context.chain().getHeight()
         || offered.chunkCount() < 1
         || lacksHandover(header.epoch())) {
