@@ -14,7 +14,7 @@ import org.tarnwell.protocol.chain.SignedExtractPage;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.replication.host.NodeSettings;
-import org.tarnwell.replication.log.LedgerSalvage;
+import org.tarnwell.replication.sync.LedgerSalvage;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.storage.StoreSalvage;
 import picocli.CommandLine.Command;
@@ -48,11 +48,15 @@ final class SalvageCommand extends OperatorSubcommand {
                 false),
             source,
             (ledger, height) -> fetchExtracts(network, ledger, height));
-    TextTable table = new TextTable("LEDGER", "BEFORE", "AFTER", "IN STORE");
+    TextTable table = new TextTable("LEDGER", "BEFORE", "AFTER", "IN STORE", "GAP THROUGH");
     results.forEach(
         row ->
             table.addRow(
-                row.ledger(), row.previousHeight(), row.salvagedHeight(), row.sourceHeight()));
+                row.ledger(),
+                row.previousHeight(),
+                row.salvagedHeight(),
+                row.sourceHeight(),
+                row.backfillHeight()));
     printResult(new Salvaged(results), table.toString());
     List<Integer> incompleteLedgers =
         results.stream()
@@ -63,8 +67,18 @@ final class SalvageCommand extends OperatorSubcommand {
       printDiagnostic("tarnwell: " + source + " has no readable update");
     } else if (!incompleteLedgers.isEmpty()) {
       printDiagnostic(
-          "tarnwell: the later updates of ledgers=%s may be damaged, void, in conflict with this node's log, or newer than its last block. Let the node read the chain, salvage another operator's store, and repeat the command."
+          "tarnwell: the later updates of ledgers=%s may be damaged, void, in conflict with a base, or newer than its last block. Let the node read the chain, salvage another operator's store, and repeat the command."
               .formatted(incompleteLedgers));
+    }
+    List<Integer> gapLedgers =
+        results.stream()
+            .filter(row -> row.backfillHeight() > 0)
+            .map(LedgerSalvage.Result::ledger)
+            .toList();
+    if (!gapLedgers.isEmpty()) {
+      printDiagnostic(
+          "tarnwell: the history of ledgers=%s still has a gap. The node fills it from its peers; if none holds those updates, salvage a store that does."
+              .formatted(gapLedgers));
     }
     return results.isEmpty() || !incompleteLedgers.isEmpty() ? EXIT_FAILURE : EXIT_SUCCESS;
   }

@@ -10,12 +10,16 @@ import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
-import org.tarnwell.replication.log.LedgerSalvage;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.replication.log.BranchReader;
+import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.SnapshotStore;
 import org.tarnwell.replication.storage.Table;
+import org.tarnwell.replication.sync.LedgerSalvage;
 
 /** Salvages copies of a member's disk, which holds ledger 0 across a freeze. */
 class LedgerSalvageTest {
@@ -86,7 +90,7 @@ class LedgerSalvageTest {
       assertThat(salvageInto(disk))
           .isEqualTo(
               new LedgerSalvage.Result(
-                  0, certifiedHeight, certifiedHeight, certifiedHeight, false));
+                  0, certifiedHeight, certifiedHeight, certifiedHeight, false, 0));
       assertHoldsTheSourcesLog(disk, 1);
     }
   }
@@ -170,7 +174,28 @@ class LedgerSalvageTest {
     SimulatedDisk disk = new SimulatedDisk();
 
     assertThat(salvageInto(disk).salvagedHeight()).isEqualTo(certifiedHeight);
-    assertThat(readState(disk).backfillHeight()).isEqualTo(snapshotHeight);
-    assertHoldsTheSourcesLog(disk, snapshotHeight + 1);
+    assertThat(readState(disk).backfillHeight()).isEqualTo(damagedHeight);
+    assertHoldsTheSourcesLog(disk, damagedHeight + 1);
+
+    captureSource();
+    assertThat(salvageInto(disk).backfillHeight()).isZero();
+    assertHoldsTheSourcesLog(disk, 1);
+  }
+
+  @Test
+  void keepsTheUpdatesAfterTheLastCertificateForALaterBase() {
+    Header last =
+        Objects.requireNonNull(new LedgerLog(source, 0).findHeader(certifiedHeight)).header();
+    source.deleteKey(Table.RECENT_CERTIFICATE.createKey(0, certifiedHeight));
+    source.deleteKey(Table.CERTIFICATE.createKey(0, certifiedHeight));
+
+    assertThat(salvageInto(backup).salvagedHeight()).isLessThan(certifiedHeight);
+
+    assertThat(
+            new BranchReader(backup, 0)
+                .readBranch(new PeerMessage.FetchBranch(0, last.computeId(), certifiedHeight))
+                .updates())
+        .extracting(Update::header)
+        .containsExactly(last);
   }
 }

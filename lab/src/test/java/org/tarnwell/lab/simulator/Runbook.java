@@ -14,7 +14,7 @@ import org.tarnwell.replication.chain.ChainView;
 import org.tarnwell.replication.chain.ExtractLoader;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.Store;
-import org.tarnwell.replication.log.LedgerSalvage;
+import org.tarnwell.replication.sync.LedgerSalvage;
 import org.tarnwell.settlement.BaseSearch;
 import org.tarnwell.settlement.FreezeStatus;
 

@@ -11,7 +11,8 @@ import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.ViewCertificate;
 
 /**
- * What a node must remember about an epoch across restarts. Only {@link SigningRules} changes it.
+ * What a node must remember about an epoch across restarts. In a running node, only {@link
+ * SigningRules} changes it.
  *
  * @param hasLostState whether the node may have signed more in this epoch than its disk shows
  * @param proof its highest verified lock or certificate
@@ -43,6 +44,26 @@ public record EpochState(
    * @param maxHeight it has echoed nothing above this height
    */
   public record Echoes(long prevotedHeight, long maxHeight) {}
+
+  /**
+   * Returns the state after a tool has dropped the log's updates above commonHeight, through
+   * headHeight, for a committed branch. Without its certificate, no report could explain that.
+   */
+  public EpochState withReplacedBranch(
+      long commonHeight, long headHeight, QuorumProof.@Nullable Certificate certificate) {
+    EpochState next = withMaxSignedHeight(Math.max(maxSignedHeight, headHeight));
+    if (echoes != null) {
+      next =
+          next.withEchoes(
+              new Echoes(Math.min(echoes.prevotedHeight(), commonHeight), echoes.maxHeight()));
+    }
+    if (certificate == null) {
+      return next.withLostState();
+    }
+    return proof != null && proof.header().height() > certificate.header().height()
+        ? next
+        : next.withProof(certificate);
+  }
 
   EpochState withEchoes(Echoes next) {
     return new EpochState(

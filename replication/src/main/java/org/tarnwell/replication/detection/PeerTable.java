@@ -287,6 +287,18 @@ public final class PeerTable {
     return hasOwnHistory || record.findSeat(self) == null ? count : count - 1;
   }
 
+  /**
+   * Returns whether a majority of the members says that it has lost its state. No update can commit
+   * then, and a new one may conflict with a committed one that only a replaced store holds.
+   */
+  public boolean hasMajorityLostState() {
+    int count = 0;
+    for (Peer peer : peers) {
+      count += peer.isMember && peer.status != null && peer.status.hasLostState() ? 1 : 0;
+    }
+    return count >= record.getThresholds().majority();
+  }
+
   /** Returns how many members, this node included, have answered since it started. */
   public int countAnswers() {
     return countMembers(peer -> peer.hasAnswered);

@@ -270,6 +270,7 @@ final class LeaderSession implements Role {
         && log.getHeight() >= rules.getCertifiedHeight()
         && log.getHeight() - rules.getCertifiedHeight() < MAX_UPDATES_IN_FLIGHT
         && !window.isFull()
+        && !peers.hasMajorityLostState()
         && log.isNextIn(rules.getRecord())
         && !isBehindChain()
         && requestExtracts();

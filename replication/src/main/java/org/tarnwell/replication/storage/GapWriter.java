@@ -20,6 +20,7 @@ public final class GapWriter {
   private final Store store;
   private final LedgerLog log;
   private final long gapVersion;
+  private final boolean logsAllRows;
   private IndexEntries entries = new IndexEntries(1);
 
   /** The buffer of the previous run. Each new one would be copied into the old generation. */
@@ -34,6 +35,12 @@ public final class GapWriter {
   private Hash hash;
 
   public GapWriter(Store store, LedgerLog log) {
+    this(store, log, false);
+  }
+
+  /** With logsAllRows, a sync of store suffices, and {@link #commitProgress} awaits no flush. */
+  public GapWriter(Store store, LedgerLog log, boolean logsAllRows) {
+    this.logsAllRows = logsAllRows;
     this.store = store;
     this.log = log;
     gapVersion = log.getGapVersion();
@@ -63,7 +70,9 @@ public final class GapWriter {
   public void storePart(UpdatePart part) {
     // The page may raise the certified height to this update, which must then survive a crash.
     part.visitRows(
-        height < log.getState().certifiedHeight() ? store::putUnloggedValue : store::putValue);
+        !logsAllRows && height < log.getState().certifiedHeight()
+            ? store::putUnloggedValue
+            : store::putValue);
     entries.copyEntries(part.entries);
     hasUnindexedRows = true;
     blockIndex = part.getNextBlock();
@@ -90,7 +99,8 @@ public final class GapWriter {
     if (!hasUnindexedRows || !index.canStoreEntries()) {
       return;
     }
-    Progress progress = new Progress(height, hash, store.flushUnloggedValues());
+    Progress progress =
+        new Progress(height, hash, logsAllRows ? () -> true : store.flushUnloggedValues());
     index.storeEntries(
         entries,
         () -> {

@@ -12,8 +12,8 @@ import org.tarnwell.protocol.chain.SignedExtractPage;
 import org.tarnwell.replication.chain.ChainView;
 import org.tarnwell.replication.chain.ExtractLoader;
 import org.tarnwell.replication.host.NodeSettings;
-import org.tarnwell.replication.log.LedgerSalvage;
 import org.tarnwell.replication.storage.IndexMigration;
+import org.tarnwell.replication.sync.LedgerSalvage;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.runtime.CoreLoop;
 

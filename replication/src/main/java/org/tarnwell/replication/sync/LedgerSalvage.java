@@ -1,4 +1,4 @@
-package org.tarnwell.replication.log;
+package org.tarnwell.replication.sync;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -19,15 +19,21 @@ import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.verification.QuorumChecks;
+import org.tarnwell.replication.consensus.EpochState;
 import org.tarnwell.replication.host.Store;
+import org.tarnwell.replication.log.BranchReader;
 import org.tarnwell.replication.message.SnapshotManifest;
+import org.tarnwell.replication.storage.DroppedUpdates;
 import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.PendingRollback;
+import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.SnapshotStore;
 import org.tarnwell.replication.storage.Table;
 
 /**
  * Extends one ledger of a stopped node by the committed updates of another store, which may be
- * damaged or foreign. It imports only what a certificate or the chain proves.
+ * damaged or foreign. Only what a certificate or the chain proves enters the log, where it replaces
+ * any uncommitted branch.
  */
 public final class LedgerSalvage {
   private static final int SYNC_INTERVAL_UPDATES = 256;
@@ -37,13 +43,15 @@ public final class LedgerSalvage {
    *
    * @param sourceHeight what the other store claims; above salvagedHeight if a part is unusable
    * @param isEndHidden whether damage may hide later updates of the other store
+   * @param backfillHeight the highest update below a snapshot that the log still lacks, or 0
    */
   public record Result(
       int ledger,
       long previousHeight,
       long salvagedHeight,
       long sourceHeight,
-      boolean isEndHidden) {
+      boolean isEndHidden,
+      long backfillHeight) {
     public boolean isComplete() {
       return salvagedHeight >= sourceHeight && !isEndHidden;
     }
@@ -51,7 +59,13 @@ public final class LedgerSalvage {
 
   /** The stopped node's side. syncStore makes the writes so far durable, as one batch. */
   public record Target(
-      Store store, Runnable syncStore, ChainReader chain, Verifier verifier, long indexSeed) {}
+      Store store, Runnable syncStore, ChainReader chain, Verifier verifier, long indexSeed) {
+    boolean isValid(Certificate certificate) {
+      EpochRecord epoch =
+          chain.findEpoch(certificate.header().ledger(), certificate.header().epoch());
+      return epoch != null && QuorumChecks.isValid(certificate, epoch, verifier);
+    }
+  }
 
   private final Target target;
   private final int ledgerId;
@@ -83,24 +97,43 @@ public final class LedgerSalvage {
   public static Result salvageLedger(Target target, Store source, int ledgerId) {
     LedgerSalvage salvage = new LedgerSalvage(target, source, ledgerId);
     long previousHeight = salvage.finalHeight;
+
+    salvage.moveVoidUpdates();
+    new GapSalvage(target, salvage.log, source, ledgerId).fillGap();
     salvage.importUpdates();
     // A snapshot leaves a gap in the history, so it only serves to pass an unreadable update.
     if (salvage.importSnapshot()) {
       salvage.importUpdates();
+      new GapSalvage(target, salvage.log, source, ledgerId).fillGap();
     }
+    salvage.importUnprovenUpdates();
     target.syncStore().run();
     return new Result(
         ledgerId,
         previousHeight,
         salvage.finalHeight,
         salvage.sourceLog.getState().certifiedHeight(),
-        source.mayHaveLostWrite(Table.LOG_STATE.createKey(ledgerId)));
+        source.mayHaveLostWrite(Table.LOG_STATE.createKey(ledgerId)),
+        salvage.log.getState().backfillHeight());
+  }
+
+  /** The node may have stopped during a rollback. */
+  private void moveVoidUpdates() {
+    PendingRollback rollback = new PendingRollback(target.store(), log, ledgerId);
+    while (rollback.hasVoidUpdates()) {
+      rollback.moveVoidUpdates();
+      target.syncStore().run();
+    }
   }
 
   /**
    * Follows the source's headers from finalHeight, and imports the updates up to its last proof.
    */
   private void importUpdates() {
+    if (snapshots.findManifest() == null && log.getState().backfillHeight() > 0) {
+      // A rollback has removed the snapshot, and the gap prevents a replay.
+      return;
+    }
     UpdateId parent = findOwnId(finalHeight);
     long syncedHeight = finalHeight;
     while (parent != null) {
@@ -112,9 +145,10 @@ public final class LedgerSalvage {
       parent = header.computeId();
       Certificate certificate = sourceLog.findCertificate(header.height());
       boolean isCertified =
-          certificate != null && certificate.header().equals(header) && isValid(certificate);
+          certificate != null && certificate.header().equals(header) && target.isValid(certificate);
       if (isCertified || isRecordedOnChain(parent)) {
-        if (!appendUpdates(header)) {
+        if (!dropConflictingUpdates(header, isCertified ? certificate : null)
+            || !appendUpdates(header)) {
           return;
         }
         recordProof(header, isCertified ? certificate : null);
@@ -126,14 +160,78 @@ public final class LedgerSalvage {
     }
   }
 
-  /** An uncommitted update of the log stays, because the node may have signed it. */
   private boolean canFollow(Header header, UpdateId parent) {
-    UpdateId own = findOwnId(header.height());
     return header.ledger() == ledgerId
         && header.height() == parent.height() + 1
         && header.parent().equals(parent.hash())
-        && header.chainHeight() <= target.chain().getHeight()
-        && (own == null || own.equals(header.computeId()));
+        && header.chainHeight() <= target.chain().getHeight();
+  }
+
+  /**
+   * Moves the log's updates that conflict with the source's branch through proven to its {@link
+   * DroppedUpdates}. Returns false instead if the chain has made one of them a base.
+   */
+  private boolean dropConflictingUpdates(Header proven, @Nullable Certificate certificate) {
+    long headHeight = log.getState().headHeight();
+    long maxHeight = Math.min(headHeight, proven.height());
+    long commonHeight = finalHeight;
+    while (commonHeight < maxHeight && isInBothLogs(commonHeight + 1)) {
+      commonHeight++;
+    }
+    if (commonHeight == maxHeight) {
+      return true;
+    }
+    List<Update> conflicting =
+        LongStream.rangeClosed(commonHeight + 1, headHeight).mapToObj(log::getUpdate).toList();
+    if (conflicting.stream().anyMatch(update -> isRecordedOnChain(update.header().computeId()))) {
+      return false;
+    }
+    DroppedUpdates dropped = new DroppedUpdates(target.store(), ledgerId);
+    conflicting.forEach(dropped::addUpdate);
+    Rows rows = new Rows(target.store());
+    int epoch = conflicting.getFirst().header().epoch();
+    byte[] key = Table.EPOCH_STATE.createKey(ledgerId, epoch);
+    EpochState state = rows.findRow(EpochState.class, key);
+    if (state != null || !hasEnded(epoch)) {
+      rows.putRow(
+          EpochState.class,
+          key,
+          Objects.requireNonNullElse(state, EpochState.INITIAL)
+              .withReplacedBranch(
+                  commonHeight, headHeight, proven.epoch() == epoch ? certificate : null));
+    }
+    log.truncateLog(commonHeight);
+    ledger = null;
+    return true;
+  }
+
+  private boolean isInBothLogs(long height) {
+    LedgerLog.SignedHeader signed = sourceLog.findHeader(height);
+    return signed != null && signed.header().computeId().equals(findOwnId(height));
+  }
+
+  private boolean hasEnded(int epoch) {
+    EpochRecord record = target.chain().findEpoch(ledgerId, epoch);
+    return record == null || record.end() != null;
+  }
+
+  /**
+   * Keeps the source's updates after its last proof as {@link DroppedUpdates}. The chain may still
+   * make one its base, through a certificate that this store lacks.
+   */
+  private void importUnprovenUpdates() {
+    DroppedUpdates dropped = new DroppedUpdates(target.store(), ledgerId);
+    UpdateId parent = findOwnId(finalHeight);
+    while (parent != null && parent.height() < finalHeight + BranchReader.MAX_BRANCH_LENGTH) {
+      Update update = sourceLog.findUpdate(parent.height() + 1);
+      if (update == null || !canFollow(update.header(), parent) || !update.hasMatchingCore()) {
+        return;
+      }
+      parent = update.header().computeId();
+      if (dropped.findUpdate(parent.height(), parent.hash()) == null) {
+        dropped.addUpdate(update);
+      }
+    }
   }
 
   private @Nullable UpdateId findOwnId(long height) {
@@ -217,7 +315,7 @@ public final class LedgerSalvage {
     } catch (MalformedException missingOrWrongChunk) {
       return false;
     }
-    log.skipTo(manifest.header());
+    log.skipTo(manifest.header(), finalHeight);
     storeSnapshot(chunks, manifest.header(), manifest.proof());
     if (manifest.proof() != null && manifest.proof().ancestors().isEmpty()) {
       log.addCertificate(manifest.proof().certificate());
@@ -253,12 +351,7 @@ public final class LedgerSalvage {
             ? isRecordedOnChain(manifest.header().computeId())
             : proof.getHeader().equals(manifest.header())
                 && QuorumChecks.isLinked(proof)
-                && isValid(proof.certificate()));
-  }
-
-  private boolean isValid(Certificate certificate) {
-    EpochRecord epoch = target.chain().findEpoch(ledgerId, certificate.header().epoch());
-    return epoch != null && QuorumChecks.isValid(certificate, epoch, target.verifier());
+                && target.isValid(proof.certificate()));
   }
 
   private boolean isRecordedOnChain(UpdateId update) {
