@@ -10,6 +10,8 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signed;
+import org.tarnwell.protocol.update.EncodedBody;
+import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** Passes every effect to another host. A subclass overrides those that it alters. */
@@ -123,5 +125,10 @@ public abstract class ForwardingHost implements NodeHost {
   @Override
   public boolean isHeapLow() {
     return host.isHeapLow();
+  }
+
+  @Override
+  public EncodedBody encodeBody(UpdateBody body) {
+    return host.encodeBody(body);
   }
 }

@@ -10,6 +10,8 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signed;
+import org.tarnwell.protocol.update.EncodedBody;
+import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.replication.message.PeerMessage;
 
 /**
@@ -112,5 +114,10 @@ public interface NodeHost {
   /** Returns whether the heap may soon be too full for a further copy of a ledger's state. */
   default boolean isHeapLow() {
     return false;
+  }
+
+  /** Returns {@link UpdateBody#encodeBody}, which a host may have computed on another thread. */
+  default EncodedBody encodeBody(UpdateBody body) {
+    return body.encodeBody();
   }
 }

@@ -24,6 +24,9 @@ final class PageWindow {
    */
   private static final int MAX_ANSWERED_BYTES = 4 << 20;
 
+  /** Beyond this, an answer for any range but the first is dropped, and requested again later. */
+  private static final int MAX_HELD_BYTES = 16 << 20;
+
   private static final int INITIAL_RANGE_UPDATES = 64;
 
   /** The window shrinks when a page takes this much longer than the fastest one. */
@@ -82,9 +85,7 @@ final class PageWindow {
     long pendingCount =
         ranges.stream().filter(range -> range.isRequested && !range.isAnswered).count();
     boolean hasRoom =
-        !isSequential
-            && pendingCount < window
-            && ranges.stream().mapToLong(range -> range.answerBytes).sum() < MAX_ANSWERED_BYTES;
+        !isSequential && pendingCount < window && sumAnswerBytes() < MAX_ANSWERED_BYTES;
     for (int index = 0; index < Math.min(ranges.size(), MAX_RANGES); index++) {
       Range range = ranges.get(index);
       // Nothing can be stored without the first range.
@@ -108,15 +109,24 @@ final class PageWindow {
           && range.page == null
           && range.throughHeight == history.throughHeight()
           && range.firstBlock == history.firstBlock()) {
+        long byteCount = history.updates().stream().mapToLong(StoredUpdate::countBytes).sum();
+        if (!isFirst(range) && sumAnswerBytes() > MAX_HELD_BYTES) {
+          range.isRequested = range.isAnswered;
+          return null;
+        }
+        range.answerBytes = Math.max(range.answerBytes, byteCount);
         if (!range.isAnswered) {
           range.isAnswered = true;
-          range.answerBytes = history.updates().stream().mapToLong(StoredUpdate::countBytes).sum();
           adjustWindow(nowMicros - range.requestedAtMicros);
         }
         return range;
       }
     }
     return null;
+  }
+
+  private long sumAnswerBytes() {
+    return ranges.stream().mapToLong(range -> range.answerBytes).sum();
   }
 
   private void adjustWindow(long latencyMicros) {

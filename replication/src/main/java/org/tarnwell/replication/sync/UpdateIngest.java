@@ -202,7 +202,7 @@ public final class UpdateIngest {
     if (proposal == null) {
       return false;
     }
-    EncodedBody encodedBody = update.body().encodeBody();
+    EncodedBody encodedBody = context.host().encodeBody(update.body());
     if (!encodedBody.getHash().equals(header.bodyHash())) {
       return false;
     }

@@ -18,6 +18,7 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.channel.InboundTags;
 import org.tarnwell.replication.consensus.SignatureCollector;
@@ -272,7 +273,20 @@ public final class FraudReporter {
 
   /** Records a member's verdict, which proves nothing until this node finds the same. */
   public void onVerdict(int member, PeerMessage.Invalid verdict) {
-    getVerdicts(verdict.isProposerOnly()).put(member, verdict);
+    // Only the signature is used later, and the body may have 32 MiB.
+    Update withoutBody =
+        new Update(
+            verdict.update().header(),
+            verdict.update().signature(),
+            new UpdateBody(List.of(), List.of()));
+    getVerdicts(verdict.isProposerOnly())
+        .put(
+            member,
+            new PeerMessage.Invalid(
+                verdict.ledger(),
+                withoutBody,
+                verdict.isProposerOnly(),
+                verdict.verdictSignature()));
     if (verdict.isProposerOnly() && invalidProposal == null && inspectedPeers.add(member)) {
       inspectTaggedEntries(verdict.update());
     }

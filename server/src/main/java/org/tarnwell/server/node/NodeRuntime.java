@@ -28,7 +28,9 @@ import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signed;
+import org.tarnwell.protocol.update.EncodedBody;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.replication.call.DenialCheck;
 import org.tarnwell.replication.call.ReadAuthorizer;
 import org.tarnwell.replication.host.CheckpointSource;
@@ -383,6 +385,11 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
         .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
         .map(MemoryPoolMXBean::getUsage)
         .anyMatch(usage -> usage.getUsed() > usage.getMax() / 4 * 3);
+  }
+
+  @Override
+  public EncodedBody encodeBody(UpdateBody body) {
+    return Objects.requireNonNullElseGet(transport.findEncodedBody(body), body::encodeBody);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.tarnwell.server.peer;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -8,14 +9,21 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.security.cert.CertificateEncodingException;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.protocol.update.EncodedBody;
+import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.server.runtime.CoreLoop;
 
@@ -36,12 +44,21 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private final PeerConnection connection;
   private final CoreLoop loop;
   private final Channel channel;
+  private final Executor largeFrameExecutor;
   private final AtomicInteger queuedBytes = new AtomicInteger();
   private volatile int partialFrameBytes;
   private boolean hasFirstFrame;
   private boolean failed;
 
-  FrameDecoder(PeerConnection connection, CoreLoop loop, Channel channel) {
+  /** The length of the frame that a worker decodes, or 0. Later frames wait in the input. */
+  private volatile int largeFrameBytes;
+
+  /** That frame until the worker takes it. Nothing counts the bytes of a closed connection. */
+  private final AtomicReference<byte @Nullable []> largePayload = new AtomicReference<>();
+
+  FrameDecoder(
+      PeerConnection connection, CoreLoop loop, Channel channel, Executor largeFrameExecutor) {
+    this.largeFrameExecutor = largeFrameExecutor;
     this.connection = connection;
     this.loop = loop;
     this.channel = channel;
@@ -49,14 +66,17 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
   /** Returns the bytes that are received but not yet handled. Thread-safe. */
   long getBufferedBytes() {
-    return (long) partialFrameBytes + queuedBytes.get();
+    return (long) partialFrameBytes + largeFrameBytes + queuedBytes.get();
   }
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
     int newBytes = input.readableBytes() - partialFrameBytes;
     try {
-      while (!failed && !connection.isClosed() && input.readableBytes() >= Integer.BYTES) {
+      while (!failed
+          && largeFrameBytes == 0
+          && !connection.isClosed()
+          && input.readableBytes() >= Integer.BYTES) {
         // The core loop closes the connection if the first frame is not a valid hello.
         boolean isEstablished = hasFirstFrame && connection.isHelloSent();
         int length = input.getInt(input.readerIndex());
@@ -70,6 +90,10 @@ final class FrameDecoder extends ByteToMessageDecoder {
         byte type = input.skipBytes(Integer.BYTES).readByte();
         byte[] payload = new byte[length - 1];
         input.readBytes(payload);
+        if (length > LargeFrames.MAX_SMALL_BYTES) {
+          startLargeFrame(context, type, payload);
+          break;
+        }
         Runnable event =
             isEstablished && (connection.isThrottled() || loop.getEventLoop().inEventLoop())
                 ? () -> decodeAndHandleFrame(type, payload)
@@ -87,6 +111,69 @@ final class FrameDecoder extends ByteToMessageDecoder {
     if (partialFrameBytes > 0) {
       loop.runOnLoop(() -> connection.countTraffic(newBytes));
     }
+  }
+
+  private void startLargeFrame(ChannelHandlerContext context, byte type, byte[] payload) {
+    if (type != PeerConnection.MESSAGE) {
+      throw new MalformedException("frame type=" + type + " has bytes=" + payload.length);
+    }
+    largeFrameBytes = payload.length;
+    largePayload.set(payload);
+    updateReading();
+    largeFrameExecutor.execute(
+        () -> {
+          byte[] taken = largePayload.getAndSet(null);
+          if (taken == null) {
+            return;
+          }
+          long startNanos = System.nanoTime();
+          Runnable event = decodeLargeFrame(taken);
+          // The throttle's budget covers only the core loop.
+          long delayNanos =
+              connection.isThrottled()
+                  ? PeerThrottle.DELAY_FACTOR * (System.nanoTime() - startNanos)
+                  : 0;
+          var _ =
+              channel
+                  .eventLoop()
+                  .schedule(
+                      () -> finishLargeFrame(context, event), delayNanos, TimeUnit.NANOSECONDS);
+        });
+  }
+
+  /** Runs on a worker. */
+  private Runnable decodeLargeFrame(byte[] payload) {
+    try {
+      PeerMessage message = decodeMessage(payload);
+      LargeFrames.requireValidLength(message, 1 + payload.length);
+      IdentityHashMap<UpdateBody, EncodedBody> encodings = LargeFrames.encodeBodies(message);
+      return () -> connection.handleLargeMessage(message, encodings);
+    } catch (RuntimeException exception) {
+      return () -> connection.rejectConnection(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  /** If the socket has closed meanwhile, the link's reset covers the lost frames. */
+  private void finishLargeFrame(ChannelHandlerContext context, Runnable event) {
+    if (channel.isOpen()) {
+      int bytes = largeFrameBytes;
+      largeFrameBytes = 0;
+      enqueueEvent(event, bytes, true);
+      try {
+        channelRead(context, Unpooled.EMPTY_BUFFER);
+      } catch (Exception exception) {
+        exceptionCaught(context, exception);
+      }
+    }
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    largePayload.set(null);
+  }
+
+  private static PeerMessage decodeMessage(byte[] payload) {
+    return Encoding.decodeBoundedValue(PeerMessage.class, payload, Limits.MAX_PEER_FRAME_ITEMS);
   }
 
   /** The inherited method would request more input while reading is paused. */
@@ -121,8 +208,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private Runnable decodeEstablishedFrame(byte type, byte[] payload) {
     return switch (type) {
       case PeerConnection.MESSAGE -> {
-        PeerMessage message =
-            Encoding.decodeBoundedValue(PeerMessage.class, payload, Limits.MAX_PEER_FRAME_ITEMS);
+        PeerMessage message = decodeMessage(payload);
         yield () -> connection.handleMessage(message);
       }
       case PeerConnection.PING -> connection::handlePing;
@@ -156,7 +242,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
   }
 
   private void updateReading() {
-    channel.config().setAutoRead(queuedBytes.get() <= MAX_QUEUED_BYTES);
+    channel.config().setAutoRead(largeFrameBytes == 0 && queuedBytes.get() <= MAX_QUEUED_BYTES);
   }
 
   private void rejectConnection(String reason) {

@@ -5,6 +5,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
+import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -15,6 +16,8 @@ import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.protocol.update.EncodedBody;
+import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.Sockets;
@@ -74,7 +77,7 @@ final class PeerConnection {
     this.channel = channel;
     this.link = dialedLink;
     this.dialer = dialedLink != null;
-    this.decoder = new FrameDecoder(this, loop, channel);
+    this.decoder = new FrameDecoder(this, loop, channel, transport.getLargeFrameExecutor());
     this.handshakeTimer =
         loop.scheduleEvent(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS, this::closeConnection);
     channel.eventLoop().execute(this::initializeChannel);
@@ -218,6 +221,10 @@ final class PeerConnection {
 
   void handleMessage(PeerMessage message) {
     transport.deliverMessage(getLink().getId(), message);
+  }
+
+  void handleLargeMessage(PeerMessage message, IdentityHashMap<UpdateBody, EncodedBody> encodings) {
+    transport.deliverLargeMessage(getLink().getId(), message, encodings);
   }
 
   void handlePing() {

@@ -22,7 +22,7 @@ import org.tarnwell.server.runtime.Sockets;
 @SuppressWarnings("ReferenceEquality")
 final class PeerLink {
   /** The frame limit of a throttled peer that has no ledger data to send. */
-  static final int MAX_UNSOLICITED_FRAME_BYTES = 1 << 20;
+  static final int MAX_UNSOLICITED_FRAME_BYTES = LargeFrames.MAX_SMALL_BYTES;
 
   private static final int MAX_QUEUED_BYTES = 256 * 1024;
   private static final int MIN_BACKOFF_MS = 25;

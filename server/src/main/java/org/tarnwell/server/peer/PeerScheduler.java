@@ -5,14 +5,18 @@ import org.tarnwell.server.runtime.CoreLoop;
 
 /**
  * Keeps one participant's messages from delaying the others'. A peer's frames are handled at once
- * while they take at most a quarter of the core loop's time. Beyond that they wait, and the
- * connection stops reading: all such peers take turns in one slice per turn of the loop. The slice
- * is no rate limit, because the leader of a busy ledger rightly takes most of a member's time.
- * Confined to the core loop.
+ * while they take at most a quarter of the core loop's time, and all such frames together at most
+ * half. Beyond that they wait, and the connection stops reading: all such peers get equal time in
+ * one slice per turn of the loop, so no number of them can take the rest. The slice is no rate
+ * limit, because the leader of a busy ledger rightly takes most of a member's time. Confined to the
+ * core loop.
  */
 final class PeerScheduler implements CoreLoop.BackgroundWork {
   /** Each nanosecond of work uses up this much of a peer's allowance, which grows with time. */
   private static final int COST_FACTOR = 4;
+
+  /** The same for the allowance that all peers share. */
+  private static final int SHARED_COST_FACTOR = 2;
 
   private static final long MAX_ALLOWANCE_NANOS = 20_000_000;
 
@@ -23,6 +27,7 @@ final class PeerScheduler implements CoreLoop.BackgroundWork {
   private static final long MAX_COST_NANOS = 100_000_000;
 
   private final FairQueue<PeerConnection, Runnable> queues = new FairQueue<>();
+  private long sharedAllowanceEndNanos = System.nanoTime();
   private long sliceBalanceNanos;
   private long deferredCount;
 
@@ -37,22 +42,30 @@ final class PeerScheduler implements CoreLoop.BackgroundWork {
   void submitEvent(PeerConnection connection, Runnable event) {
     PeerLink link = connection.getLink();
     long startNanos = System.nanoTime();
-    if (link.allowanceEndNanos - startNanos > 0 || queues.getCount(connection) > 0) {
+    if (link.allowanceEndNanos - startNanos > 0
+        || sharedAllowanceEndNanos - startNanos > 0
+        || queues.getCount(connection) > 0) {
       deferredCount++;
-      queues.addValue(connection, event, 1);
+      queues.addValue(connection, event, 0);
     } else {
       event.run();
+      long costNanos = measureCost(startNanos);
       link.allowanceEndNanos =
-          startNanos
-              + Math.max(link.allowanceEndNanos - startNanos, -MAX_ALLOWANCE_NANOS)
-              + COST_FACTOR * measureCost(startNanos);
+          chargeAllowance(link.allowanceEndNanos, startNanos, COST_FACTOR * costNanos);
+      sharedAllowanceEndNanos =
+          chargeAllowance(sharedAllowanceEndNanos, startNanos, SHARED_COST_FACTOR * costNanos);
     }
+  }
+
+  /** Returns the new time from which the allowance is positive. */
+  private static long chargeAllowance(long endNanos, long nowNanos, long chargeNanos) {
+    return nowNanos + Math.max(endNanos - nowNanos, -MAX_ALLOWANCE_NANOS) + chargeNanos;
   }
 
   /** Runs event once the connection's waiting frames are handled, which is usually now. */
   void runAfterEvents(PeerConnection connection, Runnable event) {
     if (queues.getCount(connection) > 0) {
-      queues.addValue(connection, event, 1);
+      queues.addValue(connection, event, 0);
     } else {
       event.run();
     }
@@ -68,10 +81,16 @@ final class PeerScheduler implements CoreLoop.BackgroundWork {
   public void runSlice() {
     sliceBalanceNanos = Math.min(0, sliceBalanceNanos) + SLICE_NANOS;
     while (sliceBalanceNanos > 0 && !queues.isEmpty()) {
-      long startNanos = System.nanoTime();
-      queues.removeNext().run();
-      sliceBalanceNanos -= measureCost(startNanos);
+      queues.runNext(
+          event -> {
+            long startNanos = System.nanoTime();
+            event.run();
+            long costNanos = measureCost(startNanos);
+            sliceBalanceNanos -= costNanos;
+            return costNanos;
+          });
     }
+    queues.removeIdleKeys();
   }
 
   private static long measureCost(long startNanos) {

@@ -8,17 +8,22 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Encoding;
+import org.tarnwell.protocol.update.EncodedBody;
+import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.DescriptorBudget;
@@ -67,6 +72,7 @@ public final class PeerTransport implements AutoCloseable {
 
   private final CoreLoop loop;
   private final SocketThreads socketThreads;
+  private final ExecutorService largeFrameExecutor;
   private final Signer signer;
   private final Verifier verifier;
   private final Listener listener;
@@ -82,6 +88,10 @@ public final class PeerTransport implements AutoCloseable {
   private final Map<PeerConnection, InetAddress> unauthenticated = new LinkedHashMap<>();
 
   private final Map<Class<?>, long[]> sentMessages = new HashMap<>();
+
+  /** The encodings that a worker has computed for the message that is being delivered. */
+  private @Nullable IdentityHashMap<UpdateBody, EncodedBody> deliveredEncodings;
+
   private int ownId = -1;
   private boolean isParticipant;
   private @Nullable PeerMessage lastMessage;
@@ -100,6 +110,9 @@ public final class PeerTransport implements AutoCloseable {
     this.loop = loop;
     this.tls = new PeerTls();
     this.socketThreads = SocketThreads.createThreads(loop, threadCount, "peer-");
+    this.largeFrameExecutor =
+        Executors.newFixedThreadPool(
+            Math.max(1, threadCount), Thread.ofPlatform().daemon().name("decoder-", 0).factory());
     this.signer = signer;
     this.verifier = verifier;
     this.listener = listener;
@@ -234,7 +247,7 @@ public final class PeerTransport implements AutoCloseable {
               PeerConnection.MESSAGE, Encoding.encodeValue(PeerMessage.class, message));
       lastMessage = message;
     }
-    if (lastFrame.length - Integer.BYTES > Limits.MAX_PEER_FRAME_BYTES) {
+    if (lastFrame.length - Integer.BYTES > LargeFrames.getMaxBytes(message)) {
       // A peer's request can determine the size of a reply, so this must not stop the node.
       reportRejection(
           "peer="
@@ -311,6 +324,18 @@ public final class PeerTransport implements AutoCloseable {
     loop.runEvent(() -> listener.onPeerMessage(peer, message));
   }
 
+  void deliverLargeMessage(
+      int peer, PeerMessage message, IdentityHashMap<UpdateBody, EncodedBody> encodings) {
+    deliveredEncodings = encodings;
+    deliverMessage(peer, message);
+    deliveredEncodings = null;
+  }
+
+  /** Returns the encoding of body if it is part of a large message that is being delivered. */
+  public @Nullable EncodedBody findEncodedBody(UpdateBody body) {
+    return deliveredEncodings == null ? null : deliveredEncodings.get(body);
+  }
+
   void reportReset(int peer) {
     resets++;
     loop.deferEvent(() -> listener.onPeerReset(peer));
@@ -329,6 +354,11 @@ public final class PeerTransport implements AutoCloseable {
   @Override
   public void close() {
     socketThreads.close();
+    largeFrameExecutor.shutdownNow();
+  }
+
+  Executor getLargeFrameExecutor() {
+    return largeFrameExecutor;
   }
 
   EventLoopGroup getSocketThreads() {

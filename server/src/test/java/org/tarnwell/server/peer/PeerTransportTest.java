@@ -2,7 +2,6 @@ package org.tarnwell.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.server.testing.Polling.waitUntil;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +31,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -49,12 +48,16 @@ import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.EncodedBody;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Totals;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.ChannelTags;
 import org.tarnwell.replication.message.PeerMessage;
-import org.tarnwell.replication.message.Suspicion;
-import org.tarnwell.replication.message.ViewCertificate;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.Sockets;
 import org.tarnwell.server.testing.LoopThread;
@@ -64,6 +67,7 @@ import org.tarnwell.server.testing.Polling;
 @ValueSource(ints = {0, 2})
 class PeerTransportTest {
   private static final Hash NETWORK = Hashing.hashBytes(new byte[] {1});
+  private static final ReadNonce NONCE = new ReadNonce(new UUID(1, 2));
   @Parameter int threadCount;
   private final List<TestPeer> peers = new ArrayList<>();
 
@@ -178,11 +182,16 @@ class PeerTransportTest {
   }
 
   private static PeerMessage createLargeMessage(int bytes) {
-    Signature signature = Signature.wrapArray(new byte[Signature.LENGTH]);
-    Suspicion.Signed item = new Suspicion.Signed(1, 2, signature);
-    int itemCount = bytes / Encoding.encodeValue(Suspicion.Signed.class, item).length;
-    return new PeerMessage.ViewChange(
-        0, new ViewCertificate(1, 2, Collections.nCopies(itemCount, item)), null);
+    // The other fields have less than 1 KiB.
+    return createProposal((bytes - 1024) / Encoding.encodeValue(ReadNonce.class, NONCE).length);
+  }
+
+  private static PeerMessage.Propose createProposal(int nonceCount) {
+    Hash zero = Hash.ZERO;
+    Header header =
+        new Header(0, 1, 1, zero, 0, zero, zero, zero, zero, new Totals(0, 0, 0, 0, 0, 0, 0), 0);
+    UpdateBody body = new UpdateBody(List.of(), Collections.nCopies(nonceCount, NONCE));
+    return new PeerMessage.Propose(0, new Update(header, Update.NO_SIGNATURE, body), null);
   }
 
   @Test
@@ -428,17 +437,10 @@ class PeerTransportTest {
     TestPeer faulty = new TestPeer(1);
     introducePeers(hub, faulty);
     hub.setParticipants(0, 1);
-    Attestation vote = new Attestation(Attestation.Kind.VOTE, UpdateId.createOrigin(0));
-    IntFunction<PeerMessage> createAttest =
-        tagCount ->
-            new PeerMessage.Attest(
-                0,
-                new SignedAttestation(vote, 1, createSigner(1).signRecord(vote)),
-                Collections.nCopies(tagCount, new ChannelTags(1, Bytes.EMPTY)));
-    faulty.sendMessage(0, createAttest.apply(1 << 20));
+    faulty.sendMessage(0, createProposal(1 << 20));
     waitUntil("the message at the limit arrives", () -> hub.received.size() == 1);
 
-    faulty.sendMessage(0, createAttest.apply((1 << 20) + 1));
+    faulty.sendMessage(0, createProposal((1 << 20) + 1));
     waitUntil(
         "the message arrives or is refused", () -> hub.received.size() + faulty.resets.get() > 1);
 
@@ -659,12 +661,17 @@ class PeerTransportTest {
     hub.sendMessage(1, new PeerMessage.ChannelPull(1, 0, 0));
     waitUntil("the requests arrive", () -> faulty.received.size() == 2);
     Attestation vote = new Attestation(Attestation.Kind.VOTE, UpdateId.createOrigin(0));
-    faulty.sendMessage(
-        0,
+    PeerMessage attest =
         new PeerMessage.Attest(
             0,
             new SignedAttestation(vote, 1, createSigner(1).signRecord(vote)),
-            Collections.nCopies(1_000_000, new ChannelTags(1, Bytes.EMPTY))));
+            Collections.nCopies(1_000_000, new ChannelTags(1, Bytes.EMPTY)));
+    // An honest transport would not send it.
+    byte[] frame =
+        PeerConnection.encodeFrame(
+            PeerConnection.MESSAGE, Encoding.encodeValue(PeerMessage.class, attest));
+    faulty.thread.runOnLoop(
+        () -> faulty.transport.findLink(createSigner(0).getPublicKey()).sendFrame(frame));
     waitUntil(
         "the message arrives or is refused", () -> hub.received.size() + hub.getRejections() > 0);
     return hub.received.size();
@@ -677,9 +684,91 @@ class PeerTransportTest {
 
   @Test
   void participantCannotHaveAMillionItemsDecodedInOneEvent() throws Exception {
-    int receivedCount = countReceivedMillionItemMessages(0, 1);
+    assertThat(countReceivedMillionItemMessages(0, 1)).isZero();
+  }
 
-    expectFailure("j40-large-peer-frame", () -> assertThat(receivedCount).isZero());
+  @Test
+  void largeProposalsArriveHashedAndInOrder() throws Exception {
+    TestPeer hub = new TestPeer(0);
+    TestPeer leader = new TestPeer(1);
+    introducePeers(hub, leader);
+    hub.setParticipants(0, 1);
+    leader.sendMessage(0, createMessage(0));
+    waitUntil("the peers connect", () -> hub.received.size() == 1);
+    List<Hash> hashes = Collections.synchronizedList(new ArrayList<>());
+    hub.messageHook =
+        peer -> {
+          if (hub.receivedBySender.get(peer).getLast() instanceof PeerMessage.Propose propose) {
+            EncodedBody encoded = hub.transport.findEncodedBody(propose.update().body());
+            hashes.add(encoded == null ? Hash.ZERO : encoded.getHash());
+          }
+        };
+    PeerMessage.Propose large = createProposal(100_000);
+    List<PeerMessage> sent = List.of(large, createMessage(1), large, large, createMessage(2));
+
+    leader.thread.runOnLoop(
+        () -> sent.forEach(message -> leader.transport.sendMessage(0, message)));
+
+    waitUntil("all messages arrive", () -> hub.received.size() == 1 + sent.size());
+    assertThat(hub.received.subList(1, hub.received.size()).equals(sent)).isTrue();
+    assertThat(hashes).hasSize(3).containsOnly(large.update().body().computeHash());
+  }
+
+  /** Each sends one frame, which its own allowance admits. */
+  @Test
+  void framesOfManyPeersTogetherCannotTakeTheWholeLoop() throws Exception {
+    TestPeer hub = new TestPeer(0);
+    List<TestPeer> senders = new ArrayList<>();
+    for (int id = 1; id <= 6; id++) {
+      senders.add(new TestPeer(id));
+      introducePeers(hub, senders.getLast());
+      hub.sendMessage(id, createMessage(0));
+    }
+    waitUntil(
+        "the peers connect", () -> senders.stream().noneMatch(peer -> peer.received.isEmpty()));
+    hub.messageHook = _ -> LockSupport.parkNanos(100_000_000);
+    CompletableFuture<Void> resumed = hub.pauseLoop();
+    senders.forEach(peer -> peer.sendMessage(0, createMessage(1)));
+    resumed.complete(null);
+
+    waitUntil("all frames are handled", () -> hub.received.size() == senders.size());
+    assertThat(hub.thread.callOnLoop(() -> hub.transport.getStatistics().deferredFrames()))
+        .isPositive();
+  }
+
+  /** Both exceed their allowance, and the flooder's frames cost far more. */
+  @Test
+  void waitingPeersGetEqualTimeAndNotEqualFrameCounts() throws Exception {
+    TestPeer hub = new TestPeer(0);
+    TestPeer flooder = new TestPeer(1);
+    TestPeer other = new TestPeer(2);
+    for (TestPeer peer : List.of(flooder, other)) {
+      introducePeers(hub, peer);
+      peer.sendMessage(0, createMessage(0));
+    }
+    waitUntil("the peers connect", () -> hub.received.size() == 2);
+    int frameCount = 200;
+    AtomicInteger floodCountAtEnd = new AtomicInteger();
+    hub.messageHook =
+        peer -> {
+          // The first frames use up the allowance.
+          boolean isCostly = peer == flooder.id || hub.getCount(other) < 4;
+          LockSupport.parkNanos(isCostly ? 20_000_000 : 0);
+          if (peer == other.id && hub.getCount(other) == frameCount) {
+            floodCountAtEnd.set(hub.getCount(flooder));
+          }
+        };
+    CompletableFuture<Void> resumed = hub.pauseLoop();
+    for (TestPeer peer : List.of(flooder, other)) {
+      peer.thread.runOnLoop(
+          () ->
+              IntStream.range(1, frameCount)
+                  .forEach(index -> peer.transport.sendMessage(0, createMessage(index))));
+    }
+    resumed.complete(null);
+
+    waitUntil("the other peer's frames are handled", () -> floodCountAtEnd.get() > 0);
+    assertThat(floodCountAtEnd.get()).isLessThan(frameCount / 2);
   }
 
   @Test
