@@ -1,6 +1,6 @@
 # A batch row was paid twice by a payment or a batch that overlapped its run (J1)
 
-**Status:** a limit. The row log that is described first has been removed; see [the argument](#why-it-is-a-limit).
+**Status:** open for a part in flight; see [the second attempt](#second-attempt). The row log that is described first has been removed.
 
 **Found by** an earlier tester of batches ([batch-identity.md](../batch-identity.md)).
 
@@ -73,3 +73,13 @@ A condition on the wallet's sequence would only turn the race into a second revi
 
 The limit is wider than a signature in flight. The removed check also stopped a row whose equal payment committed between the review and that row's signature, which can be minutes in a large batch.
 That check was possible, and was given up because it stopped intended payments. The README now names the whole window.
+
+## Second attempt
+
+Both SDKs again read the new entries before each part, and review each debit outside the batch as the first review would. That stops no intended payment that the first review allows: `--allow-similar`, `allowsSimilarRows` and `checkReview` decide.
+The window shrinks from the whole run to one part in flight. It costs one linearizable read per part, and the verification of the run's own entries.
+
+Two batches whose parts are in flight together still both pay. A row with an id that derives from the wallet's newest batch debit would order all parts of a wallet.
+It was not built: it serializes a wallet's batches as the row log did, whose four bugs came from that, and an atomic part cannot hold such a row.
+
+**Tests.** `BatchReviewTest` and `batches.test.ts` pay a row by hand during the review and during an earlier part. `BatchOverlapTest.rowInFlightIsNotPaidUnderAnotherBatchId` is marked as expected to fail.

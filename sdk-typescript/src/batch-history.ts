@@ -22,7 +22,7 @@ export interface SimilarPayment {
   needsConfirmation: boolean;
 }
 
-function getFields({ counterparty = "", amount, memo }: WalletEntry): RowFields {
+export function getFields({ counterparty = "", amount, memo }: WalletEntry): RowFields {
   return { recipient: counterparty, amount, memo };
 }
 
@@ -34,6 +34,16 @@ export function countEqualFields(left: RowFields, right: RowFields): number {
 /** From format 3 on, a salt starts with 32 zero bits. */
 export function predatesFormatThree({ salt }: WalletEntry): boolean {
   return !salt?.startsWith("00000000");
+}
+
+/** True for the debit of every row of a request with rows, and for 1 in 256 other debits. */
+export function mayBeRow({ salt }: WalletEntry): boolean {
+  return salt?.startsWith("00000000-00") === true;
+}
+
+/** True for every id that a gateway derives from a key, and for 1 in 4 others of version 8. */
+function mayBeGatewayId(id: string): boolean {
+  return /^[0-7].{13}8.{18}[13579bdf]..$/.test(id);
 }
 
 /** Later attempts are rare, and 1 in 256 rows of release 0.2 has the form of one. */
@@ -52,6 +62,7 @@ export class BatchHistory {
   /** A key has the index of a row with its recipient, which is shorter than the address. */
   readonly #rowIndexes = new Map<string, number>();
   #startTimeMillis?: bigint;
+  #hasEntryOfEarlierFormat = false;
 
   constructor(
     private readonly batchUuid: string,
@@ -81,6 +92,7 @@ export class BatchHistory {
 
   /** Takes the wallet's entries, oldest first. */
   addEntry(entry: WalletEntry): void {
+    this.#hasEntryOfEarlierFormat ||= predatesFormatThree(entry);
     if (entry.type === "refund") this.refundedIds.add(entry.id);
     if (entry.type !== "debit") return;
     const fields = getFields(entry);
@@ -136,7 +148,10 @@ export class BatchHistory {
         debit.id[14] === "8" &&
         !isNamedId(debit.id) &&
         !isEarlyAttemptId(debit.id) &&
-        !isRefundMemo(debit.memo));
+        !isRefundMemo(debit.memo) &&
+        // Release 0.2 has no requests with rows, and a gateway's wallet is younger than format 3.
+        !mayBeRow(debit) &&
+        (!mayBeGatewayId(debit.id) || this.#hasEntryOfEarlierFormat));
     const mayReplaceRow = row.recipient === debit.counterparty && row.amount === debit.amount;
     const isRecent = (debit.timeMillis ?? 0n) >= (this.#startTimeMillis ?? 0n) - LOOKBACK_MILLIS;
     const isAfterReview = debit.sequence > (this.reviewedSequence ?? debit.sequence);

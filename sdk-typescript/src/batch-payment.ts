@@ -15,10 +15,10 @@ import { computeBatchUuid, computePartId, formatStoredBatchId } from "./ids.js";
 import type { NetworkClient } from "./network-client.js";
 import type { RequestResult } from "./outcome-reader.js";
 import { MAX_ATOMIC_ROWS, PartSender, type SendContext } from "./part-sender.js";
-import { createTransfer, type Payment } from "./payment-fields.js";
+import { createTransfer, MAX_AMOUNT, type Payment } from "./payment-fields.js";
 import { refuseRecoveryId } from "./reserved-ids.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
-import type { WalletReader } from "./wallet-reader.js";
+import type { Wallet } from "./wallet.js";
 
 /** A ledger that is down must not delay the review of the other rows for long. */
 const RECIPIENT_TIMEOUT_MS = 5000;
@@ -69,7 +69,7 @@ export interface BatchReview {
   rows: BatchRowState[];
   /** The amounts and fees of the unpaid and failed rows. */
   requiredAmount: bigint;
-  /** Without what holds reserve, unless no row is left to pay. */
+  /** Without what holds reserve. */
   balance: bigint;
   /** The review has seen the wallet's history through this entry. */
   sequence: bigint;
@@ -78,18 +78,18 @@ export interface BatchReview {
 }
 
 /** What a run of a batch uses of its wallet. */
-export interface BatchContext extends ReadContext, Omit<SendContext, "wallet"> {
-  wallet: ReadContext["wallet"] & Pick<WalletReader, "getGrants">;
+export interface BatchContext extends ReadContext, Pick<SendContext, "sender"> {
+  wallet: ReadContext["wallet"] & Pick<Wallet, "getFee">;
   client: Pick<NetworkClient, "hasLedger" | "isWalletOpen">;
 }
 
-function parseRow(payment: BatchPayment, rowIndex: number, fee: bigint): RowFields {
+function parseRow(payment: BatchPayment, rowIndex: number, fee: bigint) {
   try {
     if ((payment as Payment).id !== undefined)
       throw new FormatError("property=id is not supported: the batch's id identifies its rows");
     const { recipient, amount, memo, maxFee } = createTransfer(payment, fee);
     if (maxFee < fee) throw new FormatError(`maxFee=${maxFee} is below the ledger's fee=${fee}`);
-    return { recipient, amount, memo };
+    return { row: { recipient, amount, memo } satisfies RowFields, maxFee };
   } catch (cause) {
     throw new InvalidRowError(rowIndex, cause as Error);
   }
@@ -105,8 +105,7 @@ function removeReceipt(result: RequestResult): RequestResult {
 export class BatchPayer {
   readonly #plan: BatchPlan;
   readonly #history: BatchHistory;
-  /** Refuses a run that has a row to pay. */
-  readonly #feeError: InvalidRowError | undefined;
+  #maxFee = MAX_AMOUNT;
   readonly #results = new Map<number, RequestResult>();
   #isApproved = false;
   #hasCallbackFailed = false;
@@ -122,13 +121,11 @@ export class BatchPayer {
       const cause = new FormatError(`an atomic batch has at most ${MAX_ATOMIC_ROWS} rows`);
       throw new InvalidRowError(MAX_ATOMIC_ROWS, cause);
     }
-    const rows = batch.rows.map((payment, rowIndex) => parseRow(payment, rowIndex, 0n));
-    try {
-      for (const [rowIndex, payment] of batch.rows.entries())
-        parseRow(payment, rowIndex, context.fee);
-    } catch (error) {
-      this.#feeError = error as InvalidRowError;
-    }
+    const rows = batch.rows.map((payment, rowIndex) => {
+      const { row, maxFee } = parseRow(payment, rowIndex, 0n);
+      if (maxFee < this.#maxFee) this.#maxFee = maxFee;
+      return row;
+    });
     this.#plan = new BatchPlan(batchUuid, rows);
     this.#history = new BatchHistory(batchUuid, rows, batch.reviewedSequence);
   }
@@ -147,27 +144,47 @@ export class BatchPayer {
   }
 
   async sendRows(): Promise<RequestResult[]> {
-    const { context, options } = this;
     const reader = await this.#readBatch();
     if (this.batch.reviewedHeight !== undefined) {
       for (const { result, isReviewed } of reader.earlierFailures.toReversed())
         if (!isReviewed) reader.endRow(result);
     }
     const { requiredAmount, balance } = await this.#readFunds(reader);
-    try {
-      this.#refuseSimilarRows();
-      if (requiredAmount > balance) throw new InsufficientFundsError(requiredAmount, balance);
-    } catch (refusal) {
-      // An empty part dates the batch, so that a row which is now paid by hand is always refused.
-      if (reader.partCount + reader.claims.recordCount === 0) {
-        const id = computePartId(this.#plan.batchUuid, 0);
-        await runWithOptions(options, (signal) =>
-          context.sender.commitAction(id, { kind: "cancel" }, [], signal),
-        ).catch(() => {});
-      }
-      throw refusal;
+    const similarRowError = this.#findSimilarRowError();
+    if (similarRowError) await this.#refuseBatch(reader, similarRowError);
+    if (requiredAmount > balance)
+      await this.#refuseBatch(reader, new InsufficientFundsError(requiredAmount, balance));
+    return this.#sendOpenRows(reader, () => this.#reviewNewDebits(reader));
+  }
+
+  /** An empty part dates the batch, so that a row which is now paid by hand is always refused. */
+  async #refuseBatch(reader: BatchReader, refusal: Error): Promise<never> {
+    if (reader.partCount + reader.claims.recordCount === 0) {
+      const id = computePartId(this.#plan.batchUuid, 0);
+      await runWithOptions(this.options, (signal) =>
+        this.context.sender.commitAction(id, { kind: "cancel" }, [], signal),
+      ).catch(() => {});
     }
-    return this.#sendOpenRows(reader);
+    throw refusal;
+  }
+
+  /** Throws if a debit since the last review has an open row's recipient and amount. */
+  async #reviewNewDebits(reader: BatchReader): Promise<void> {
+    const { allowsSimilarRows, reviewedSequence } = this.batch;
+    if (allowsSimilarRows === true && reviewedSequence === undefined) return;
+    const debits = new Map(
+      (await reader.takeForeignDebits()).map((debit) => [
+        `${debit.counterparty}:${debit.amount}`,
+        debit,
+      ]),
+    );
+    if (debits.size === 0) return;
+    for (const rowIndex of this.#plan.listOpenRowIndexes()) {
+      const { recipient, amount } = this.#getRow(rowIndex);
+      const debit = debits.get(`${recipient}:${amount}`);
+      if (debit)
+        await this.#refuseBatch(reader, new InvalidRowError(rowIndex, new SimilarRowError(debit)));
+    }
   }
 
   /** Reports each row at once, so that no receipt is kept until the review has ended. */
@@ -181,14 +198,26 @@ export class BatchPayer {
     return this.#sendOpenRows(await this.#readBatch(false));
   }
 
-  async #sendOpenRows(reader: BatchReader): Promise<RequestResult[]> {
-    const { context, options } = this;
+  async #sendOpenRows(
+    reader: BatchReader,
+    reviewNewDebits?: () => Promise<void>,
+  ): Promise<RequestResult[]> {
+    const { options } = this;
+    const context = { ...this.context, maxFee: this.#maxFee };
     this.#isApproved = true;
     if (this.#keepsReceipts)
       for (const [rowIndex, result] of this.#results) this.#reportResult(rowIndex, result);
     const { id, isAtomic } = this.batch;
     const batchId = formatStoredBatchId(id);
-    await new PartSender(context, this.#plan, reader, options, batchId, isAtomic).sendParts();
+    await new PartSender(
+      context,
+      this.#plan,
+      reader,
+      options,
+      batchId,
+      isAtomic,
+      reviewNewDebits,
+    ).sendParts();
     return this.#plan.rows.map((_, rowIndex) => this.#results.get(rowIndex) as RequestResult);
   }
 
@@ -233,7 +262,9 @@ export class BatchPayer {
     await reader.resolveUnknownDebits();
     history.excludeOwnDebits((id) => plan.isUsed(id));
     if (!plan.hasOpenRows) return reader;
-    if (this.#feeError) throw this.#feeError;
+    // The reads have refreshed an outdated route. A batch without an open row pays no fee.
+    const fee = await context.wallet.getFee(this.options);
+    for (const [rowIndex, payment] of this.batch.rows.entries()) parseRow(payment, rowIndex, fee);
     this.#refuseReplacedRows();
     refuseRecoveryId(plan.batchUuid, page.keys);
     reader.claims.requireNoConflict();
@@ -280,15 +311,16 @@ export class BatchPayer {
     throw new InvalidRowError(closestIndex, new ChangedRowError(amount, memo, recipient));
   }
 
-  #refuseSimilarRows(): void {
+  #findSimilarRowError(): InvalidRowError | undefined {
     const { allowsSimilarRows, reviewedSequence } = this.batch;
     const approvedSequence = allowsSimilarRows === true ? reviewedSequence : 0n;
-    if (approvedSequence === undefined) return;
+    if (approvedSequence === undefined) return undefined;
     for (const rowIndex of this.#plan.listOpenRowIndexes()) {
       const similar = this.#history.findSimilarPayment(this.#getRow(rowIndex), approvedSequence);
       if (similar?.needsConfirmation)
-        throw new InvalidRowError(rowIndex, new SimilarRowError(similar.debit));
+        return new InvalidRowError(rowIndex, new SimilarRowError(similar.debit));
     }
+    return undefined;
   }
 
   async #createReview(reader: BatchReader): Promise<BatchReview> {
@@ -321,19 +353,10 @@ export class BatchPayer {
   }
 
   async #readFunds(reader: BatchReader): Promise<Pick<BatchReview, "requiredAmount" | "balance">> {
+    const fee = await this.context.wallet.getFee(this.options);
     const requiredAmount = this.#plan
       .listOpenRowIndexes()
-      .reduce((sum, rowIndex) => sum + this.#getRow(rowIndex).amount + this.context.fee, 0n);
-    const page = reader.firstPage;
-    const heldAmount = this.#plan.hasOpenRows ? await this.#readHeldAmount() : 0n;
-    const totalBalance =
-      requiredAmount + heldAmount > page.balance ? await reader.readNewEntries() : page.balance;
-    const balance = totalBalance > heldAmount ? totalBalance - heldAmount : 0n;
-    return { requiredAmount, balance };
-  }
-
-  async #readHeldAmount(): Promise<bigint> {
-    const { balance, available } = await this.context.wallet.getGrants(this.options);
-    return balance - available;
+      .reduce((sum, rowIndex) => sum + this.#getRow(rowIndex).amount + fee, 0n);
+    return { requiredAmount, balance: await reader.readAvailableBalance() };
   }
 }

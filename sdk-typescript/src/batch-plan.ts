@@ -101,6 +101,10 @@ export class BatchPlan {
     return this.#openGroups.size > 0;
   }
 
+  isOpen(payment: RowFields): boolean {
+    return this.#openGroups.has(this.#groups.get(getRowKey(payment)) as Group);
+  }
+
   listOpenRowIndexes(): number[] {
     return [...this.#openGroups].flatMap((group) => group.rowIndexes.slice(group.closedCount));
   }

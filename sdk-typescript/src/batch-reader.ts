@@ -1,21 +1,28 @@
 // Reads a batch's payments from the ledgers into a BatchPlan (docs/client.md, "Batches").
-import type { BatchHistory } from "./batch-history.js";
+import { type BatchHistory, getFields } from "./batch-history.js";
 import { type BatchPlan, getRowKey, type RowFields } from "./batch-plan.js";
+import type { WalletFunds } from "./grant-reader.js";
 import { type HistoryPage, MAX_PAGE_ENTRIES } from "./history-reader.js";
-import { computePartId } from "./ids.js";
+import { canBeRowId, computePartId } from "./ids.js";
 import { isClaim, LegacyClaims } from "./legacy-claims.js";
 import { LookupWindow } from "./lookup-window.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
 import type { Answer_Outcome, Result, ResultProof } from "./schema.generated.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
-import { getDebit, getProvenHeader, isPosting } from "./verification.js";
+import { getDebit, getProvenHeader, isPosting, type WalletEntry } from "./verification.js";
 import type { WalletReader } from "./wallet-reader.js";
 
 export interface ReadContext {
+  readFunds(options: CallOptions): Promise<WalletFunds>;
   wallet: Pick<WalletReader, "address" | "getHistory" | "readStatement">;
   outcomes: Pick<
     OutcomeReader,
-    "completeOutcome" | "fetchOutcome" | "fetchRefundHeight" | "findOutcome" | "requireUpdate"
+    | "completeOutcome"
+    | "fetchOutcome"
+    | "fetchRefundHeight"
+    | "findOutcome"
+    | "hasRefund"
+    | "requireUpdate"
   >;
 }
 
@@ -58,7 +65,10 @@ export class BatchReader {
   #unknownDebits: Attempt[] = [];
   #hasUnassignedSlot = false;
   #historyCursor: bigint;
-  #maxBalance: bigint;
+  #hasReadHistory = false;
+  readonly #recipients: Set<string>;
+  /** By id, the unrefunded debits to the rows' recipients since firstPage, in no slot when read. */
+  readonly #newDebits = new Map<string, WalletEntry>();
 
   /** firstPage precedes every lookup, so that no debit counts both as spent and as unpaid. */
   constructor(
@@ -74,7 +84,7 @@ export class BatchReader {
     this.claims = new LegacyClaims(plan, firstPage);
     this.#window = new LookupWindow(options);
     this.#historyCursor = firstPage.sequence;
-    this.#maxBalance = firstPage.balance;
+    this.#recipients = new Set(plan.rows.map(({ recipient }) => recipient));
   }
 
   async #findOutcome(id: string, signal: AbortSignal) {
@@ -198,10 +208,7 @@ export class BatchReader {
     if (failures.size === 0) return;
     const getRow = (rowIndex: number) => this.plan.rows[rowIndex] as RowFields;
     try {
-      const page = await this.context.wallet.getHistory({ ...this.options, limit: 0 });
-      this.context.outcomes.requireUpdate(page.height);
-      this.#absentIds.clear();
-      await this.readSlots(new Map(Array.from(failures.keys(), (i) => [getRow(i).recipient, 1])));
+      await this.#rereadSlots(Array.from(failures.keys(), (index) => getRow(index).recipient));
     } catch (cause) {
       await this.#window.drainLookups();
       for (const [rowIndex, { id }] of failures)
@@ -212,6 +219,14 @@ export class BatchReader {
         rowIndex,
         this.#unassignedResults.get(getRowKey(getRow(rowIndex)))?.shift() ?? failure,
       );
+  }
+
+  /** Reads the recipients' slots as of now, for the rows that other runs have sent meanwhile. */
+  async #rereadSlots(recipients: string[]): Promise<void> {
+    const page = await this.context.wallet.getHistory({ ...this.options, limit: 0 });
+    this.context.outcomes.requireUpdate(page.height);
+    this.#absentIds.clear();
+    await this.readSlots(new Map(recipients.map((recipient) => [recipient, 1])));
   }
 
   /** Returns whether the log has grown. */
@@ -273,25 +288,52 @@ export class BatchReader {
       if (entry.sequence > this.firstPage.sequence) break;
       if (entry.type !== "debit" || !this.plan.isUsed(entry.id)) this.history.addEntry(entry);
     }
+    this.#hasReadHistory = true;
   }
 
   /**
-   * Reads the entries after firstPage, and returns the highest balance since that. It lacks the
-   * refunds that the lookups have awaited, and the current balance may lack another run's debits.
+   * Returns what the open rows can spend: the available balance after all lookups, and what other
+   * runs of the batch have spent on those rows since firstPage.
    */
-  async readNewEntries(): Promise<bigint> {
+  async readAvailableBalance(): Promise<bigint> {
+    const { plan } = this;
+    const { available, sequence } = await this.context.readFunds(this.options);
+    if (!plan.hasOpenRows || sequence <= this.firstPage.sequence) return available;
+    await this.#readNewEntries();
+    return [...this.#newDebits.values()]
+      .filter(({ id }) => canBeRowId(plan.batchUuid, id) && !plan.isUsed(id))
+      .filter((debit) => debit.sequence <= sequence && plan.isOpen(getFields(debit)))
+      .reduce((sum, { amount, fee }) => sum + amount + fee, available);
+  }
+
+  /** Returns the unrefunded debits to the rows' recipients outside the batch, since firstPage or the last call. */
+  async takeForeignDebits(): Promise<WalletEntry[]> {
+    const { plan } = this;
+    await this.#readNewEntries();
+    const debits = [...this.#newDebits.values()].filter(({ id }) => !plan.isUsed(id));
+    this.#newDebits.clear();
+    const possibleRows = debits.filter(({ id }) => canBeRowId(plan.batchUuid, id));
+    if (possibleRows.length > 0)
+      await this.#rereadSlots(possibleRows.map((debit) => getFields(debit).recipient));
+    return debits.filter(({ id }) => !plan.isUsed(id));
+  }
+
+  async #readNewEntries(): Promise<void> {
     let endSequence: bigint | undefined;
     while (endSequence === undefined || this.#historyCursor < endSequence) {
       const options = { ...this.options, after: this.#historyCursor, limit: MAX_PAGE_ENTRIES };
       const { entries, sequence } = await this.context.wallet.getHistory(options);
       for (const entry of entries) {
-        if (entry.type === "refund") this.history.addEntry(entry);
-        if (entry.balance > this.#maxBalance) this.#maxBalance = entry.balance;
+        const { type, id, counterparty = "" } = entry;
+        if (type === "refund") {
+          this.history.addEntry(entry);
+          this.#newDebits.delete(id);
+        } else if (type === "debit" && this.#recipients.has(counterparty) && !this.plan.isUsed(id))
+          this.#newDebits.set(id, entry);
         this.#historyCursor = entry.sequence;
       }
       endSequence ??= sequence;
     }
-    return this.#maxBalance;
   }
 
   /**
@@ -300,13 +342,25 @@ export class BatchReader {
    */
   async resolveUnknownDebits(): Promise<void> {
     await this.#window.awaitLookups();
-    if (this.#unknownDebits.length > 0) await this.readNewEntries();
+    if (!this.#hasReadHistory) await this.#lookUpRefunds();
+    else if (this.#unknownDebits.length > 0) await this.#readNewEntries();
     this.#unknownDebits = this.#unknownDebits.filter((debit) => {
       const isRefunded = this.history.refundedIds.has(debit.result.id);
       if (isRefunded) this.#recordFailure(debit);
       else if (!this.isSending) this.endRow(debit.result);
       return !isRefunded;
     });
+  }
+
+  async #lookUpRefunds(): Promise<void> {
+    for (const { result } of [...this.#unknownDebits]) {
+      if (this.#window.isFull) await this.#window.waitForRoom();
+      this.#window.startLookup(
+        (signal) => this.context.outcomes.hasRefund(result.id, signal),
+        async (hasRefund) => void (hasRefund && this.history.refundedIds.add(result.id)),
+      );
+    }
+    await this.#window.awaitLookups();
   }
 
   /** Returns a payment that another run has made since this one began to send, and no row has. */

@@ -1,5 +1,6 @@
 // Pays requests and refunds. Both use a sequence of derived ids, so a repeat needs no stored state.
 import { NIL } from "uuid";
+import { parseAddress } from "./address.js";
 import { ConflictError, ExcessiveRefundError, FormatError, ProblemError } from "./errors.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
 import { createRepeatableTransfer } from "./payment-fields.js";
@@ -10,15 +11,22 @@ import {
   MAX_ATTEMPT_COUNT,
   type PaymentRequest,
 } from "./payment-request.js";
-import { createRefundMemo, formatRefundName, hasRefundName, RefundSlots } from "./refunds.js";
+import {
+  createRefundMemo,
+  formatRefundName,
+  getCreditPayer,
+  hasRefundName,
+  type RefundLookups,
+  RefundSlots,
+} from "./refunds.js";
 import type { RequestSender, Submission } from "./request-sender.js";
-import { checkContent, type Posting } from "./verification.js";
-import type { WalletReader } from "./wallet-reader.js";
+import { SlotReader } from "./slot-reader.js";
+import { checkContent, isPosting, type Posting } from "./verification.js";
 
 export interface CheckoutContext extends Pick<Submission, "onSigned"> {
-  reader: WalletReader;
-  outcomes: OutcomeReader;
-  sender: RequestSender;
+  address: string;
+  outcomes: RefundLookups & Pick<OutcomeReader, "confirmAttempt" | "isRequestPayment">;
+  sender: Pick<RequestSender, "submitOnce">;
   fee: bigint;
   maxFee?: bigint;
   signal: AbortSignal;
@@ -30,28 +38,58 @@ function convertToUnknown(id: string, cause: unknown, signal: AbortSignal): Requ
   return { id, status: "unknown", cause };
 }
 
+/**
+ * Returns the attempt that has not failed, or else the first that allows no other, or else the index
+ * of the first unused one. With `recipient`, it awaits the repair of that ledger's channel.
+ */
+export async function readAttempts(
+  outcomes: CheckoutContext["outcomes"],
+  requestId: string,
+  recipient: string | undefined,
+  signal: AbortSignal,
+) {
+  const slots = Array.from({ length: MAX_ATTEMPT_COUNT }, (_, attempt) => [
+    getAttemptId(requestId, attempt),
+  ]);
+  const ledger = recipient === undefined ? undefined : parseAddress(recipient).ledger;
+  const reader = new SlotReader(outcomes, slots, ledger);
+  let last: Awaited<ReturnType<OutcomeReader["followOutcome"]>> | undefined;
+  for await (const { id, outcome } of reader.readUsedSlots(signal)) {
+    const attempt = await outcomes.followOutcome(id, outcome, signal);
+    const { status } = attempt.result;
+    // No attempt was due under such an id, so a plain payment may have it.
+    const freeId = slots[reader.freeSlotIndex ?? MAX_ATTEMPT_COUNT]?.[0];
+    if (status === "completed" && (last || (freeId && id > freeId))) {
+      const entry = outcome.proof.result;
+      const isDebit = isPosting(entry) && entry.type === "debit";
+      if (!isDebit || !(await outcomes.isRequestPayment(requestId, entry, signal))) continue;
+    }
+    if (status === "completed" || status === "unknown") return { last: attempt };
+    if (isLastAttempt(attempt.result)) last ??= attempt;
+  }
+  return { last, freeAttempt: reader.freeSlotIndex };
+}
+
 /** The result has the id of the request, and not that of its attempt. */
 export async function sendRequestPayment(
-  { reader, outcomes, sender, fee, maxFee, signal, onSigned }: CheckoutContext,
+  { address, outcomes, sender, fee, maxFee, signal, onSigned }: CheckoutContext,
   request: PaymentRequest,
 ): Promise<RequestResult> {
   const { to, amount, reference: memo } = request;
   const transfer = createRepeatableTransfer({ to, amount, memo, maxFee }, fee);
   const action = { ...transfer.action, terms: getRequestTerms(request) };
-  for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-    const id = getAttemptId(request.id, attempt);
+  for (;;) {
     try {
-      const saved = await outcomes.findResult(id, "current", signal);
-      if (saved && isLastAttempt(saved.result))
-        checkContent({ wallet: reader.address, id, action }, saved.outcome);
-      const result =
-        saved?.result ??
-        (await sender.submitOnce(
-          { id, action, isNewId: false, onSigned, onUnused: transfer.checkFee },
-          signal,
-        ));
-      if (!result.isRepeat || isLastAttempt(result))
-        return await outcomes.confirmAttempt(request.id, result, signal);
+      const { last, freeAttempt } = await readAttempts(outcomes, request.id, to, signal);
+      if (last) {
+        checkContent({ wallet: address, id: last.result.id, action }, last.outcome);
+        return await outcomes.confirmAttempt(request.id, last.result, signal);
+      }
+      if (freeAttempt === undefined) break;
+      const id = getAttemptId(request.id, freeAttempt);
+      const submission = { id, action, isNewId: false, onSigned, onUnused: transfer.checkFee };
+      const result = await sender.submitOnce(submission, signal);
+      if (!result.isRepeat) return await outcomes.confirmAttempt(request.id, result, signal);
     } catch (cause) {
       return convertToUnknown(request.id, cause, signal);
     }
@@ -84,23 +122,19 @@ export async function refuseAmbiguousCredit(entries: AsyncIterable<Posting>, cre
  * mayBeAmbiguous it signs nothing, and returns undefined unless the slots decide the result.
  */
 export async function sendRefund(
-  { reader, outcomes, sender, fee, maxFee, signal, onSigned }: CheckoutContext,
+  { address, outcomes, sender, fee, maxFee, signal, onSigned }: CheckoutContext,
   credit: Posting,
   { amount = credit.amount, refundId, mayBeAmbiguous }: RefundFields,
 ): Promise<RequestResult | undefined> {
-  const options = { signal, timeoutMs: Number.POSITIVE_INFINITY };
-  const slots = new RefundSlots(outcomes, reader.address, credit);
+  const payer = getCreditPayer(address, credit);
   const name = formatRefundName(credit.id, refundId);
   const memo = createRefundMemo(name);
-  const { action, checkFee } = createRepeatableTransfer(
-    { to: slots.payer, amount, memo, maxFee },
-    fee,
-  );
+  const { action, checkFee } = createRepeatableTransfer({ to: payer, amount, memo, maxFee }, fee);
   if (refundId === undefined && amount < credit.amount)
     throw new FormatError(`amount=${amount} is a partial refund, which needs a refundId`);
   for (;;) {
+    const slots = new RefundSlots(outcomes, payer, credit.id);
     try {
-      await slots.selectSignableIds(() => reader.getHistory({ ...options, limit: 0 }));
       await slots.readSlots(signal, name);
     } catch (cause) {
       return convertToUnknown(NIL, cause, signal);
@@ -114,16 +148,17 @@ export async function sendRefund(
       return { id: NIL, status: "unknown", cause: last.result.cause };
     const remainingAmount = credit.amount - slots.refundedAmount;
     if (amount > remainingAmount) throw new ExcessiveRefundError(amount, remainingAmount);
-    slots.requireFreeSlot();
     if (mayBeAmbiguous) return undefined;
     try {
-      const submission = { id: slots.nextId, action, isNewId: false, onSigned, onUnused: checkFee };
+      const id = await slots.selectFreeId(signal);
+      if (id === undefined) continue;
+      const submission = { id, action, isNewId: false, onSigned, onUnused: checkFee };
       const result = await sender.submitOnce(submission, signal);
       if (result.status === "unknown") return { ...result, id: NIL };
       if (!result.isRepeat) return result;
     } catch (error) {
       // A concurrent refund has taken the slot.
-      if (!(error instanceof ConflictError)) throw error;
+      if (!(error instanceof ConflictError)) return convertToUnknown(NIL, error, signal);
     }
   }
 }

@@ -20,6 +20,11 @@ export interface WalletGrants {
   grants: OpenGrant[];
 }
 
+export interface WalletFunds extends WalletGrants {
+  /** The sequence of the newest history entry that the balance includes. */
+  sequence: bigint;
+}
+
 export class GrantReader {
   readonly #ledger: number;
   readonly #wallet: string;
@@ -32,7 +37,7 @@ export class GrantReader {
     ({ ledger: this.#ledger, key: this.#wallet } = parseAddress(address));
   }
 
-  async readGrants(signal: AbortSignal): Promise<WalletGrants> {
+  async readGrants(signal: AbortSignal): Promise<WalletFunds> {
     const { dispatcher, verifier, chain } = this.client;
     const ledger = this.#ledger;
     const read = {
@@ -67,9 +72,14 @@ export class GrantReader {
     const grants = answer.grants.flatMap(
       (grant) => evaluateGrant(grant, header.timeMillis ?? 0n) ?? [],
     );
-    const { balance } = answer.page.state;
+    const { balance, sequence } = answer.page.state;
     const heldAmount = grants.reduce((sum, grant) => sum + grant.heldAmount, 0n);
-    return { balance, available: balance > heldAmount ? balance - heldAmount : 0n, grants };
+    return {
+      balance,
+      available: balance > heldAmount ? balance - heldAmount : 0n,
+      grants,
+      sequence,
+    };
   }
 
   /** Returns undefined if the grant has ended, which a majority of the members confirms. */

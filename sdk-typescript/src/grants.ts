@@ -1,16 +1,20 @@
 // The terms, evaluation and ids of grants and holds (docs/grants.md). Does no I/O.
 import { formatAddress, parseAddress, parsePublicKey } from "./address.js";
-import { FormatError, UnusualFeeError } from "./errors.js";
+import { FormatError } from "./errors.js";
 import { hashRecord } from "./hashing.js";
 import { parseId } from "./ids.js";
 import { getKeyInfo, type KeyInfo, type WalletKey } from "./keys.js";
-import { checkAmount, isUnusualFee, refuseUnknownProperties } from "./payment-fields.js";
+import {
+  checkAmount,
+  checkUsualFee,
+  getDefaultMaxFee,
+  refuseUnknownProperties,
+} from "./payment-fields.js";
 import type { Action, Grant, GrantTerms } from "./schema.generated.js";
 
 const DAY_SECONDS = 86_400;
 const MAX_HOLD_SECONDS = 30 * DAY_SECONDS;
 const MAX_GRANT_SECONDS = 36_500 * DAY_SECONDS;
-const MIN_DEFAULT_MAX_FEE = 100n;
 /** No standard assigns this UUID version, so no ordinary id is in a scope. */
 const SCOPE_VERSION = "d";
 
@@ -123,7 +127,7 @@ function parseCreation(
     [key, id] = [publicKey, grantId];
   }
   const { limit } = terms;
-  const defaultMaxFee = limit / 100n > MIN_DEFAULT_MAX_FEE ? limit / 100n : MIN_DEFAULT_MAX_FEE;
+  const defaultMaxFee = getDefaultMaxFee(limit);
   checkAmount(maxFee ?? defaultMaxFee, "maxFee", 0n);
   return {
     id,
@@ -133,7 +137,7 @@ function parseCreation(
       maxFee: maxFee ?? defaultMaxFee,
     },
     checkFee(fee) {
-      if (maxFee === undefined && isUnusualFee(limit, fee)) throw new UnusualFeeError(fee, limit);
+      checkUsualFee(limit, fee, maxFee);
     },
   };
 }

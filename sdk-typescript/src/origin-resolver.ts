@@ -1,6 +1,6 @@
 // Finds the origins of one page of a wallet's entries (docs/client-operations.md, "Statements"). A
 // payer chooses a credit's id and memo, so those only select a lookup.
-import { predatesFormatThree } from "./batch-history.js";
+import { mayBeRow, predatesFormatThree } from "./batch-history.js";
 import { hashResult } from "./hashing.js";
 import { computeBatchUuid, isNamedId } from "./ids.js";
 import { getAttemptId, isAttemptId } from "./payment-request.js";
@@ -10,8 +10,6 @@ import { isPosting, type Posting, type WalletEntry } from "./verification.js";
 
 const CONCURRENT_ENTRIES = 64;
 const REFUND_MEMO = /^refund ([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})(?: |$)/;
-/** Of the debit of every row, and of one in 256 other debits. */
-const ROW_SALT_PREFIX = "00000000-00";
 
 /**
  * What an entry belongs to, by the ids that the wallet's user was shown. A refund also has the
@@ -146,12 +144,18 @@ export class OriginResolver {
       return false;
     const requestId = getRequestId(id);
     const isFirst = id === getAttemptId(requestId, 0);
-    if (isFirst && (await this.lookups.hasTerms(debit, requestId))) return true;
-    return (await this.lookups.findOutcome(getAttemptId(requestId, isFirst ? 1 : 0))) !== undefined;
+    const hasOutcome = async (attempt: number) =>
+      (await this.lookups.findOutcome(getAttemptId(requestId, attempt))) !== undefined;
+    // A repair can repeat a later attempt without the first.
+    return (
+      (!isFirst && (await hasOutcome(0))) ||
+      (await this.lookups.hasTerms(debit, requestId)) ||
+      (isFirst && (await hasOutcome(1)))
+    );
   }
 
   async #findBatch(debit: Posting): Promise<EntryOrigin | undefined> {
-    if ("sequence" in debit && !debit.salt?.startsWith(ROW_SALT_PREFIX)) return undefined;
+    if ("sequence" in debit && !mayBeRow(debit)) return undefined;
     const earlierLookup = this.#lastLookupsByTime.get(debit.timeMillis) ?? Promise.resolve();
     const lookup = earlierLookup.then(() => this.#lookUpRow(debit.id));
     this.#lastLookupsByTime.set(debit.timeMillis, lookup);

@@ -4,7 +4,7 @@ import { formatAddress, parseAddress } from "./address.js";
 import { createPaymentCredential } from "./credentials.js";
 import { ConflictError, hasProblemCode, ProblemError, requireProof } from "./errors.js";
 import { hashRecord, redactResult } from "./hashing.js";
-import type { HistoryReader } from "./history-reader.js";
+import type { HistoryPage, HistoryReader } from "./history-reader.js";
 import type { NetworkClient } from "./network-client.js";
 import { getLookupId, isPaymentRequestId } from "./payment-request.js";
 import type { CallSpecification } from "./pending-call.js";
@@ -25,6 +25,7 @@ import {
   getDebit,
   getProvenHeader,
   isPosting,
+  NEWEST_ENTRIES,
   type Posting,
   RECEIPT_VERSION,
 } from "./verification.js";
@@ -134,6 +135,29 @@ export class OutcomeReader {
     return this.#findAnswer(id, bound, verifyAnswer, signal);
   }
 
+  /** Returns the outcomes of those ids that have one, in their order. They share one poll. */
+  async findOutcomes(
+    ids: string[],
+    bound: Exclude<AbsenceBound, string>,
+    signal: AbortSignal,
+  ): Promise<Map<string, Answer_Outcome>> {
+    const entries = await Promise.all(
+      ids.map(async (id) => [id, await this.findOutcome(id, bound, signal)] as const),
+    );
+    return new Map(entries.flatMap(([id, outcome]) => (outcome ? [[id, outcome]] : [])));
+  }
+
+  /** Reads the wallet linearizably, without entries. */
+  readWallet(signal: AbortSignal): Promise<HistoryPage> {
+    return this.history.readPage(NEWEST_ENTRIES, 0, signal);
+  }
+
+  /** Returns whether the wallet has the refund of its debit with the id, by a linearizable read. */
+  async hasRefund(id: string, signal: AbortSignal): Promise<boolean> {
+    const specification = this.#specifyIncomingCall(id, "refund");
+    return (await this.#findConfirmedAnswer(specification, signal)) !== undefined;
+  }
+
   /**
    * Returns the id's outcome, the request's payment that nodes index under it, or undefined if a
    * majority of the members has neither. Use it for an id that a payer can choose.
@@ -162,12 +186,6 @@ export class OutcomeReader {
   async findStatus(id: string, signal: AbortSignal): Promise<RequestResult | undefined> {
     const outcome = await this.findOutcome(id, "current", signal);
     return outcome && this.completeOutcome(id, outcome, signal);
-  }
-
-  /** Follows a saved outcome to its final status, whatever its content. */
-  async findResult(id: string, bound: AbsenceBound, signal: AbortSignal) {
-    const outcome = await this.findOutcome(id, bound, signal);
-    return outcome && this.followOutcome(id, outcome, signal);
   }
 
   /** Like completeOutcome for an earlier call's outcome, but a failure is the status unknown. */

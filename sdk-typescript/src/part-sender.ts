@@ -5,7 +5,7 @@ import { v4 } from "uuid";
 import type { BatchPlan } from "./batch-plan.js";
 import type { BatchReader } from "./batch-reader.js";
 import { computeMarkerId, needsMarker } from "./derived-ids.js";
-import { ChangedRowError, hasProblemCode, TimeoutError } from "./errors.js";
+import { ChangedRowError, hasProblemCode, InvalidRowError, TimeoutError } from "./errors.js";
 import { computePartId } from "./ids.js";
 import type { RequestResult } from "./outcome-reader.js";
 import type { RequestSender } from "./request-sender.js";
@@ -20,7 +20,8 @@ export const MAX_ATOMIC_ROWS = MAX_PART_ROWS + 1;
 export interface SendContext {
   wallet: { address: string };
   sender: Pick<RequestSender, "commitAction">;
-  fee: bigint;
+  /** The lowest limit of the rows. */
+  maxFee: bigint;
 }
 
 export class PartSender {
@@ -29,6 +30,7 @@ export class PartSender {
   #maxRowCount = MAX_PART_ROWS;
   #separatesLedgers = false;
   #isConflictRefuted = false;
+  #hasSubmittedPart = false;
 
   constructor(
     private readonly context: SendContext,
@@ -39,6 +41,8 @@ export class PartSender {
     private readonly batchId: string,
     /** Whether all open rows go into one atomic part. */
     private readonly isAtomic = false,
+    /** Throws to stop the run. Absent for a split, which no client without parts can repeat. */
+    private readonly reviewNewDebits?: () => Promise<void>,
   ) {}
 
   /** Gives every open row a result. An error would discard those of the rows that are paid. */
@@ -47,6 +51,8 @@ export class PartSender {
     reader.isSending = true;
     try {
       while (plan.hasOpenRows) {
+        await this.reviewNewDebits?.();
+        if (!plan.hasOpenRows) break;
         reader.claims.requireNoConflict();
         const payment = await reader.findNewUnmatchedPayment();
         if (payment) throw new ChangedRowError(payment.amount, payment.memo, payment.recipient);
@@ -54,6 +60,7 @@ export class PartSender {
         else await this.#sendNextPart();
       }
     } catch (cause) {
+      if (cause instanceof InvalidRowError && !this.#hasSubmittedPart) throw cause;
       this.#closeRows({ id: plan.batchUuid, status: "unknown", cause });
     }
     await reader.reportFailures();
@@ -103,7 +110,7 @@ export class PartSender {
 
   /** Returns the outcome of the next part's id, which may be that of any run's request. */
   async #commitPart(paymentRows: Action_Row[], endingCodes: ProblemCode[], signal: AbortSignal) {
-    const { wallet, sender, fee } = this.context;
+    const { wallet, sender, maxFee } = this.context;
     for (const { id } of paymentRows)
       if (needsMarker(id))
         await sender.commitAction(computeMarkerId(id), { kind: "cancel" }, [], signal);
@@ -111,13 +118,33 @@ export class PartSender {
     const rows = isAtomic
       ? paymentRows
       : [...paymentRows, this.reader.claims.createClaimRow(wallet.address, this.#nonce)];
+    this.#hasSubmittedPart = true;
     const outcome = await sender.commitAction(
       computePartId(this.plan.batchUuid, this.reader.partCount),
-      { kind: "multi_transfer", rows, maxFee: fee, nonce: this.#nonce, isAtomic, batchId },
+      { kind: "multi_transfer", rows, maxFee, nonce: this.#nonce, isAtomic, batchId },
       endingCodes,
       signal,
+      isAtomic && this.reviewNewDebits ? () => this.#commitClaim(signal) : undefined,
     );
     return outcome.proof;
+  }
+
+  /**
+   * Announces an atomic part, which cannot hold a claim, to the clients without parts. The claim is
+   * signed after the part, so it expires no earlier.
+   */
+  async #commitClaim(signal: AbortSignal): Promise<void> {
+    const { wallet, sender, maxFee } = this.context;
+    const { claims } = this.reader;
+    while (true) {
+      const { id, ...row } = claims.createClaimRow(wallet.address, this.#nonce);
+      const claim = { kind: "transfer" as const, ...row, maxFee };
+      const { proof } = await sender.commitAction(id, claim, [], signal);
+      claims.addRecord(proof);
+      claims.requireNoConflict();
+      const saved = "request" in proof.result ? proof.result.request.action : undefined;
+      if (saved?.kind === "transfer" && saved.memo === row.memo) return;
+    }
   }
 
   #closeRows(result: RequestResult, ledger?: number): void {

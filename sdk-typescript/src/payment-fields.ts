@@ -41,32 +41,35 @@ export function refuseUnknownProperties(remainder: object): void {
     throw new FormatError(`property=${escapeText(property)} is not supported by this call`);
 }
 
-export function isUnusualFee(amount: bigint, fee: bigint): boolean {
-  return fee > MAX_USUAL_FLAT_FEE && fee > amount / 100n;
+export function getDefaultMaxFee(amount: bigint): bigint {
+  return amount / 100n > MAX_USUAL_FLAT_FEE ? amount / 100n : MAX_USUAL_FLAT_FEE;
 }
 
-function selectMaxFee(amount: bigint, fee: bigint, maxFee: bigint | undefined): bigint {
+export function isUnusualFee(amount: bigint, fee: bigint): boolean {
+  return fee > getDefaultMaxFee(amount);
+}
+
+/** Throws if the ledger's fee needs a maxFee that the caller has not given. */
+export function checkUsualFee(amount: bigint, fee: bigint, maxFee: bigint | undefined): void {
   if (maxFee === undefined && isUnusualFee(amount, fee)) throw new UnusualFeeError(fee, amount);
-  checkAmount(maxFee ?? fee, "maxFee", 0n);
-  return maxFee ?? fee;
 }
 
 /** Returns the action, and a check of its fee that only an id without an outcome must pass. */
 export function createRepeatableTransfer(payment: Payment, fee: bigint) {
-  const action = createTransfer(
-    { ...payment, maxFee: payment.maxFee === undefined ? fee : payment.maxFee },
-    fee,
-  );
-  const checkFee = async () => void selectMaxFee(payment.amount, fee, payment.maxFee);
+  const action = createTransfer(payment, 0n);
+  const checkFee = async () => checkUsualFee(payment.amount, fee, payment.maxFee);
   return { action, checkFee };
 }
 
+/** Signs the limit and not `fee`, since the ledger may charge another fee than a cached route shows. */
 export function createTransfer(payment: Payment, fee: bigint): Action & { kind: "transfer" } {
   const { id: _, to, amount, memo = "", maxFee, ...remainder } = payment;
   refuseUnknownProperties(remainder);
   parseAddress(to);
   checkAmount(amount);
   checkMemo(memo);
-  const recipient = to.toLowerCase();
-  return { kind: "transfer", recipient, amount, maxFee: selectMaxFee(amount, fee, maxFee), memo };
+  checkUsualFee(amount, fee, maxFee);
+  const limit = maxFee === undefined ? getDefaultMaxFee(amount) : maxFee;
+  checkAmount(limit, "maxFee", 0n);
+  return { kind: "transfer", recipient: to.toLowerCase(), amount, maxFee: limit, memo };
 }

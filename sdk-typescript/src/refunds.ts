@@ -2,20 +2,14 @@
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { parseAddress } from "./address.js";
 import { escapeText, FormatError, ProblemError } from "./errors.js";
-import type { HistoryPage } from "./history-reader.js";
 import { computeRefundId, hasRecoveryPrefix } from "./ids.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
-import type { Answer_Outcome } from "./schema.generated.js";
+import { type SlotLookups, SlotReader, type UsedSlot } from "./slot-reader.js";
 import { isPosting, type Posting } from "./verification.js";
 
 const SLOT_COUNT = 256;
 const NONCE_SEPARATOR = " #";
 const NONCE_BYTES = 6;
-
-interface UsedSlot {
-  id: string;
-  outcome: Answer_Outcome;
-}
 
 /** A refund that has been debited, and has not come back. */
 export interface SentRefund {
@@ -57,77 +51,45 @@ export function isRefundMemo(memo: string): boolean {
   return /^refund [0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}( \S+)? #[0-9a-f]{12}$/.test(memo);
 }
 
-/** Replaces the prefix that only a recovery key may sign. */
-function getAlternateId(id: string): string {
-  return `fe${id.slice(2)}`;
+/** Returns a slot's id, and a substitute for it if only a recovery key may sign its prefix. */
+function listSlotIds(payer: string, paymentId: string, slotIndex: number): string[] {
+  const id = computeRefundId(payer, paymentId, slotIndex);
+  return hasRecoveryPrefix(id) ? [id, `fe${id.slice(2)}`] : [id];
 }
 
 /** Whether a refund of payer's payment with paymentId can have the id. */
 export function isRefundId(id: string, paymentId: string, payer: string): boolean {
-  for (let slotIndex = 0; slotIndex < SLOT_COUNT; slotIndex++) {
-    const slotId = computeRefundId(payer, paymentId, slotIndex);
-    if (id === slotId || (hasRecoveryPrefix(slotId) && id === getAlternateId(slotId))) return true;
-  }
+  for (let slotIndex = 0; slotIndex < SLOT_COUNT; slotIndex++)
+    if (listSlotIds(payer, paymentId, slotIndex).includes(id)) return true;
   return false;
 }
 
-/** Reads a credit's slots in order. A slot's outcome never changes, so each is read once. */
+export type RefundLookups = SlotLookups & Pick<OutcomeReader, "followOutcome">;
+
+/** Returns the address that the refunds of a credit pay. */
+export function getCreditPayer(address: string, credit: Posting): string {
+  const { id, type, wallet, counterparty } = credit;
+  if (type !== "credit" || !counterparty || wallet !== parseAddress(address).key)
+    throw new FormatError(`entry id=${id} is not a credit of wallet=${address}`);
+  return counterparty;
+}
+
+/** One read of a credit's slots. */
 export class RefundSlots implements RefundList {
   readonly refunds: SentRefund[] = [];
-  readonly payer: string;
   refundedAmount = 0n;
-  #slotIndex = 0;
-  /** The chain height of a read that showed a recovery key, if the slots' ids have its prefix. */
-  #recoveryKeyHeight?: bigint;
+  readonly #slotIds: string[][];
+  readonly #reader: SlotReader;
 
   constructor(
-    private readonly outcomes: OutcomeReader,
-    address: string,
-    private readonly credit: Posting,
-    private readonly bound: "current" | "confirmed" = "current",
+    private readonly outcomes: RefundLookups,
+    private readonly payer: string,
+    private readonly paymentId: string,
   ) {
-    const { id, type, wallet, counterparty } = credit;
-    if (type !== "credit" || !counterparty || wallet !== parseAddress(address).key)
-      throw new FormatError(`entry id=${id} is not a credit of wallet=${address}`);
-    this.payer = counterparty;
-  }
-
-  /** The id to sign for the first slot that has not been read. */
-  get nextId(): string {
-    return this.#recoveryKeyHeight === undefined ? this.#slotId : getAlternateId(this.#slotId);
-  }
-
-  get #slotId(): string {
-    return computeRefundId(this.payer, this.credit.id, this.#slotIndex);
-  }
-
-  /**
-   * Call it before readSlots, to sign nextId. A wallet keeps a recovery key for good, so an id with
-   * its prefix that is unused after that read stays unused, and the alternate id can replace it.
-   */
-  async selectSignableIds(readWallet: () => Promise<HistoryPage>): Promise<void> {
-    if (!hasRecoveryPrefix(this.credit.id)) return;
-    const { keys, chainHeight } = await readWallet();
-    if (keys.recoveryKey !== undefined) this.#recoveryKeyHeight = chainHeight;
-  }
-
-  async #findNextOutcome(signal: AbortSignal) {
-    const id = this.#slotId;
-    const bound = this.#recoveryKeyHeight === undefined ? this.bound : this.#recoveryKeyHeight + 1n;
-    const outcome = await this.outcomes.findOutcome(id, bound, signal);
-    if (outcome || !hasRecoveryPrefix(id)) return outcome && { id, outcome };
-    const alternate = await this.outcomes.findOutcome(getAlternateId(id), this.bound, signal);
-    return alternate && { id: getAlternateId(id), outcome: alternate };
-  }
-
-  /** Yields the unread slots, up to the first without an outcome. */
-  async *#readOutcomes(signal: AbortSignal): AsyncGenerator<UsedSlot> {
-    while (this.#slotIndex < SLOT_COUNT) {
-      const slot = await this.#findNextOutcome(signal);
-      if (!slot) return;
-      this.#slotIndex++;
-      yield slot;
-    }
+    this.#slotIds = Array.from({ length: SLOT_COUNT }, (_, slotIndex) =>
+      listSlotIds(payer, paymentId, slotIndex),
+    );
+    this.#reader = new SlotReader(outcomes, this.#slotIds, parseAddress(payer).ledger);
   }
 
   async #recordRefund({ id, outcome }: UsedSlot, signal: AbortSignal) {
@@ -142,9 +104,9 @@ export class RefundSlots implements RefundList {
     return refund;
   }
 
-  /** Stops at a slot without an outcome, or after one that is unknown or has `lastName`. */
+  /** Stops after a refund that is unknown or has `lastName`. */
   async readSlots(signal: AbortSignal, lastName: string): Promise<void> {
-    for await (const slot of this.#readOutcomes(signal)) {
+    for await (const slot of this.#reader.readUsedSlots(signal)) {
       const refund = await this.#recordRefund(slot, signal);
       if (refund && (refund.result.status === "unknown" || hasRefundName(refund.memo, lastName)))
         return;
@@ -154,15 +116,23 @@ export class RefundSlots implements RefundList {
   /** Finds every debit before it waits for a credit, so that a timeout omits no refund. */
   async readAllSlots(signal: AbortSignal): Promise<void> {
     const slots: UsedSlot[] = [];
-    for await (const slot of this.#readOutcomes(signal)) slots.push(slot);
+    for await (const slot of this.#reader.readUsedSlots(signal, "confirmed")) slots.push(slot);
     for (const slot of slots) await this.#recordRefund(slot, signal);
   }
 
-  requireFreeSlot(): void {
-    if (this.#slotIndex < SLOT_COUNT) return;
-    throw new ProblemError(
-      "conflict",
-      `payment id=${this.credit.id} has ${SLOT_COUNT} attempted refunds`,
-    );
+  /** Returns the id to sign for the first unused slot, or undefined if that slot is now used. */
+  async selectFreeId(signal: AbortSignal): Promise<string | undefined> {
+    const { freeSlotIndex = SLOT_COUNT, page } = this.#reader;
+    const [id, alternateId] = this.#slotIds[freeSlotIndex] ?? [];
+    if (id === undefined) {
+      throw new ProblemError(
+        "conflict",
+        `payment id=${this.paymentId} has ${SLOT_COUNT} attempted refunds`,
+      );
+    }
+    if (alternateId === undefined || page?.keys.recoveryKey === undefined) return id;
+    // A wallet keeps a recovery key for good, so an id that is unused after that read stays unused.
+    const outcome = await this.outcomes.findOutcome(id, page.chainHeight + 1n, signal);
+    return outcome ? undefined : alternateId;
   }
 }

@@ -165,17 +165,23 @@ export class RequestSender {
     return this.#sendUntilFinal(signedOrSaved, signal, submission.endingCodes, nonce);
   }
 
-  /** Signs the action until the id has an outcome, and returns that, whatever its content. */
+  /**
+   * Signs the action until the id has an outcome, and returns that, whatever its content. Awaits
+   * beforeSubmission before each signature leaves.
+   */
   async commitAction(
     id: string,
     action: Action,
     endingCodes: ProblemCode[],
     signal: AbortSignal,
+    beforeSubmission?: () => Promise<void>,
   ): Promise<Answer_Outcome> {
+    const submission = { id, action, isNewId: false, onSigned: beforeSubmission };
     while (true) {
-      const next = await this.signIfUnused({ id, action, isNewId: false }, signal);
-      const outcome =
-        "proof" in next ? next : await this.#submitUntilExpired(next, signal, endingCodes);
+      const next = await this.signIfUnused(submission, signal);
+      if ("proof" in next) return next;
+      await beforeSubmission?.();
+      const outcome = await this.#submitUntilExpired(next, signal, endingCodes);
       if (outcome) return outcome;
     }
   }
@@ -220,6 +226,7 @@ export class RequestSender {
         return await this.resumeRequest(signed.request, outcome, signal);
       if (!outcome && (!this.#canCancel || action.kind === "open"))
         return { id, status: "expired" };
+      if (!outcome) await this.#refuseUsedRows(action, signal);
       // A saved cancellation makes expired final, also for a repeat from another machine.
       outcome ??= await this.commitAction(id, { kind: "cancel" }, [], signal);
       checkContent(signed.request, outcome);
@@ -228,6 +235,18 @@ export class RequestSender {
       if (cause instanceof ConflictError) throw cause;
       return { id, status: "unknown", request: signed, cause };
     }
+  }
+
+  /** A repair repeats rows without their request's outcome, which has then not merely expired. */
+  async #refuseUsedRows(action: Action, signal: AbortSignal): Promise<void> {
+    if (action.kind !== "multi_transfer") return;
+    const { chainHeight } = await this.outcomes.readWallet(signal);
+    const rowIds = action.rows.map(({ id }) => id);
+    const [usedId] = (await this.outcomes.findOutcomes(rowIds, chainHeight, signal)).keys();
+    if (usedId !== undefined)
+      throw new ConflictError(
+        `row id=${usedId} is used, and may have paid: check it with getStatus`,
+      );
   }
 
   /**

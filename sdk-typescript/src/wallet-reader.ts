@@ -1,10 +1,11 @@
 import { formatAddress, parseAddress } from "./address.js";
 import { copyOptions } from "./argument-copies.js";
 import { predatesFormatThree } from "./batch-history.js";
+import { readAttempts } from "./checkout-payer.js";
 import { createCredentialSource } from "./credentials.js";
 import { computeMarkerId, showsDerivation } from "./derived-ids.js";
 import { ConflictError, FormatError } from "./errors.js";
-import { GrantReader, type WalletGrants } from "./grant-reader.js";
+import { GrantReader, type WalletFunds, type WalletGrants } from "./grant-reader.js";
 import { type HistoryPage, HistoryReader, MAX_PAGE_ENTRIES } from "./history-reader.js";
 import { parseId } from "./ids.js";
 import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
@@ -18,14 +19,13 @@ import {
 } from "./outcome-reader.js";
 import {
   getAttemptId,
-  isLastAttempt,
   isPaymentRequestId,
-  MAX_ATTEMPT_COUNT,
   normalizePaymentRequest,
   type PaymentRequest,
 } from "./payment-request.js";
-import { type RefundList, RefundSlots } from "./refunds.js";
+import { getCreditPayer, type RefundList, RefundSlots } from "./refunds.js";
 import { type RequestOutcome, RequestWatcher } from "./request-watcher.js";
+import { summarizeRows } from "./row-status.js";
 import {
   type StatementOptions,
   StatementReader,
@@ -95,7 +95,12 @@ export class WalletReader {
   }
 
   /** Returns the open grants and holds, with the balance and the part of it that is available. */
-  getGrants(options: CallOptions = {}): Promise<WalletGrants> {
+  async getGrants(options: CallOptions = {}): Promise<WalletGrants> {
+    const { sequence: _, ...grants } = await this.readFunds(options);
+    return grants;
+  }
+
+  protected readFunds(options: CallOptions): Promise<WalletFunds> {
     return runWithOptions(options, (signal) => this.#grants.readGrants(signal));
   }
 
@@ -155,6 +160,7 @@ export class WalletReader {
   /**
    * Looks up a request that this wallet has signed, or a payment request that it pays or was paid.
    * The status is unknown if the ledger has not saved it. Throws ConflictError if the id names both.
+   * A request with rows has their common status, or unknown if they have none.
    */
   async getStatus(requestId: string, options: CallOptions = {}): Promise<RequestResult> {
     const id = parseId(requestId);
@@ -166,7 +172,7 @@ export class WalletReader {
   async #findStatus(id: string, bound: AbsenceBound, signal: AbortSignal) {
     const own = await this.outcomes.findOutcome(id, bound, signal);
     if (!isPaymentRequestId(id)) {
-      if (own) return this.outcomes.completeOutcome(id, own, signal);
+      if (own) return summarizeRows(this.outcomes, id, own, signal);
       const credit = await this.findEarlierFormatCredit(id, signal);
       return credit && this.#completeCredit(credit, signal);
     }
@@ -179,7 +185,7 @@ export class WalletReader {
         (showsDerivation(id, own.proof.result) ||
           (await this.outcomes.findOutcome(computeMarkerId(id), bound, signal)))
       )
-        return this.outcomes.completeOutcome(id, own, signal);
+        return summarizeRows(this.outcomes, id, own, signal);
       throw new ConflictError(
         `id=${id} is that of a payment request, and this wallet has signed another payment under it: use getRequestStatus or getPaymentResult`,
       );
@@ -271,21 +277,17 @@ export class WalletReader {
 
   /** Returns all that Wallet.refundPayment has sent for a credit of this wallet, or throws. */
   async listRefunds(credit: Posting, options: CallOptions = {}): Promise<RefundList> {
-    const slots = new RefundSlots(this.outcomes, this.address, { ...credit }, "confirmed");
+    const slots = new RefundSlots(this.outcomes, getCreditPayer(this.address, credit), credit.id);
     await runWithOptions(options, (signal) => slots.readAllSlots(signal));
     return { refunds: slots.refunds, refundedAmount: slots.refundedAmount };
   }
 
   /** A failure that allows a further attempt is not final: that attempt may be in flight. */
   async #findLastAttempt(requestId: string, signal: AbortSignal) {
-    for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      const id = getAttemptId(requestId, attempt);
-      const outcome = await this.outcomes.findOutcome(id, "current", signal);
-      if (!outcome) break;
-      const result = await this.outcomes.completeOutcome(id, outcome, signal);
-      if (isLastAttempt(result)) return this.outcomes.confirmAttempt(requestId, result, signal);
-    }
-    return undefined;
+    const { last } = await readAttempts(this.outcomes, requestId, undefined, signal);
+    if (!last) return undefined;
+    const { isRepeat: _, ...result } = last.result;
+    return this.outcomes.confirmAttempt(requestId, result, signal);
   }
 
   async #completeRequest(

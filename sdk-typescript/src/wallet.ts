@@ -295,8 +295,8 @@ export class Wallet extends WalletReader {
     };
     options = { ...copyOptions(options), onResult: options.onResult?.bind(options) };
     const { client, outcomes } = this;
-    const fee = await this.getFee(options);
-    const context = { client, wallet: this, outcomes, sender: this.#sender, fee };
+    const readFunds = this.readFunds.bind(this);
+    const context = { client, wallet: this, outcomes, sender: this.#sender, readFunds };
     return new BatchPayer(context, batch, options);
   }
 
@@ -376,14 +376,29 @@ export class Wallet extends WalletReader {
     return this.#submitAction(id, () => action, copyOptions(options), checkUnsent);
   }
 
-  /** The result is rejected with no_grant if the grant is not open, and with not_permitted if it is a hold. */
+  /**
+   * The result is rejected with no_grant if the grant is not open, and with not_permitted if it is a hold.
+   * A creation that has not applied yet never will.
+   */
   async revokeGrant(
     { id, grantId, ...remainder }: { grantId: string; id?: string },
     options: CallOptions = {},
   ): Promise<RequestResult> {
     refuseUnknownProperties(remainder);
     const action: Action = { kind: "end_grant", grantId: parseId(grantId) };
-    return this.#submitAction(id, () => action, options);
+    const selectedId = selectId(id).id;
+    options = copyOptions(options);
+    // This gives the grant's id an outcome, so that a delayed creation cannot follow the revocation.
+    const creation = await this.#submitAction(grantId, () => ({ kind: "cancel" }), options).catch(
+      (error) => {
+        // The id has another outcome, or this key can sign no request under it.
+        if (error instanceof ConflictError || error instanceof FormatError) return undefined;
+        throw error;
+      },
+    );
+    if (creation?.status === "unknown")
+      return { id: selectedId, status: "unknown", cause: creation.cause };
+    return this.#submitAction(selectedId, () => action, options);
   }
 
   /** Lets a key from createKeyForWallet(address, "view") read the wallet. */
@@ -590,7 +605,7 @@ export class Wallet extends WalletReader {
       this.#requireRole("signing");
       const fee = await this.#fetchFee(signal);
       return sendPayment({
-        reader: this,
+        address: this.address,
         outcomes: this.outcomes,
         sender: this.#sender,
         fee,

@@ -397,11 +397,16 @@ test("a row with a maxFee below the fee is refused", async () => {
   });
 });
 
+test("a part signs the lowest limit of its rows as its maxFee", async () => {
+  const rows = [SALARY, { ...BONUS, maxFee: 70n }];
+  const part = await interruptRun(new MemoryLedger(), rows);
+  assert.equal(part.kind === "multi_transfer" && part.maxFee, 70n);
+});
+
 test("a paid batch is repeated after a fee increase, and a new row is refused", async () => {
   const ledger = new MemoryLedger();
   await sendRows(ledger, [SALARY]);
-  const context = ledger.createContext();
-  ledger.createContext = () => ({ ...context, fee: 900n });
+  ledger.routeFee = 900n;
   assert.deepEqual(await sendRows(ledger, [SALARY]), ["completed"]);
   await assert.rejects(sendRows(ledger, [SALARY, BONUS]), /fee/);
 });
@@ -685,12 +690,77 @@ test("the balance includes a refund that arrives while the parts are read", asyn
   await sendRows(ledger, [SALARY]);
   const payer = createOvertakenPayer(ledger, [SALARY], () => {
     ledger.refundDebit(computeRowId(batchUuid, recipient, 0n));
-    // As if a concurrent run had spent the refund on the row.
-    payOutsideBatch(ledger, MOVED_SALARY);
   });
   const { requiredAmount, balance } = await payer.reviewRows();
   assert.deepEqual([requiredAmount, balance], [6n, 6n]);
+  payOutsideBatch(ledger, MOVED_SALARY);
   await assert.rejects(sendRows(ledger, [SALARY]), { requiredAmount: 6n, balance: 0n });
+});
+
+test("the balance includes what a concurrent run has spent on an open row since the lookups", async () => {
+  const ledger = new MemoryLedger();
+  ledger.balance = 6n;
+  const context = ledger.createContext();
+  const { readFunds } = context;
+  context.readFunds = async (options) => {
+    await sendRows(ledger, [SALARY]);
+    return readFunds(options);
+  };
+  const [result] = await new BatchPayer(context, { id: batchId, rows: [SALARY] }, {}).sendRows();
+  assert.deepEqual([result?.status, result?.isRepeat, ledger.debits.size], ["completed", true, 1]);
+});
+
+for (const heldAmount of [0n, 700n]) {
+  test(`a debit during the review is not available, with heldAmount=${heldAmount} before it`, async () => {
+    const ledger = new MemoryLedger();
+    ledger.heldAmount = heldAmount;
+    const payer = createOvertakenPayer(ledger, createRows(256), () => {
+      ledger.heldAmount = 0n;
+      payOutsideBatch(ledger, { ...MOVED_SALARY, amount: 699n });
+    });
+    await assert.rejects(payer.sendRows(), { requiredAmount: 512n, balance: 300n });
+  });
+}
+
+test("a row that is paid by hand during the review sends nothing", async () => {
+  const ledger = new MemoryLedger();
+  const payer = createOvertakenPayer(ledger, [SALARY], () => payOutsideBatch(ledger, SALARY));
+  await assert.rejects(payer.sendRows(), isSimilar);
+  assert.equal(ledger.debits.size, 1);
+});
+
+for (const allowsSimilarRows of [false, true]) {
+  test(`a row that is paid by hand during an earlier part follows allowsSimilarRows=${allowsSimilarRows}`, async () => {
+    const ledger = new MemoryLedger();
+    ledger.interceptCall = (action) =>
+      action && !ledger.debits.has("by hand") && payOutsideBatch(ledger, SALARY);
+    const statuses = await sendRows(ledger, [...createRows(255), SALARY], { allowsSimilarRows });
+    assert.equal(statuses.pop(), allowsSimilarRows ? "completed" : "unknown");
+    assert.deepEqual(new Set(statuses), new Set(["completed"]));
+    assert.equal(ledger.debits.size, allowsSimilarRows ? 257 : 256);
+  });
+}
+
+test("a gateway's payment, and a row of another batch, are not taken for rows of release 0.2", async () => {
+  const ledger = new MemoryLedger();
+  payOutsideBatch(ledger, MOVED_SALARY, "5dc789f8-1d5e-85e5-b9e4-6c0b92b92730");
+  const id = "a3bb189e-8bf9-4888-9912-ace4e6543002";
+  await sendRows(ledger, [{ ...BONUS, to: otherRecipient }], { id });
+  assert.deepEqual(await sendRows(ledger, [SALARY, BONUS]), ["completed", "completed"]);
+});
+
+test("an atomic part follows a claim of its own, which an earlier release's other rows stop", async () => {
+  const ledger = new MemoryLedger();
+  await sendRows(ledger, [SALARY], { isAtomic: true });
+  assert.ok(ledger.outcomes.has(vectors.claim.id));
+
+  const claimed = new MemoryLedger();
+  const memo = `claim 0123456789ab 2 ${vectors.claim.digest}`;
+  claimed.interceptCall = (action) =>
+    action &&
+    claimed.applyAction(vectors.claim.id, { kind: "transfer", recipient, memo } as Action);
+  assert.deepEqual(await sendRows(claimed, [MOVED_SALARY], { isAtomic: true }), ["unknown"]);
+  assert.equal(claimed.debits.size, 0);
 });
 
 test("a refund and a retry during the review are no edit while the recipient's ledger is silent", async () => {

@@ -28,7 +28,7 @@ import {
   UnusualFeeError,
 } from "../src/index.js";
 import { createWallet, readKeyFile, writeKeyFile } from "../src/node.js";
-import { createTransfer } from "../src/payment-fields.js";
+import { createRepeatableTransfer, createTransfer } from "../src/payment-fields.js";
 import { isSigned, RequestSigner } from "../src/request-signer.js";
 import { findWorkId } from "../src/request-work.js";
 
@@ -111,6 +111,11 @@ test("a payment request round-trips, and a damaged URI is refused or equal", () 
     assert.throws(() => parsePaymentUri(invalid), FormatError, invalid);
   for (const suffix of ["&amount=5", "&fee=1", ".5", "#x"])
     assert.throws(() => parsePaymentUri(uri + suffix), FormatError, suffix);
+});
+
+test("a payment signs its limit as maxFee, since the ledger may charge more than a route shows", () => {
+  assert.equal(createTransfer({ to: address, amount: 1n }, 0n).maxFee, 100n);
+  assert.equal(createRepeatableTransfer({ to: address, amount: 50_000n }, 1n).action.maxFee, 500n);
 });
 
 test("an unusual fee needs maxFee", () => {

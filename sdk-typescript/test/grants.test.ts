@@ -47,6 +47,14 @@ async function getSummary(pending: Promise<RequestResult> | RequestResult): Prom
   return `${result.status}${reason}${result.isRepeat ? " repeat" : ""}`;
 }
 
+test("a creation that has not applied cannot follow the revocation of its grant", async () => {
+  const { wallet } = await createFundedWallet(0, 100n);
+  const id = createRequestId();
+  assert.equal(await getSummary(wallet.revokeGrant({ grantId: id })), "rejected no_grant");
+  const creation = wallet.createGrant({ id, key: treasury.publicKey, limit: 10n });
+  assert.equal(await getSummary(creation), "expired repeat");
+});
+
 /** Returns a client to which every node sends its answers as modifyAnswer leaves them. */
 function createTamperedClient(modifyAnswer: (answer: Answer) => void): NetworkClient {
   return cluster.createClient({

@@ -1,9 +1,11 @@
 package org.tarnwell.client;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Answer;
@@ -17,8 +19,8 @@ import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 
 /**
- * Pays payment requests and refunds credits. Each uses a fixed sequence of ids, of which the next
- * is signed only once the earlier ones are final, so that any process can resume it
+ * Pays payment requests and refunds credits. Each uses a fixed sequence of ids, of which the first
+ * unused one is signed only once all used ones are final, so that any process can resume it
  * (docs/client-operations.md). Its methods block a virtual thread.
  */
 final class AttemptSender {
@@ -45,26 +47,72 @@ final class AttemptSender {
    * @param checkFee throws to refuse transfer, before it is signed
    */
   RequestResult payRequest(
-      UUID requestId, Action.Transfer transfer, Consumer<Action.Transfer> checkFee, long deadlineNs)
+      UUID requestId, Action.Transfer transfer, Runnable checkFee, long deadlineNs)
       throws InterruptedException {
-    for (int attempt = 0; attempt < RequestIds.MAX_ATTEMPTS; attempt++) {
-      UUID id = RequestIds.deriveAttemptId(requestId, attempt);
-      RequestResult earlier = findResult(id, deadlineNs);
-      if (earlier == null) {
-        checkFee.accept(transfer);
-        RequestResult result = Scheduler.awaitResult(sender.sendIfAbsent(id, transfer, deadlineNs));
-        return confirmAttempt(requestId, result, deadlineNs);
-      }
-      if (!allowsNextAttempt(earlier)) {
+    int ledger = transfer.recipient().ledger();
+    try (SlotReader attempts = readAttempts(requestId, peer -> peer == ledger, deadlineNs)) {
+      RequestResult earlier = findDecisiveAttempt(requestId, attempts, deadlineNs);
+      if (earlier != null && !allowsNextAttempt(earlier)) {
         RequestTracker.requireSameContent(
-            new Request(wallet.address(), id, 0, transfer),
+            new Request(wallet.address(), earlier.id(), 0, transfer),
             Objects.requireNonNull(earlier.outcome()));
         return confirmAttempt(requestId, earlier, deadlineNs).markAsRepeat();
       }
+      if (attempts.getFreeSlotIndex() < 0) {
+        throw new ClientException(
+            ProblemCode.CONFLICT,
+            "all %d attempts to pay id=%s have failed"
+                .formatted(RequestIds.MAX_ATTEMPTS, requestId));
+      }
+      checkFee.run();
+      UUID id = RequestIds.deriveAttemptId(requestId, attempts.getFreeSlotIndex());
+      RequestResult result = Scheduler.awaitResult(sender.sendIfAbsent(id, transfer, deadlineNs));
+      return confirmAttempt(requestId, result, deadlineNs);
     }
-    throw new ClientException(
-        ProblemCode.CONFLICT,
-        "all %d attempts to pay id=%s have failed".formatted(RequestIds.MAX_ATTEMPTS, requestId));
+  }
+
+  private SlotReader readAttempts(UUID requestId, IntPredicate isCounterparty, long deadlineNs) {
+    List<List<UUID>> slots =
+        IntStream.range(0, RequestIds.MAX_ATTEMPTS)
+            .mapToObj(attempt -> List.of(RequestIds.deriveAttemptId(requestId, attempt)))
+            .toList();
+    return new SlotReader(client, wallet, slots, isCounterparty, deadlineNs);
+  }
+
+  /**
+   * Returns the attempt that has not failed, or else the first that allows no other, or else the
+   * last, or null.
+   */
+  private @Nullable RequestResult findDecisiveAttempt(
+      UUID requestId, SlotReader attempts, long deadlineNs) throws InterruptedException {
+    RequestResult failed = null;
+    for (RequestResult attempt; (attempt = attempts.readNextResult()) != null; ) {
+      int freeIndex = attempts.getFreeSlotIndex();
+      // No attempt was due under such an id, so a plain payment may have it.
+      boolean isOutOfOrder =
+          (failed != null && !allowsNextAttempt(failed))
+              || (freeIndex >= 0 && RequestIds.getAttemptNumber(attempt.id()) > freeIndex);
+      if (isOutOfOrder
+          && attempt.status() == Status.COMPLETED
+          && !isRequestPayment(requestId, attempt.getEntry(), deadlineNs)) {
+        continue;
+      }
+      if (!attempt.hasFailed()) {
+        return attempt;
+      }
+      if (failed == null || allowsNextAttempt(failed)) {
+        failed = attempt;
+      }
+    }
+    return failed;
+  }
+
+  private boolean isRequestPayment(UUID requestId, Result.@Nullable Posting entry, long deadlineNs)
+      throws InterruptedException {
+    return entry != null
+        && entry.type() == EntryType.DEBIT
+        && Scheduler.awaitResult(
+            tracker.isRequestPayment(wallet.address(), requestId, entry, deadlineNs));
   }
 
   /**
@@ -98,24 +146,20 @@ final class AttemptSender {
 
   /** Returns the status of this wallet's attempts to pay requestId. */
   RequestResult getPayerStatus(UUID requestId, long deadlineNs) throws InterruptedException {
-    RequestResult failed = null;
-    for (int attempt = 0; attempt < RequestIds.MAX_ATTEMPTS; attempt++) {
-      RequestResult result = findResult(RequestIds.deriveAttemptId(requestId, attempt), deadlineNs);
-      if (result == null) {
-        break;
-      }
-      if (!allowsNextAttempt(result)) {
-        return confirmAttempt(requestId, result, deadlineNs);
-      }
-      failed = result;
+    RequestResult attempt;
+    try (SlotReader attempts = readAttempts(requestId, _ -> false, deadlineNs)) {
+      attempt = findDecisiveAttempt(requestId, attempts, deadlineNs);
+    }
+    if (attempt != null && !allowsNextAttempt(attempt)) {
+      return confirmAttempt(requestId, attempt, deadlineNs);
     }
     // A later attempt may be signed and still apply, so the failure is not the final status.
     return RequestResult.createUnknown(
         requestId,
-        failed == null
+        attempt == null
             ? "this wallet has not paid the payment request or been paid for it; only its recipient, with its URI, can prove an expiry"
             : "the last attempt ended with %s, and no later one has an outcome"
-                .formatted(Objects.requireNonNullElse(failed.getReason(), failed.status())));
+                .formatted(Objects.requireNonNullElse(attempt.getReason(), attempt.status())));
   }
 
   private RequestResult confirmAttempt(UUID requestId, RequestResult attempt, long deadlineNs)
@@ -140,71 +184,83 @@ final class AttemptSender {
       Refund refund,
       boolean requiresUniqueAmount,
       Action.Transfer transfer,
-      Consumer<Action.Transfer> checkFee,
+      Runnable checkFee,
       long deadlineNs)
       throws InterruptedException {
     Result.Posting credit = refund.credit();
     Address payer = transfer.recipient();
-    long remainingAmount = credit.amount();
-    int slot = 0;
-    while (slot < MAX_REFUND_SLOTS) {
-      UUID id = RequestIds.deriveRefundId(credit.id(), payer, slot);
-      RequestResult earlier = findResult(id, deadlineNs);
-      if (earlier == null && RequestIds.hasRecoveryPrefix(id)) {
-        WalletView view = sender.readState(deadlineNs);
-        if (view.state().getKeys().recoveryKey() != null) {
-          // A recovery key is never removed, so id cannot apply after this read.
-          long minChainHeight = view.header().chainHeight() + 1;
-          if (tracker.findCurrentOutcome(wallet, id, minChainHeight, deadlineNs).isEmpty()) {
-            id = RequestIds.deriveAlternateId(id);
+    List<List<UUID>> slotIds =
+        IntStream.range(0, MAX_REFUND_SLOTS)
+            .mapToObj(slot -> RequestIds.listRefundIds(credit.id(), payer, slot))
+            .toList();
+    while (true) {
+      long remainingAmount = credit.amount();
+      UUID id;
+      try (SlotReader slots =
+          new SlotReader(client, wallet, slotIds, peer -> peer == payer.ledger(), deadlineNs)) {
+        for (RequestResult earlier; (earlier = slots.readNextResult()) != null; ) {
+          Payment payment = findPayment(earlier, payer);
+          if (payment != null
+              && refund.matchesMemo(payment.memo())
+              && (refund.isFailureFinal() || !earlier.hasFailed())) {
+            return describeRepeat(earlier, payment, refund);
           }
-          earlier = findResult(id, deadlineNs);
+          if (payment != null && earlier.status() == Status.UNKNOWN) {
+            return RequestResult.createUnknown(
+                NO_ID, "an earlier refund of the payment has no final status: " + earlier.detail());
+          }
+          if (payment != null && !earlier.hasFailed()) {
+            remainingAmount -= payment.amount();
+          }
         }
-      }
-      if (earlier == null) {
-        if (requiresUniqueAmount) {
-          // Each page has its own timeout, or no repeat could finish in a long history.
-          long scanStartNs = System.nanoTime();
-          requireUniqueAmount(credit);
-          deadlineNs += System.nanoTime() - scanStartNs;
-        }
-        if (refund.amount() > remainingAmount) {
+        if (slots.getFreeSlotIndex() < 0) {
           throw new ClientException(
               ProblemCode.CONFLICT,
-              "amount=%d exceeds the remaining %d of a payment of %d; nothing was sent"
-                  .formatted(refund.amount(), remainingAmount, credit.amount()));
+              "payment id=%s has reached the limit of %d refunds, counting failed ones"
+                  .formatted(credit.id(), MAX_REFUND_SLOTS));
         }
-        checkFee.accept(transfer);
-        try {
-          RequestResult result =
-              Scheduler.awaitResult(sender.sendIfAbsent(id, transfer, deadlineNs));
-          if (refund.isFailureFinal() && result.status() == Status.EXPIRED) {
-            continue; // A cancellation has no memo, so no repeat could return it.
-          }
+        id = selectRefundId(slotIds.get(slots.getFreeSlotIndex()), slots.awaitView(), deadlineNs);
+      }
+      if (id == null) {
+        continue;
+      }
+      if (requiresUniqueAmount) {
+        // Each page has its own timeout, or no repeat could finish in a long history.
+        long scanStartNs = System.nanoTime();
+        requireUniqueAmount(credit);
+        deadlineNs += System.nanoTime() - scanStartNs;
+      }
+      if (refund.amount() > remainingAmount) {
+        throw new ClientException(
+            ProblemCode.CONFLICT,
+            "amount=%d exceeds the remaining %d of a payment of %d; nothing was sent"
+                .formatted(refund.amount(), remainingAmount, credit.amount()));
+      }
+      checkFee.run();
+      try {
+        RequestResult result = Scheduler.awaitResult(sender.sendIfAbsent(id, transfer, deadlineNs));
+        // A cancellation has no memo, so no repeat could return it.
+        if (!refund.isFailureFinal() || result.status() != Status.EXPIRED) {
           return result.outcome() == null ? result.withId(NO_ID) : result;
-        } catch (ConflictException _) {
-          continue; // A concurrent refund has taken the slot.
         }
+      } catch (ConflictException taken) {
+        // A concurrent refund has taken the slot.
+        wallet.outcomes().requireUpdate(taken.getProof().header().getHeader().height());
       }
-      Payment payment = findPayment(earlier, payer);
-      if (payment != null
-          && refund.matchesMemo(payment.memo())
-          && (refund.isFailureFinal() || !earlier.hasFailed())) {
-        return describeRepeat(earlier, payment, refund);
-      }
-      if (payment != null && !earlier.hasFailed()) {
-        if (earlier.status() == Status.UNKNOWN) {
-          return RequestResult.createUnknown(
-              NO_ID, "an earlier refund of the payment has no final status: " + earlier.detail());
-        }
-        remainingAmount -= payment.amount();
-      }
-      slot++;
     }
-    throw new ClientException(
-        ProblemCode.CONFLICT,
-        "payment id=%s has reached the limit of %d refunds, counting failed ones"
-            .formatted(credit.id(), MAX_REFUND_SLOTS));
+  }
+
+  /** Returns the id to sign among those of an unused slot, or null if the slot is now used. */
+  private @Nullable UUID selectRefundId(List<UUID> ids, Optional<WalletView> view, long deadlineNs)
+      throws InterruptedException {
+    if (ids.size() == 1 || view.isEmpty() || view.get().state().getKeys().recoveryKey() == null) {
+      return ids.getFirst();
+    }
+    // A recovery key is never removed, so the first id cannot apply after this read.
+    long minChainHeight = view.get().header().chainHeight() + 1;
+    return tracker.findCurrentOutcome(wallet, ids.getFirst(), minChainHeight, deadlineNs).isEmpty()
+        ? ids.getLast()
+        : null;
   }
 
   /** A payer with a dishonest leader can apply an id twice. Reads the whole history. */
@@ -250,13 +306,5 @@ final class AttemptSender {
           Objects.requireNonNull(earlier.outcome()));
     }
     return earlier.markAsRepeat();
-  }
-
-  /** Follows the outcome of id, or returns null if a majority of the members knows none. */
-  private @Nullable RequestResult findResult(UUID id, long deadlineNs) throws InterruptedException {
-    Optional<Answer.Outcome> outcome = tracker.findCurrentOutcome(wallet, id, deadlineNs);
-    return outcome.isEmpty()
-        ? null
-        : Scheduler.awaitResult(tracker.finishOutcome(wallet, id, outcome.get(), deadlineNs));
   }
 }

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.BatchReview.SimilarPayment;
 import org.tarnwell.protocol.update.Result.WalletEntry;
+import org.tarnwell.protocol.update.RowSalts;
 import org.tarnwell.protocol.wallet.Address;
 
 /**
@@ -38,10 +39,16 @@ final class BatchHistory {
   private final UUID batchUuid;
   private final Map<Key, @Nullable WalletEntry> newestDebits = new HashMap<>();
   private final Map<Address, Integer> debitCounts = new HashMap<>();
+  private boolean hasEntryOfEarlierFormat;
 
   BatchHistory(UUID batchUuid, Stream<Payment> openRows) {
     this.batchUuid = batchUuid;
     openRows.flatMap(BatchHistory::listKeys).forEach(key -> newestDebits.put(key, null));
+  }
+
+  /** Takes every entry of the wallet. */
+  void recordFormat(WalletEntry entry) {
+    hasEntryOfEarlierFormat |= entry.predatesFormatThree();
   }
 
   /** Takes the unrefunded debits that are in no known slot of the batch, newest first. */
@@ -92,11 +99,18 @@ final class BatchHistory {
             || (BatchIds.isNamed(batchUuid)
                 && debit.id().version() == 8
                 && !BatchIds.isNamed(debit.id())
-                && !isRequestPaymentOrRefund(debit));
+                && !isRequestPaymentOrRefund(debit)
+                && !isOfLaterRelease(debit));
     boolean mayReplaceRow =
         row.recipient().equals(debit.counterparty()) && row.amount() == debit.amount();
     boolean isRecent = debit.timeMillis() >= startTimeMillis - LOOKBACK_MILLIS;
     return mayBeOfEarlierRelease || (mayReplaceRow && isRecent);
+  }
+
+  /** Release 0.2 has no requests with rows, and a gateway's wallet is younger than format 3. */
+  private boolean isOfLaterRelease(WalletEntry debit) {
+    return RowSalts.mayBeRow(debit)
+        || (RequestIds.mayBeLabelId(debit.id()) && !hasEntryOfEarlierFormat);
   }
 
   /** Their ids may have version 8, as those of the rows of release 0.2 do. */
@@ -106,7 +120,7 @@ final class BatchHistory {
         || REFUND_MEMO.matcher(debit.memo()).matches();
   }
 
-  private static Payment createPayment(WalletEntry debit) {
+  static Payment createPayment(WalletEntry debit) {
     return new Payment(Objects.requireNonNull(debit.counterparty()), debit.amount(), debit.memo());
   }
 

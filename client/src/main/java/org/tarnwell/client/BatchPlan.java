@@ -121,6 +121,10 @@ final class BatchPlan {
     return !openGroups.isEmpty();
   }
 
+  boolean isOpen(Payment payment) {
+    return openGroups.contains(groups.get(payment));
+  }
+
   IntStream listOpenRowIndexes() {
     return openGroups.stream().flatMap(group -> group.openRowIndexes.stream()).mapToInt(i -> i);
   }

@@ -24,6 +24,7 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
@@ -67,8 +68,12 @@ final class BatchReader {
 
   private final Set<UUID> refundedIds = new HashSet<>();
   private final Set<Integer> silentLedgers = ConcurrentHashMap.newKeySet();
+
+  /** The unrefunded debits to the rows' recipients since the first view, in no slot when read. */
+  private final Map<UUID, Result.WalletEntry> newDebits = new LinkedHashMap<>();
+
   private long historyCursor;
-  private long maxBalance;
+  private boolean hasReadHistory;
   private long startTimeMillis;
   private int partCount;
   private volatile boolean isSending;
@@ -94,7 +99,6 @@ final class BatchReader {
     firstView = readWallet();
     claims = new LegacyClaims(batchUuid, rows, firstView.header());
     historyCursor = firstView.state().sequence();
-    maxBalance = firstView.getBalance();
     startTimeMillis = firstView.header().timeMillis();
   }
 
@@ -355,6 +359,7 @@ final class BatchReader {
             firstView,
             client::computeDeadlineNs,
             entry -> {
+              history.recordFormat(entry);
               if (entry.type() == EntryType.REFUND) {
                 refundedIds.add(entry.id());
               } else if (entry.type() == EntryType.DEBIT
@@ -365,15 +370,54 @@ final class BatchReader {
               return false;
             });
     readSlots(history.listRemovedRecipients(rowCounts.keySet()));
-    resolveUnknownDebits();
+    hasReadHistory = true;
   }
 
   /**
-   * Reads the entries after the first view, and returns the highest balance since that. The view
-   * lacks the refunds that the lookups have awaited, and the current balance may lack another run's
-   * debits of open rows.
+   * Returns what the open rows can spend: the available balance after all lookups, and what other
+   * runs of the batch have spent on those rows since the first view.
    */
-  long readNewEntries() throws InterruptedException {
+  long readAvailableBalance() throws InterruptedException {
+    GrantsView view =
+        Scheduler.awaitResult(
+            client.getGrantReader().readGrants(wallet, client.computeDeadlineNs()));
+    long available = view.getAvailable();
+    if (plan.hasOpenRows() && view.state().sequence() > firstView.state().sequence()) {
+      readNewEntries();
+      for (Result.WalletEntry debit : newDebits.values()) {
+        if (debit.sequence() <= view.state().sequence()
+            && BatchIds.canBeRowId(batchUuid, debit.id())
+            && !plan.isUsed(debit.id())
+            && plan.isOpen(BatchHistory.createPayment(debit))) {
+          available += debit.amount() + debit.fee();
+        }
+      }
+    }
+    return available;
+  }
+
+  /**
+   * Returns the unrefunded debits to the rows' recipients outside the batch, since the first view
+   * or the last call.
+   */
+  List<Result.WalletEntry> takeForeignDebits() throws InterruptedException {
+    readNewEntries();
+    newDebits.keySet().removeIf(plan::isUsed);
+    List<Address> recipients =
+        newDebits.values().stream()
+            .filter(debit -> BatchIds.canBeRowId(batchUuid, debit.id()))
+            .map(OutcomeChecks::getRecipient)
+            .toList();
+    if (!recipients.isEmpty()) {
+      rereadSlots(recipients.stream());
+    }
+    List<Result.WalletEntry> debits =
+        newDebits.values().stream().filter(debit -> !plan.isUsed(debit.id())).toList();
+    newDebits.clear();
+    return debits;
+  }
+
+  private void readNewEntries() throws InterruptedException {
     for (long endSequence = Long.MAX_VALUE; historyCursor < endSequence; ) {
       WalletView page =
           Scheduler.awaitResult(
@@ -386,15 +430,18 @@ final class BatchReader {
                       Limits.MAX_HISTORY_PAGE_ENTRIES,
                       client.computeDeadlineNs()));
       for (Result.WalletEntry entry : page.entries()) {
-        maxBalance = Math.max(maxBalance, entry.balance());
         if (entry.type() == EntryType.REFUND) {
           refundedIds.add(entry.id());
+          newDebits.remove(entry.id());
+        } else if (entry.type() == EntryType.DEBIT
+            && !plan.isUsed(entry.id())
+            && rowCounts.containsKey(entry.counterparty())) {
+          newDebits.put(entry.id(), entry);
         }
       }
       historyCursor = page.cursor();
       endSequence = Math.min(endSequence, page.state().sequence());
     }
-    return maxBalance;
   }
 
   /**
@@ -402,9 +449,11 @@ final class BatchReader {
    * row. A refund precedes the retry of its row, so this read shows it if the lookups saw the
    * retry.
    */
-  private void resolveUnknownDebits() throws InterruptedException {
+  void resolveUnknownDebits() throws InterruptedException {
     window.awaitLookups();
-    if (!unknownDebits.isEmpty()) {
+    if (!hasReadHistory) {
+      lookUpRefunds();
+    } else if (!unknownDebits.isEmpty()) {
       readNewEntries();
     }
     for (UnknownDebit debit : List.copyOf(unknownDebits.values())) {
@@ -419,6 +468,21 @@ final class BatchReader {
         reportRow(plan.assignRow(id), debit.result);
       }
     }
+  }
+
+  private void lookUpRefunds() throws InterruptedException {
+    for (UnknownDebit debit : List.copyOf(unknownDebits.values())) {
+      UUID id = debit.result.id();
+      Address recipient = debit.payment.recipient();
+      window.startLookup(
+          () -> tracker.hasRefund(wallet, id, recipient, client.computeDeadlineNs()),
+          hasRefund -> {
+            if (hasRefund) {
+              refundedIds.add(id);
+            }
+          });
+    }
+    window.awaitLookups();
   }
 
   /** From now on each new slot ends an equal row at once, whatever its result turns out to be. */

@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
@@ -107,32 +108,55 @@ final class BatchSender implements BatchReader.Listener {
   }
 
   List<RequestResult> sendRows(Consumer<BatchReview> checkReview) throws InterruptedException {
-    requireApproval(readBatch(false), checkReview);
-    return sendOpenRows();
+    BatchReview review = readBatch(false);
+    requireApproval(review, checkReview);
+    return sendOpenRows(() -> reviewNewDebits(review, checkReview));
   }
 
   /** Reads no history and leaves the balance to the ledger, so its cost is that of its rows. */
   List<RequestResult> sendUnreviewedRows() throws InterruptedException {
-    readPayments();
-    if (plan.hasOpenRows()) {
-      refuseReplacedRows();
+    reader.readPayments();
+    findOpenRows(null);
+    return sendOpenRows(null);
+  }
+
+  /**
+   * Decides what any run may send: a row is open only if every debit of it is proven to have
+   * failed.
+   *
+   * @param history null for a run without a review
+   */
+  private void findOpenRows(@Nullable BatchHistory history) throws InterruptedException {
+    if (!plan.hasOpenRows()) {
+      return;
     }
-    return sendOpenRows();
+    if (RequestIds.hasRecoveryPrefix(batchUuid)
+        && reader.getFirstView().state().getKeys().recoveryKey() != null) {
+      throw new ReservedIdException(batchUuid, ReservedIdException.OF_RECOVERY_KEY);
+    }
+    if (history != null) {
+      reader.readHistory(history);
+    }
+    reader.resolveUnknownDebits();
+    if (plan.hasOpenRows()) {
+      requireUsualFee();
+      refuseReplacedRows();
+      reader.getClaims().requireNoConflict();
+    }
   }
 
   /** A batch without an open row pays no fee, so its repeat succeeds after a fee increase. */
-  private void readPayments() throws InterruptedException {
-    reader.readPayments();
-    if (plan.hasOpenRows()) {
-      for (Payment row : rows) {
-        payer
-            .checkFee()
-            .accept(new Action.Transfer(row.recipient(), row.amount(), payer.fee(), row.memo()));
-      }
-    }
+  private void requireUsualFee() throws InterruptedException {
+    payer.checkFee().accept(readFee());
   }
 
-  private List<RequestResult> sendOpenRows() throws InterruptedException {
+  /** Follows the reads of the batch, during which an outdated route is refreshed. */
+  private long readFee() throws InterruptedException {
+    return Scheduler.awaitResult(client.getRoute(payer.wallet().address().ledger())).ledger().fee();
+  }
+
+  private List<RequestResult> sendOpenRows(PartSender.@Nullable Reviewer reviewer)
+      throws InterruptedException {
     isReviewed = true;
     for (int rowIndex = 0; keepsProofs && rowIndex < results.length; rowIndex++) {
       RequestResult result = results[rowIndex];
@@ -140,25 +164,15 @@ final class BatchSender implements BatchReader.Listener {
         onResult.accept(rowIndex, result);
       }
     }
-    new PartSender(client, payer, batchUuid, plan, reader).sendParts();
+    new PartSender(client, payer, batchUuid, plan, reader, reviewer).sendParts();
     return Arrays.stream(results).map(Objects::requireNonNull).toList();
   }
 
   BatchReview readBatch(boolean checksRecipients) throws InterruptedException {
-    readPayments();
+    reader.readPayments();
     BatchHistory history =
         new BatchHistory(batchUuid, plan.listOpenRowIndexes().mapToObj(rows::get));
-    if (plan.hasOpenRows()) {
-      if (RequestIds.hasRecoveryPrefix(batchUuid)
-          && reader.getFirstView().state().getKeys().recoveryKey() != null) {
-        throw new ReservedIdException(batchUuid, ReservedIdException.OF_RECOVERY_KEY);
-      }
-      reader.readHistory(history);
-    }
-    if (plan.hasOpenRows()) {
-      refuseReplacedRows();
-      reader.getClaims().requireNoConflict();
-    }
+    findOpenRows(history);
     return createReview(history, checksRecipients ? checkRecipients() : Map.of());
   }
 
@@ -215,6 +229,7 @@ final class BatchSender implements BatchReader.Listener {
     List<BatchReview.Row> reviewedRows = new ArrayList<>();
     Map<Payment, Integer> firstIndexes = new HashMap<>();
     BigInteger requiredAmount = BigInteger.ZERO;
+    BigInteger fee = BigInteger.valueOf(readFee());
     for (Payment row : rows) {
       Integer firstEqualIndex = firstIndexes.putIfAbsent(row, reviewedRows.size());
       RequestResult result = results[reviewedRows.size()];
@@ -225,9 +240,7 @@ final class BatchSender implements BatchReader.Listener {
         boolean isPaid = result.status() == Status.COMPLETED;
         status = isPaid ? BatchReview.Status.PAID : BatchReview.Status.UNKNOWN;
       } else {
-        requiredAmount =
-            requiredAmount.add(
-                BigInteger.valueOf(row.amount()).add(BigInteger.valueOf(payer.fee())));
+        requiredAmount = requiredAmount.add(BigInteger.valueOf(row.amount()).add(fee));
         isOpen = openStates.get(row.recipient());
         Deque<Failure> failures = earlierFailures.get(row);
         if (failures != null && !failures.isEmpty()) {
@@ -245,23 +258,50 @@ final class BatchSender implements BatchReader.Listener {
           new BatchReview.Row(status, result, similar, isOpen, reason, firstEqualIndex));
     }
     earlierFailures.clear();
-    long heldAmount = plan.hasOpenRows() ? readHeldAmount() : 0;
-    BatchReview review =
-        new BatchReview(
-            List.copyOf(reviewedRows),
-            requiredAmount,
-            Math.max(0, reader.getFirstView().getBalance() - heldAmount));
-    return review.hasSufficientBalance()
-        ? review
-        : new BatchReview(
-            review.rows(), requiredAmount, Math.max(0, reader.readNewEntries() - heldAmount));
+    return new BatchReview(
+        List.copyOf(reviewedRows), requiredAmount, reader.readAvailableBalance());
   }
 
-  private long readHeldAmount() throws InterruptedException {
-    GrantsView view =
-        Scheduler.awaitResult(
-            client.getGrantReader().readGrants(payer.wallet(), client.computeDeadlineNs()));
-    return view.getBalance() - view.getAvailable();
+  /** Passes checkReview the open rows that a debit since the last review may have paid, if any. */
+  private void reviewNewDebits(BatchReview first, Consumer<BatchReview> checkReview)
+      throws InterruptedException {
+    Map<Payment, BatchReview.SimilarPayment> similarPayments = new HashMap<>();
+    for (Result.WalletEntry debit : reader.takeForeignDebits()) {
+      similarPayments.put(
+          removeMemo(BatchHistory.createPayment(debit)),
+          new BatchReview.SimilarPayment(debit, true));
+    }
+    if (similarPayments.isEmpty()
+        || plan.listOpenRowIndexes()
+            .noneMatch(index -> similarPayments.containsKey(removeMemo(rows.get(index))))) {
+      return;
+    }
+    Set<Integer> openIndexes = plan.listOpenRowIndexes().boxed().collect(Collectors.toSet());
+    RequestResult pending = RequestResult.createUnknown(batchUuid, "this run has sent the row");
+    List<BatchReview.Row> reviewedRows = new ArrayList<>();
+    for (int index = 0; index < rows.size(); index++) {
+      RequestResult result = Objects.requireNonNullElse(results[index], pending);
+      boolean isOpen = openIndexes.contains(index);
+      BatchReview.Status sentStatus =
+          result.status() == Status.COMPLETED
+              ? BatchReview.Status.PAID
+              : BatchReview.Status.UNKNOWN;
+      reviewedRows.add(
+          new BatchReview.Row(
+              isOpen ? BatchReview.Status.UNPAID : sentStatus,
+              isOpen ? null : result,
+              isOpen ? similarPayments.get(removeMemo(rows.get(index))) : null,
+              null,
+              null,
+              first.rows().get(index).firstEqualRowIndex()));
+    }
+    requireApproval(
+        new BatchReview(List.copyOf(reviewedRows), first.requiredAmount(), first.balance()),
+        checkReview);
+  }
+
+  private static Payment removeMemo(Payment payment) {
+    return new Payment(payment.recipient(), payment.amount(), "");
   }
 
   private void requireApproval(BatchReview review, Consumer<BatchReview> checkReview)

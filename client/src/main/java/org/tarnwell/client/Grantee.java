@@ -73,7 +73,7 @@ public final class Grantee {
         isFinal ? finalSender : sender,
         deriveId(id),
         amount,
-        fee -> new Action.Transfer(payee, amount, fee, memo));
+        limit -> new Action.Transfer(payee, amount, limit, memo));
   }
 
   /** Ends the grant or hold. The result is REJECTED with NO_GRANT if it is not open. */

@@ -144,8 +144,10 @@ final class OriginResolver {
     }
     UUID requestId = RequestIds.removeAttemptNumber(id);
     boolean isFirst = attemptNumber == 1;
-    return (isFirst && lookups.hasTerms(debit, requestId))
-        || lookups.findOutcome(RequestIds.deriveAttemptId(requestId, isFirst ? 1 : 0)) != null;
+    // A repair can repeat a later attempt without the first.
+    return (!isFirst && lookups.findOutcome(RequestIds.deriveAttemptId(requestId, 0)) != null)
+        || lookups.hasTerms(debit, requestId)
+        || (isFirst && lookups.findOutcome(RequestIds.deriveAttemptId(requestId, 1)) != null);
   }
 
   private @Nullable EntryOrigin findBatch(Result.Posting debit) {

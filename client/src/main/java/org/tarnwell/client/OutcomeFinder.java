@@ -1,6 +1,7 @@
 package org.tarnwell.client;
 
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -82,6 +83,39 @@ final class OutcomeFinder {
   /** As {@link #findOutcome(UUID, AbsenceBound, long)}, for a result that handler verifies. */
   CompletableFuture<Optional<Answer.Outcome>> findOutcome(
       UUID id, AbsenceBound bound, AnswerHandler<Answer.Outcome> handler, long deadlineNs) {
+    Query query = createQuery(id, bound, handler, deadlineNs);
+    queries.addItem(query);
+    return query.result;
+  }
+
+  /** Returns the outcomes of those ids that have one, in their order. They share one poll. */
+  CompletableFuture<Map<UUID, Answer.Outcome>> findOutcomes(
+      List<UUID> ids, AbsenceBound bound, long deadlineNs) {
+    List<Query> group =
+        ids.stream()
+            .map(
+                id ->
+                    createQuery(
+                        id, bound, answer -> caller.verifyOutcome(wallet, id, answer), deadlineNs))
+            .toList();
+    startPolls(group);
+    CompletableFuture<Map<UUID, Answer.Outcome>> all =
+        CompletableFuture.allOf(
+                group.stream().map(Query::result).toArray(CompletableFuture<?>[]::new))
+            .thenApply(
+                _ -> {
+                  Map<UUID, Answer.Outcome> outcomes = new LinkedHashMap<>();
+                  for (Query query : group) {
+                    query.result.join().ifPresent(outcome -> outcomes.put(query.id, outcome));
+                  }
+                  return outcomes;
+                });
+    all.whenComplete((_, _) -> group.forEach(query -> Scheduler.abandonFuture(query.result)));
+    return all;
+  }
+
+  private Query createQuery(
+      UUID id, AbsenceBound bound, AnswerHandler<Answer.Outcome> handler, long deadlineNs) {
     CompletableFuture<Optional<Answer.Outcome>> result = caller.getScheduler().createFuture();
     CoarseTimers.Timer timer =
         caller
@@ -98,10 +132,8 @@ final class OutcomeFinder {
                                 + ": "
                                 + lastFailure)));
     result.whenComplete((_, _) -> timer.cancelTimer());
-    queries.addItem(
-        new Query(
-            id, bound, handler, deadlineNs, result, new AtomicInteger(), new AtomicBoolean()));
-    return result;
+    return new Query(
+        id, bound, handler, deadlineNs, result, new AtomicInteger(), new AtomicBoolean());
   }
 
   private void startPolls(List<Query> group) {

@@ -8,8 +8,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
@@ -18,6 +19,7 @@ import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
@@ -30,7 +32,7 @@ final class PartSender {
   /**
    * What one run needs to sign.
    *
-   * @param checkFee throws if a transfer's fee exceeds the wallet's limit
+   * @param checkFee throws if the ledger's fee exceeds maxFee
    * @param isAtomic whether all open rows go into one atomic part
    * @param batchId see {@link BatchIds#formatStoredId}
    */
@@ -38,10 +40,15 @@ final class PartSender {
       WalletReader wallet,
       Signer signer,
       RequestSender sender,
-      long fee,
-      Consumer<Action.Transfer> checkFee,
+      long maxFee,
+      LongConsumer checkFee,
       boolean isAtomic,
       String batchId) {}
+
+  /** Repeats the review for the debits since the last one, and throws to stop the run. */
+  interface Reviewer {
+    void reviewNewDebits() throws InterruptedException;
+  }
 
   /** Bounds the memory of their proofs. */
   private static final int MAX_PENDING_FAILURES = 8192;
@@ -51,6 +58,10 @@ final class PartSender {
   private final UUID batchUuid;
   private final BatchPlan plan;
   private final BatchReader reader;
+
+  /** Null for a split, which has no review and no counterpart in a client without parts. */
+  private final @Nullable Reviewer reviewer;
+
   private final UUID nonce = UUID.randomUUID();
   private final Set<Integer> deferredLedgers = new HashSet<>();
 
@@ -62,7 +73,13 @@ final class PartSender {
   private boolean hasSubmittedPart;
 
   PartSender(
-      NetworkClient client, Payer payer, UUID batchUuid, BatchPlan plan, BatchReader reader) {
+      NetworkClient client,
+      Payer payer,
+      UUID batchUuid,
+      BatchPlan plan,
+      BatchReader reader,
+      @Nullable Reviewer reviewer) {
+    this.reviewer = reviewer;
     this.client = client;
     this.payer = payer;
     this.batchUuid = batchUuid;
@@ -74,7 +91,7 @@ final class PartSender {
   void sendParts() throws InterruptedException {
     reader.startSending();
     try {
-      while (plan.hasOpenRows()) {
+      while (plan.hasOpenRows() && reviewOpenRows()) {
         requireNoConflict();
         sendNextPart();
         if (reader.countPendingFailures() > MAX_PENDING_FAILURES) {
@@ -91,6 +108,22 @@ final class PartSender {
       closeAsUnknown(_ -> true, exception);
     }
     reader.reportFailures();
+  }
+
+  /** Returns whether rows are still open. After the first part, a refusal ends them as unknown. */
+  private boolean reviewOpenRows() throws InterruptedException {
+    try {
+      if (reviewer != null) {
+        reviewer.reviewNewDebits();
+      }
+    } catch (RuntimeException refusal) {
+      if (!hasSubmittedPart) {
+        reader.reportFailures();
+        throw refusal;
+      }
+      closeAsUnknown(_ -> true, refusal);
+    }
+    return plan.hasOpenRows();
   }
 
   private void requireNoConflict() throws InterruptedException {
@@ -133,7 +166,10 @@ final class PartSender {
     } catch (ClientException exception) {
       switch (exception.getCode()) {
         case TOO_LARGE -> maxRowCount = rows.size() / 2;
-        case CONFLICT -> isConflictRefuted = !findConflict(rows);
+        case CONFLICT -> {
+          reader.getClaims().requireNoConflict();
+          isConflictRefuted = !findConflict(rows);
+        }
         case DESTINATION_UNAVAILABLE -> {
           if (separatesLedgers) {
             deferredLedgers.add(ledger);
@@ -176,10 +212,13 @@ final class PartSender {
       claimedRows.add(reader.getClaims().createClaimRow(wallet.address(), nonce));
     }
     Action part =
-        new Action.MultiTransfer(claimedRows, payer.fee, nonce, payer.isAtomic, payer.batchId);
+        new Action.MultiTransfer(claimedRows, payer.maxFee, nonce, payer.isAtomic, payer.batchId);
     while (true) {
       long expiry =
           Scheduler.awaitResult(client.chooseExpiry(wallet.address().ledger(), deadlineNs));
+      if (payer.isAtomic && reviewer != null) {
+        commitClaim(expiry, deadlineNs);
+      }
       SignedRequest signed =
           SignedRequest.signRequest(payer.signer, new Request(wallet.address(), id, expiry, part));
       hasSubmittedPart = true;
@@ -189,6 +228,29 @@ final class PartSender {
       Optional<Answer.Outcome> saved = Scheduler.awaitResult(outcome);
       if (saved.isPresent()) {
         return saved.get().proof();
+      }
+    }
+  }
+
+  /** Announces an atomic part, which cannot hold a claim, to the clients without parts. */
+  private void commitClaim(long expiry, long deadlineNs) throws InterruptedException {
+    LegacyClaims claims = reader.getClaims();
+    Address address = payer.wallet.address();
+    while (true) {
+      Action.Row row = claims.createClaimRow(address, nonce);
+      Action claim = new Action.Transfer(row.recipient(), row.amount(), payer.maxFee, row.memo());
+      Request request = new Request(address, row.id(), expiry, claim);
+      SignedRequest signed = SignedRequest.signRequest(payer.signer, request);
+      Optional<Answer.Outcome> record =
+          Scheduler.awaitResult(
+              client.getRequestTracker().submitRequest(payer.wallet, signed, Set.of(), deadlineNs));
+      if (record.isEmpty()) {
+        return; // The part has the same expiry, so it cannot apply either.
+      }
+      claims.addRecord(record.get().proof());
+      claims.requireNoConflict();
+      if (request.equals(record.get().proof().result().findRequest())) {
+        return;
       }
     }
   }
@@ -218,7 +280,7 @@ final class PartSender {
     return request.action() instanceof Action.MultiTransfer part && part.nonce().equals(nonce);
   }
 
-  private void closeAsUnknown(IntPredicate isSelected, ClientException cause) {
+  private void closeAsUnknown(IntPredicate isSelected, RuntimeException cause) {
     closeRows(isSelected, RequestResult.createUnknown(batchUuid, "" + cause.getMessage()));
   }
 

@@ -3,6 +3,7 @@ package org.tarnwell.client;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.UUID;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
@@ -31,6 +32,27 @@ public final class RequestIds {
         random.getLeastSignificantBits());
   }
 
+  /** Returns a version 8 UUID that has neither a recovery key's form nor a payment request's. */
+  public static UUID deriveLabelId(String label) {
+    ByteBuffer words =
+        ByteBuffer.wrap(Hashing.hashBytes(label.getBytes(StandardCharsets.UTF_8)).getArray());
+    return new UUID(
+        (words.getLong() & Long.MAX_VALUE & ~0xf000L) | 0x8000,
+        (words.getLong() >>> 2) | Long.MIN_VALUE | 0x100);
+  }
+
+  /** Returns true for every id of {@link #deriveLabelId}, and for 1 in 4 others of version 8. */
+  static boolean mayBeLabelId(UUID id) {
+    return id.version() == 8
+        && id.getMostSignificantBits() >= 0
+        && (id.getLeastSignificantBits() & 0x100) != 0;
+  }
+
+  /** Returns the id of a row of {@link Wallet#submitSplit}. */
+  public static UUID deriveSplitRowId(UUID splitId, int rowIndex) {
+    return deriveLabelId("row:" + splitId + ":" + rowIndex);
+  }
+
   static UUID derivePartId(UUID batchUuid, int partIndex) {
     return deriveId(batchUuid, "part:" + partIndex);
   }
@@ -52,12 +74,16 @@ public final class RequestIds {
     return deriveId(paymentId, "refund:" + payer + (slot == 0 ? "" : ":" + slot));
   }
 
+  /** Returns a slot's id, followed by its substitute if that id {@link #hasRecoveryPrefix}. */
+  static List<UUID> listRefundIds(UUID paymentId, Address payer, int slot) {
+    UUID id = deriveRefundId(paymentId, payer, slot);
+    return hasRecoveryPrefix(id) ? List.of(id, deriveAlternateId(id)) : List.of(id);
+  }
+
   /** Returns whether a refund of payer's payment with paymentId can have id. */
   public static boolean isRefundId(UUID id, UUID paymentId, Address payer) {
     for (int slot = 0; slot < AttemptSender.MAX_REFUND_SLOTS; slot++) {
-      UUID slotId = deriveRefundId(paymentId, payer, slot);
-      if (id.equals(slotId)
-          || (hasRecoveryPrefix(slotId) && id.equals(deriveAlternateId(slotId)))) {
+      if (listRefundIds(paymentId, payer, slot).contains(id)) {
         return true;
       }
     }

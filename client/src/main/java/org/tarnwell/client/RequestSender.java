@@ -237,7 +237,9 @@ final class RequestSender {
   }
 
   static boolean isPayment(Action action) {
-    return action instanceof Action.Transfer || action instanceof Action.Withdraw;
+    return action instanceof Action.Transfer
+        || action instanceof Action.MultiTransfer
+        || action instanceof Action.Withdraw;
   }
 
   /** Throws if action pays under the id of a payment request, which its payment does not use. */

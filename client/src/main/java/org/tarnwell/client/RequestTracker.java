@@ -1,5 +1,7 @@
 package org.tarnwell.client;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -7,6 +9,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.AnswerHandler.Disposition;
@@ -174,14 +177,9 @@ final class RequestTracker {
                         > request.expiry();
                 outcome =
                     Scheduler.awaitResult(
-                        wallet
-                            .outcomes()
-                            .findOutcome(
-                                request.id(),
-                                isPastExpiry
-                                    ? AbsenceBound.createForExpiry(request)
-                                    : AbsenceBound.createBelow(0),
-                                deadlineNs));
+                        isPastExpiry
+                            ? findOutcomeAtExpiry(wallet, request, deadlineNs)
+                            : wallet.outcomes().findOutcome(request.id(), 0, deadlineNs));
               }
               if (outcome.isPresent()) {
                 return Scheduler.awaitResult(
@@ -190,6 +188,50 @@ final class RequestTracker {
               return isPastExpiry ? createExpired(request) : createAbsent(request.id());
             })
         .exceptionally(failure -> createUnknown(request.id(), null, failure));
+  }
+
+  /**
+   * Returns the outcome of request's id, or nothing once request has expired without any effect.
+   * Fails as {@link #findOutcomeByRows}.
+   */
+  private CompletableFuture<Optional<Answer.Outcome>> findOutcomeAtExpiry(
+      WalletReader wallet, Request request, long deadlineNs) {
+    AbsenceBound bound = AbsenceBound.createForExpiry(request);
+    CompletableFuture<Optional<Answer.Outcome>> own =
+        wallet.outcomes().findOutcome(request.id(), bound, deadlineNs);
+    return request.listRows().isEmpty()
+        ? own
+        : own.thenCompose(
+            outcome ->
+                outcome.isPresent() ? own : findOutcomeByRows(wallet, request, bound, deadlineNs));
+  }
+
+  /**
+   * Returns nothing if no row of request has an outcome, and otherwise the outcome of its id. Fails
+   * with {@link ConflictException} if only a row has one, as after a repair.
+   */
+  private CompletableFuture<Optional<Answer.Outcome>> findOutcomeByRows(
+      WalletReader wallet, Request request, AbsenceBound bound, long deadlineNs) {
+    List<UUID> rowIds = request.listRows().stream().map(Action.Row::id).toList();
+    return wallet
+        .outcomes()
+        .findOutcomes(rowIds, bound, deadlineNs)
+        .thenCompose(
+            rows -> {
+              if (rows.isEmpty()) {
+                return CompletableFuture.completedFuture(Optional.empty());
+              }
+              Map.Entry<UUID, Answer.Outcome> row = rows.entrySet().iterator().next();
+              ResultProof proof = row.getValue().proof();
+              wallet.outcomes().requireUpdate(proof.header().getHeader().height());
+              return wallet
+                  .outcomes()
+                  .findOutcome(request.id(), 0, deadlineNs)
+                  .thenApply(
+                      own ->
+                          Optional.of(
+                              own.orElseThrow(() -> new ConflictException(row.getKey(), proof))));
+            });
   }
 
   /** Looks up the wallet's own request with id. */
@@ -433,6 +475,17 @@ final class RequestTracker {
     return Scheduler.mapFailure(refund, ProblemCode.UNAUTHORIZED);
   }
 
+  /** Returns whether the wallet has the refund of a debit, by a linearizable read. */
+  CompletableFuture<Boolean> hasRefund(
+      WalletReader wallet, UUID id, Address recipient, long deadlineNs) {
+    Call.GetIncoming call =
+        new Call.GetIncoming(wallet.address().key(), id, EntryType.REFUND, recipient);
+    return Scheduler.mapNotFound(
+            fetchIncoming(
+                wallet, call, deadlineNs, ProblemCode.NOT_FOUND, ProblemCode.UNAUTHORIZED))
+        .thenApply(Optional::isPresent);
+  }
+
   CompletableFuture<ResultProof> fetchIncoming(
       WalletReader wallet, Call.GetIncoming call, long deadlineNs, ProblemCode... finalCodes) {
     int ledger = wallet.address().ledger();
@@ -485,6 +538,7 @@ final class RequestTracker {
     private final Set<ProblemCode> finalCodes;
     private final long deadlineNs;
     private final AtomicBoolean isCheckingExpiry = new AtomicBoolean();
+    private final AtomicBoolean isCheckingRows = new AtomicBoolean();
 
     /** Empty if the request has expired. */
     private final CompletableFuture<Optional<Answer.Outcome>> outcome = new CompletableFuture<>();
@@ -514,14 +568,34 @@ final class RequestTracker {
           code == ProblemCode.EXPIRED
               || caller.getClock().getVerifiedHeight(wallet.address().ledger()) > request.expiry();
       if (mayBeExpired && isCheckingExpiry.compareAndSet(false, true)) {
-        CompletableFuture<Optional<Answer.Outcome>> check =
-            wallet
-                .outcomes()
-                .findOutcome(request.id(), AbsenceBound.createForExpiry(request), deadlineNs);
-        check.thenAccept(outcome::complete);
-        outcome.whenComplete((_, _) -> Scheduler.abandonFuture(check));
+        watchCheck(findOutcomeAtExpiry(wallet, request, deadlineNs), outcome::complete);
+      }
+      if (code == ProblemCode.CONFLICT
+          && !request.listRows().isEmpty()
+          && isCheckingRows.compareAndSet(false, true)) {
+        watchCheck(
+            findOutcomeByRows(wallet, request, AbsenceBound.createBelow(0), deadlineNs),
+            found -> {
+              found.ifPresent(_ -> outcome.complete(found));
+              isCheckingRows.set(false);
+            });
       }
       return code == ProblemCode.UNAUTHORIZED ? Disposition.FAIL_IF_CONFIRMED : Disposition.RETRY;
+    }
+
+    /** Of the failures of check, only a proven conflict ends the submission. */
+    private void watchCheck(
+        CompletableFuture<Optional<Answer.Outcome>> check,
+        Consumer<Optional<Answer.Outcome>> onResult) {
+      check.whenComplete(
+          (found, failure) -> {
+            if (failure == null) {
+              onResult.accept(found);
+            } else if (Scheduler.unwrapFailure(failure) instanceof ConflictException conflict) {
+              outcome.completeExceptionally(conflict);
+            }
+          });
+      outcome.whenComplete((_, _) -> Scheduler.abandonFuture(check));
     }
   }
 }

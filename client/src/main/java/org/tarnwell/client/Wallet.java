@@ -2,14 +2,15 @@ package org.tarnwell.client;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
@@ -20,6 +21,7 @@ import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Action;
@@ -41,6 +43,10 @@ public final class Wallet {
   private final WalletReader reader;
   private final Signer signer;
   private final RequestSender sender;
+
+  /** Stores no request, since a repeat may sign other rows under the same id. */
+  private final RequestSender splitRequests;
+
   private final AttemptSender attempts;
   private final IncomingPayments incoming;
   private final PaymentWatcher watcher;
@@ -54,6 +60,7 @@ public final class Wallet {
     this.reader = reader;
     this.signer = signer;
     this.sender = new RequestSender(client, reader, signer, pending);
+    this.splitRequests = pending == null ? sender : new RequestSender(client, reader, signer, null);
     this.attempts = new AttemptSender(client, sender, reader);
     this.incoming = client.createIncomingPayments(reader);
     this.watcher = new PaymentWatcher(client, incoming, reader);
@@ -67,6 +74,7 @@ public final class Wallet {
     this.reader = original.reader;
     this.signer = original.signer;
     this.sender = original.sender;
+    this.splitRequests = original.splitRequests;
     this.attempts = original.attempts;
     this.incoming = original.incoming;
     this.watcher = original.watcher;
@@ -108,7 +116,7 @@ public final class Wallet {
   }
 
   public WalletGrants getGrants() {
-    return new WalletGrants(client, this, reader);
+    return new WalletGrants(client, this, reader, sender);
   }
 
   /** Signs a request with a chosen expiry. Sends nothing. */
@@ -139,14 +147,14 @@ public final class Wallet {
     return sender.signNewId(id, action, Timing.computeDeadlineNs(timeout));
   }
 
-  /** Returns payment's action, whose maxFee is the ledger's fee. Needs no running ledger. */
+  /** Returns payment's action, whose maxFee is this wallet's limit. Needs no running ledger. */
   public CompletableFuture<Action> createTransfer(Payment payment) {
     return getFee()
         .thenApply(
             fee -> createTransfer(payment.recipient(), payment.amount(), fee, payment.memo()));
   }
 
-  /** Signs a transfer whose maxFee is the ledger's fee. */
+  /** Signs a transfer whose maxFee is this wallet's limit. */
   public CompletableFuture<SignedRequest> preparePayment(
       UUID id, Address recipient, long amount, String memo) {
     return getFee()
@@ -172,7 +180,7 @@ public final class Wallet {
    * As {@link #submitOnce}, for an action that pays fees. The limit on the fee of amount applies
    * only if id has no outcome, so a repeat after a fee increase still returns the first one.
    *
-   * @param createAction gets the ledger's fee
+   * @param createAction gets that limit, to sign as maxFee
    */
   public CompletableFuture<RequestResult> submitWithFee(
       UUID id, long amount, LongFunction<Action> createAction) {
@@ -185,8 +193,8 @@ public final class Wallet {
     return getFee()
         .thenCompose(
             fee -> {
-              Action action = createAction.apply(fee);
               long limit = getFeeLimit(amount);
+              Action action = createAction.apply(limit);
               return fee <= limit
                   ? requests.sendOnce(id, action, deadlineNs)
                   : client.runBlocking(
@@ -233,8 +241,8 @@ public final class Wallet {
     return sendTransfer(
         id,
         new Payment(recipient, amount, memo),
-        transfer -> {
-          checkFee(transfer);
+        (transfer, checkFee) -> {
+          checkFee.run();
           return sender.sendNew(id, transfer, false, deadlineNs);
         });
   }
@@ -242,7 +250,7 @@ public final class Wallet {
   /** Pays once per id, as {@link #submitOnce}. */
   public CompletableFuture<RequestResult> sendPayment(
       UUID id, Address recipient, long amount, String memo) {
-    return submitWithFee(id, amount, fee -> new Action.Transfer(recipient, amount, fee, memo));
+    return submitWithFee(id, amount, limit -> new Action.Transfer(recipient, amount, limit, memo));
   }
 
   /**
@@ -265,6 +273,9 @@ public final class Wallet {
   /**
    * As above, but checkReview decides on rows with a {@link BatchReview.SimilarPayment}. It gets
    * the review, without isRecipientOpen, before anything is sent, and throws to refuse the batch.
+   * It is called again before a part if a newer debit has an unpaid row's recipient and amount,
+   * with only those debits and the first review's sums. After the first part, a refusal makes the
+   * remaining rows UNKNOWN.
    */
   public CompletableFuture<List<RequestResult>> sendBatch(
       String batchId,
@@ -314,6 +325,28 @@ public final class Wallet {
         .runBatch(id.toString(), rows, true, (_, _) -> {}, BatchSender::sendUnreviewedRows);
   }
 
+  /**
+   * As {@link #sendSplit}, with fixed rows: a repeat returns each row's first outcome, also a
+   * failure, and fails with CONFLICT if it has other rows. A row that was not debited has the
+   * result of the request, under id. After a repair, a repeat sends only the rows that are void.
+   */
+  public CompletableFuture<List<RequestResult>> submitSplit(UUID id, List<Payment> payments) {
+    List<Action.Row> rows = SplitSender.createRows(id, payments);
+    long minAmount = rows.stream().mapToLong(Action.Row::amount).min().orElse(0);
+    SplitSender.Submitter submitter =
+        openRows ->
+            submitWithFee(
+                splitRequests,
+                id,
+                minAmount,
+                limit -> new Action.MultiTransfer(openRows, limit, id, true));
+    return client
+        .runBlocking(() -> new SplitSender(client, reader).sendSplit(id, rows, submitter))
+        .exceptionally(
+            failure ->
+                Collections.nCopies(rows.size(), RequestTracker.createUnknown(id, null, failure)));
+  }
+
   private interface BatchOperation<T> {
     T runOperation(BatchSender batch) throws InterruptedException;
   }
@@ -328,15 +361,15 @@ public final class Wallet {
     UUID uuid = BatchIds.deriveBatchUuid(batchId);
     return client.runBlocking(
         () -> {
-          long fee = Scheduler.awaitResult(getFee());
-          requireValidRows(rows, fee);
+          requireValidRows(rows);
+          long minAmount = rows.stream().mapToLong(Payment::amount).min().orElse(0);
           PartSender.Payer payer =
               new PartSender.Payer(
                   reader,
                   signer,
                   sender,
-                  fee,
-                  this::checkFee,
+                  getFeeLimit(minAmount),
+                  fee -> checkFee(fee, minAmount),
                   hasAtomicBatches,
                   BatchIds.formatStoredId(batchId));
           return operation.runOperation(
@@ -344,7 +377,7 @@ public final class Wallet {
         });
   }
 
-  private void requireValidRows(List<Payment> rows, long fee) {
+  private void requireValidRows(List<Payment> rows) {
     if (hasAtomicBatches && rows.size() > Limits.MAX_TRANSFER_ROWS) {
       throw new InvalidRowException(
           Limits.MAX_TRANSFER_ROWS,
@@ -354,7 +387,7 @@ public final class Wallet {
     for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
       Payment row = rows.get(rowIndex);
       try {
-        var _ = new Action.Transfer(row.recipient(), row.amount(), fee, row.memo());
+        var _ = new Action.Transfer(row.recipient(), row.amount(), 0, row.memo());
       } catch (IllegalArgumentException exception) {
         throw new InvalidRowException(rowIndex, ProblemCode.MALFORMED, "" + exception.getMessage());
       }
@@ -371,7 +404,7 @@ public final class Wallet {
     return sendTransfer(
         request.id(),
         new Payment(request.recipient(), request.amount(), request.reference()),
-        plain -> {
+        (plain, checkFee) -> {
           Action.Transfer transfer =
               new Action.Transfer(
                   plain.recipient(),
@@ -380,7 +413,7 @@ public final class Wallet {
                   plain.memo(),
                   request.getTerms());
           return client.runBlocking(
-              () -> attempts.payRequest(request.id(), transfer, this::checkFee, deadlineNs));
+              () -> attempts.payRequest(request.id(), transfer, checkFee, deadlineNs));
         });
   }
 
@@ -480,11 +513,11 @@ public final class Wallet {
     return sendTransfer(
         AttemptSender.NO_ID,
         refund.createPayment(),
-        transfer ->
+        (transfer, checkFee) ->
             client.runBlocking(
                 () ->
                     attempts.refundCredit(
-                        refund, requiresUniqueAmount, transfer, this::checkFee, deadlineNs)));
+                        refund, requiresUniqueAmount, transfer, checkFee, deadlineNs)));
   }
 
   /** Lets key read this wallet, until it is revoked or the signing key changes. */
@@ -572,11 +605,16 @@ public final class Wallet {
    * Returns the status of the payment request with id, which this wallet pays or was paid; or, if
    * id does not have that form, of this wallet's own request. A wallet from a key file also proves
    * its own request's expiry. Fails with CONFLICT if the wallet has signed a payment request's id.
+   * A request with rows has their common status, or UNKNOWN if they have none.
    */
   public CompletableFuture<RequestResult> getStatus(UUID id) {
     long deadlineNs = client.computeDeadlineNs();
-    return fallback.addLookup(
-        getCurrentStatus(id, deadlineNs), () -> fallback.getStatus(id, deadlineNs));
+    return fallback
+        .addLookup(getCurrentStatus(id, deadlineNs), () -> fallback.getStatus(id, deadlineNs))
+        .thenCompose(
+            request ->
+                client.runRequest(
+                    id, () -> new SplitSender(client, reader).summarizeRows(request)));
   }
 
   private CompletableFuture<RequestResult> getCurrentStatus(UUID id, long deadlineNs) {
@@ -788,50 +826,62 @@ public final class Wallet {
     throw conflict;
   }
 
-  /** As {@link #getStatus}, but fails with CONFLICT if id is that of another kind of entry. */
+  /** As {@link #getStatus}, but fails with CONFLICT if id is that of another kind of request. */
   public CompletableFuture<RequestResult> resumeWithdrawal(UUID id) {
     return sender
         .getStatus(id, client.computeDeadlineNs())
         .thenApply(
             result -> {
-              Result.Posting entry = result.getEntry();
-              if (entry != null && entry.type() != EntryType.WITHDRAWAL) {
-                throw new ConflictException(id, Objects.requireNonNull(result.outcome()));
+              ResultProof outcome = result.outcome();
+              if (outcome != null && !mayBeOfWithdrawal(outcome.result())) {
+                throw new ConflictException(id, outcome);
               }
               return result;
             });
+  }
+
+  private static boolean mayBeOfWithdrawal(Result outcome) {
+    Request saved = outcome.findRequest();
+    return saved == null
+        ? outcome instanceof Result.Posting entry && entry.type() == EntryType.WITHDRAWAL
+        : saved.action() instanceof Action.Withdraw || saved.action() instanceof Action.Cancel;
   }
 
   private CompletableFuture<RequestResult> changeKey(Action.KeyChange change) {
     return sender.sendKeyChange(change, client.computeDeadlineNs());
   }
 
-  /** send must call {@link #checkFee} before it signs. */
+  /** send gets the transfer, and a check of the ledger's fee that it must run before it signs. */
   private CompletableFuture<RequestResult> sendTransfer(
-      UUID id, Payment payment, Function<Action.Transfer, CompletableFuture<RequestResult>> send) {
+      UUID id,
+      Payment payment,
+      BiFunction<Action.Transfer, Runnable, CompletableFuture<RequestResult>> send) {
+    long amount = payment.amount();
     return getFee()
         .thenCompose(
             fee ->
                 send.apply(
                     new Action.Transfer(
-                        payment.recipient(), payment.amount(), fee, payment.memo())))
+                        payment.recipient(), amount, getFeeLimit(amount), payment.memo()),
+                    () -> checkFee(fee, amount)))
         .exceptionally(failure -> RequestTracker.createUnknown(id, null, failure));
   }
 
+  /** Is signed as maxFee, since the ledger may charge another fee than a cached route shows. */
   long getFeeLimit(long amount) {
     return maxFee == null ? Math.max(USUAL_FEE_LIMIT, amount / 100) : maxFee;
   }
 
   private Action.Transfer createTransfer(Address recipient, long amount, long fee, String memo) {
-    Action.Transfer transfer = new Action.Transfer(recipient, amount, fee, memo);
-    checkFee(transfer);
+    Action.Transfer transfer = new Action.Transfer(recipient, amount, getFeeLimit(amount), memo);
+    checkFee(fee, amount);
     return transfer;
   }
 
-  private void checkFee(Action.Transfer transfer) {
-    long limit = getFeeLimit(transfer.amount());
-    if (transfer.maxFee() > limit) {
-      throw new UnusualFeeException(transfer.maxFee(), limit, transfer.amount());
+  private void checkFee(long fee, long amount) {
+    long limit = getFeeLimit(amount);
+    if (fee > limit) {
+      throw new UnusualFeeException(fee, limit, amount);
     }
   }
 }

@@ -2,6 +2,7 @@ package org.tarnwell.client;
 
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.GrantTerms;
@@ -11,8 +12,10 @@ public final class WalletGrants {
   private final NetworkClient client;
   private final Wallet wallet;
   private final WalletReader reader;
+  private final RequestSender sender;
 
-  WalletGrants(NetworkClient client, Wallet wallet, WalletReader reader) {
+  WalletGrants(NetworkClient client, Wallet wallet, WalletReader reader, RequestSender sender) {
+    this.sender = sender;
     this.client = client;
     this.wallet = wallet;
     this.reader = reader;
@@ -25,16 +28,39 @@ public final class WalletGrants {
   public CompletableFuture<RequestResult> createGrant(UUID id, GrantTerms terms) {
     Ed25519.requireValidKey(terms.key());
     // The wallet pays the fees of the grant's payments, so its limit on a fee applies.
-    return wallet.submitWithFee(
-        id, terms.limit(), _ -> new Action.CreateGrant(terms, wallet.getFeeLimit(terms.limit())));
+    return wallet.submitWithFee(id, terms.limit(), limit -> new Action.CreateGrant(terms, limit));
   }
 
   /**
    * Ends a grant, once per id. The result is REJECTED with NO_GRANT if it is not open, and with
-   * NOT_PERMITTED if it is a hold.
+   * NOT_PERMITTED if it is a hold. A creation that has not applied yet never will.
    */
   public CompletableFuture<RequestResult> revokeGrant(UUID id, UUID grantId) {
-    return wallet.submitOnce(id, new Action.EndGrant(grantId));
+    return client.runRequest(
+        id,
+        () -> {
+          cancelCreation(grantId);
+          return Scheduler.awaitResult(wallet.submitOnce(id, new Action.EndGrant(grantId)));
+        });
+  }
+
+  /** Gives grantId an outcome, so that a delayed creation cannot follow the revocation. */
+  private void cancelCreation(UUID grantId) throws InterruptedException {
+    RequestResult creation;
+    try {
+      creation =
+          Scheduler.awaitResult(
+              sender.sendIfAbsent(grantId, new Action.Cancel(), client.computeDeadlineNs()));
+    } catch (ClientException refusal) {
+      // grantId has another outcome, or this key can sign no request under it.
+      if (refusal instanceof ConflictException || refusal.getCode() == ProblemCode.UNAUTHORIZED) {
+        return;
+      }
+      throw refusal;
+    }
+    if (creation.outcome() == null) {
+      throw new ClientException(ProblemCode.TIMEOUT, creation.detail());
+    }
   }
 
   /** Reads the balance, grants and holds linearizably. A view key will do. */

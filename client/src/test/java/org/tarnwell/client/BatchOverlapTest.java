@@ -2,6 +2,7 @@ package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -147,6 +148,13 @@ class BatchOverlapTest extends NetworkFixture {
     sendSalaryAround(() -> wallet.sendPayment(ID, RECIPIENT, 5, "by hand").join()).join();
     assertThat(sendRows("March", SALARY).join().getFirst().isRepeat()).isTrue();
     assertThat(listPayments()).containsExactly(new Payment(RECIPIENT, 5, "by hand"), SALARY);
+  }
+
+  @Test
+  void rowInFlightIsNotPaidUnderAnotherBatchId() {
+    sendSalaryAround(() -> sendRows("Payroll of March", SALARY).join()).join();
+    expectFailure(
+        "j1-concurrent-batch-row", () -> assertThat(listPayments()).containsExactly(SALARY));
   }
 
   @Test

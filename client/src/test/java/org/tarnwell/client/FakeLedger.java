@@ -1,5 +1,6 @@
 package org.tarnwell.client;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -37,6 +38,8 @@ import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Grant;
+import org.tarnwell.protocol.wallet.GrantTerms;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
@@ -46,6 +49,10 @@ import org.tarnwell.protocol.wallet.WalletState;
 final class FakeLedger {
   static final Hash NETWORK_ID = Hashing.hashBytes(new byte[] {7});
   static final long OPENING_BALANCE = 1_000_000;
+
+  /** Starts with 32 zero bits, and not with the 40 of a row. */
+  private static final long UNMARKED_SALT = 1L << 31;
+
   static final List<Signer> NODES =
       IntStream.range(0, 6).mapToObj(FakeLedger::createSigner).toList();
 
@@ -56,6 +63,13 @@ final class FakeLedger {
   final Set<PublicKey> unopenedWallets = ConcurrentHashMap.newKeySet();
   final Set<UUID> refusedIds = ConcurrentHashMap.newKeySet();
   volatile boolean isRefusing;
+
+  /** Whether every transfer is rejected with INSUFFICIENT_FUNDS. */
+  volatile boolean isRejecting;
+
+  /** What one hold of every wallet reserves. */
+  volatile long heldAmount;
+
   volatile int currentEpoch;
   volatile long chainHeight = 100;
   volatile List<Integer> heldLedgers = List.of();
@@ -65,10 +79,14 @@ final class FakeLedger {
 
   volatile long fee = 1;
 
+  /** Whether every salt looks like that of a row, and not only those of rows. */
+  volatile boolean marksEverySalt = true;
+
   private final Map<PublicKey, List<ResultProof>> histories = new HashMap<>();
   private final List<UpdateId> updateIds = new ArrayList<>();
   private Header head;
   private long channelSequence;
+  private boolean isApplyingRows;
 
   FakeLedger(int id) {
     this.id = id;
@@ -156,11 +174,12 @@ final class FakeLedger {
             sender,
             sequence,
             transfer.memo());
+    boolean isRejected = amount > OPENING_BALANCE || isRejecting;
     List<ResultProof> saved =
-        amount > OPENING_BALANCE
+        isRejected
             ? saveResults(new Result.Rejection(request, Reason.INSUFFICIENT_FUNDS))
             : destination == this ? saveResults(debit, credit) : saveResults(debit);
-    if (destination != this && amount <= OPENING_BALANCE) {
+    if (destination != this && !isRejected) {
       Reason reason =
           transfer.memo().equals("refuse")
                   || destination.isRefusing
@@ -206,10 +225,11 @@ final class FakeLedger {
             .filter(row -> !LegacyClaims.isClaim(row.recipient()))
             .mapToLong(row -> row.amount() + fee)
             .sum();
-    if (requiredAmount > getState(request.wallet().key()).balance()) {
+    if (isRejecting || requiredAmount > getState(request.wallet().key()).balance() - heldAmount) {
       return saveOutcome(request.id(), new Result.Rejection(request, Reason.INSUFFICIENT_FUNDS));
     }
     List<Result.RowOutcome> rowOutcomes = new ArrayList<>();
+    isApplyingRows = true;
     for (Action.Row row : part.rows()) {
       Action transfer = new Action.Transfer(row.recipient(), row.amount(), fee, row.memo());
       Request rowRequest = new Request(request.wallet(), row.id(), request.expiry(), transfer);
@@ -223,7 +243,36 @@ final class FakeLedger {
           new Result.RowOutcome(
               null, ((Result.Posting) outcome.proof().result()).channelSequence()));
     }
+    isApplyingRows = false;
     return saveOutcome(request.id(), new Result.RowOutcomes(request, rowOutcomes));
+  }
+
+  /**
+   * Voids every result, and repeats the entries of payments with other ledgers, as a repair does.
+   */
+  synchronized void repairChannels() {
+    List<Result.WalletEntry> entries =
+        List.copyOf(histories.keySet()).stream().flatMap(key -> listEntries(key).stream()).toList();
+    histories.clear();
+    outcomes.clear();
+    for (Result.WalletEntry lost : entries) {
+      if (lost.channelSequence() != 0) {
+        Result entry =
+            createEntry(
+                lost.wallet(),
+                lost.type(),
+                lost.amount(),
+                lost.id(),
+                lost.counterparty(),
+                lost.channelSequence(),
+                lost.memo());
+        if (lost.type() == EntryType.DEBIT) {
+          saveOutcome(lost.id(), entry);
+        } else {
+          saveResults(entry);
+        }
+      }
+    }
   }
 
   /** Returns why transfer cannot pay its payment request, or null. */
@@ -300,7 +349,10 @@ final class FakeLedger {
         sequence,
         memo,
         timeMillis,
-        timeMillis == 0 ? null : new UUID(id, state.sequence()));
+        timeMillis == 0
+            ? null
+            : new UUID(
+                isApplyingRows || marksEverySalt ? id : UNMARKED_SALT + id, state.sequence()));
   }
 
   synchronized Answer.Outcome saveOutcome(UUID requestId, Result result) {
@@ -327,8 +379,15 @@ final class FakeLedger {
         new Statement.Absence(
             new Address(id, call.wallet()),
             statedHeight,
-            call.ids().stream().filter(requestId -> !outcomes.containsKey(requestId)).toList(),
+            call.ids().stream().filter(requestId -> !hasOutcome(call.wallet(), requestId)).toList(),
             heldLedgers));
+  }
+
+  private boolean hasOutcome(PublicKey wallet, UUID requestId) {
+    Answer.Outcome outcome = outcomes.get(requestId);
+    return outcome != null
+        && !(outcome.proof().result() instanceof Result.Posting entry
+            && !entry.wallet().equals(wallet));
   }
 
   synchronized Answer signCommit(int node, long height) {
@@ -353,23 +412,31 @@ final class FakeLedger {
     return proofs;
   }
 
-  /** Answers a read without entries, of a wallet without grants. */
+  /** Answers a read without entries, with the hold of {@link #heldAmount}. */
   synchronized Answer.GrantsPage readGrants(Call.Read read) {
     WalletState state = getState(read.wallet());
     Hash stateHash = Hashing.hashRecord(state);
     int index = GrantTree.computePathIndex(0);
     List<Hash> siblings =
         new ArrayList<>(Collections.nCopies(GrantTree.PATH_LENGTH - 1, NETWORK_ID));
+    List<Grant> grants = heldAmount == 0 ? List.of() : List.of(createHold(read.wallet()));
+    Hash grantsRoot = new MerkleTree(grants.stream().map(Hashing::hashRecord).toList()).getRoot();
     Hash rightChild =
-        new MerklePath(index - (1 << siblings.size()), siblings).computeRoot(Hash.ZERO);
+        new MerklePath(index - (1 << siblings.size()), siblings).computeRoot(grantsRoot);
     siblings.add(stateHash);
     MerkleTree states = new MerkleTree(List.of(stateHash, rightChild));
     MerkleTree nonces = new MerkleTree(List.of(Hashing.hashRecord(new ReadNonce(read.nonce()))));
     HeaderProof header = saveHeader(Hash.ZERO, states.getRoot(), nonces.getRoot());
     return new Answer.GrantsPage(
         new Answer.WalletPage(state, states.getPath(0), header, nonces.getPath(0), List.of(), null),
-        List.of(),
+        grants,
         new MerklePath(index, siblings));
+  }
+
+  private Grant createHold(PublicKey wallet) {
+    GrantTerms terms =
+        GrantTerms.createHold(wallet, new Address(id, wallet), heldAmount, Duration.ofDays(1));
+    return new Grant(wallet, new UUID(0, 1), terms, timeMillis, 0, 0, 0, 0, 0);
   }
 
   synchronized Answer.WalletPage readPage(Call.Read read) {

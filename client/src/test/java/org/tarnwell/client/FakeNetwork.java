@@ -92,6 +92,7 @@ final class FakeNetwork implements AutoCloseable {
   private final List<HttpServer> nodeServers = new ArrayList<>();
 
   FakeNetwork() throws IOException {
+    ledgers.forEach(ledger -> ledger.marksEverySalt = false);
     server = startServer(this::serveChain);
     for (int index = 0; index < 6; index++) {
       int node = index;
@@ -169,6 +170,11 @@ final class FakeNetwork implements AutoCloseable {
         UUID id = request.id();
         PublicKey wallet = request.wallet().key();
         yield switch (request.action()) {
+          case Action.Transfer claim when LegacyClaims.isClaim(claim.recipient()) ->
+              ledger.saveOutcome(id, new Result.Rejection(request, Reason.UNKNOWN_LEDGER));
+          case Action.CreateGrant _ -> ledger.saveOutcome(id, new Result.GrantOutcome(request));
+          case Action.EndGrant _ ->
+              ledger.saveOutcome(id, new Result.Rejection(request, Reason.NO_GRANT));
           case Action.Transfer transfer ->
               ledger.applyTransfer(request, ledgers.get(transfer.recipient().ledger()));
           case Action.MultiTransfer _ -> ledger.applyRows(request, ledgers);

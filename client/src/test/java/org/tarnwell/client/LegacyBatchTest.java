@@ -110,6 +110,25 @@ class LegacyBatchTest extends NetworkFixture {
   }
 
   @Test
+  void claimOfOtherRowsAfterTheReviewStopsAnAtomicRun() {
+    Wallet atomic = wallet.withAtomicBatches();
+    assertFailsWith(
+        atomic.sendBatch(
+            "March", List.of(MOVED_SALARY), _ -> commitRecord("claim", 0), (_, _) -> {}),
+        ProblemCode.CONFLICT);
+    assertThat(listParts()).isEmpty();
+  }
+
+  @Test
+  void atomicPartFollowsAClaimThatExpiresWithIt() {
+    wallet.withAtomicBatches().sendBatch("March", List.of(SALARY), (_, _) -> {}).join();
+    UUID id = RequestIds.deriveId(BATCH_UUID, "claim:0");
+    Request claim = source.outcomes.get(id).proof().result().findRequest();
+    assertThat(((Action.Transfer) claim.action()).memo()).endsWith(" 1 " + hashSalary());
+    assertThat(listParts().map(Request::expiry)).containsExactly(claim.expiry());
+  }
+
+  @Test
   void claimOfEqualRowsAfterTheReviewStopsNoRun() {
     wallet.sendBatch("March", List.of(SALARY), _ -> commitRecord("claim", 0), (_, _) -> {}).join();
     assertThat(listPayments()).containsExactly(SALARY);

@@ -275,6 +275,32 @@ class NetworkClientTest extends NetworkFixture {
         .isEqualTo(900_000);
   }
 
+  /**
+   * The ledger may charge more than a cached route shows, after an increase or before a decrease.
+   */
+  @Test
+  void everyPaymentSignsTheLimitAsItsMaxFee() {
+    client.getWallet(1, RECIPIENT_KEY).sendPayment(ID, wallet.getAddress(), 20_000, "").join();
+    Result.Posting credit = wallet.findCredit(ID, RECIPIENT).join();
+    network.receivedCalls.clear();
+    List<Payment> rows =
+        List.of(new Payment(RECIPIENT, 30_000, ""), new Payment(RECIPIENT, 20_000, ""));
+    wallet.sendBatch("March", rows, (_, _) -> {}).join();
+    wallet.sendSplit(RequestIds.createId(), rows).join();
+    wallet.submitSplit(RequestIds.createId(), rows).join();
+    wallet.sendPayment(RECIPIENT, 20_000, "").join();
+    wallet.sendPayment(RequestIds.createId(), RECIPIENT, 20_000, "").join();
+    client.sendRequest(wallet.preparePayment(ID, RECIPIENT, 20_000, "").join()).join();
+    wallet.payRequest(network.createRequest(RECIPIENT, 20_000)).join();
+    wallet.refundPayment(credit, 20_000).join();
+    wallet.withMaxFee(200).sendPayment(RECIPIENT, 1, "").join();
+    assertThat(listSubmissions().map(SignedRequest::request).distinct().map(Request::action))
+        .filteredOn(action -> !(action instanceof Action.Cancel))
+        .hasSize(9)
+        .extracting("maxFee")
+        .containsOnly(200L);
+  }
+
   @Test
   void repeatIgnoresTheFeeLimit() {
     List<Payment> rows = List.of(new Payment(RECIPIENT, 2, ""));

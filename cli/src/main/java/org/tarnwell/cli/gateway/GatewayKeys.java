@@ -8,6 +8,7 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.KeyFile;
+import org.tarnwell.client.RequestIds;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.wallet.Address;
 
@@ -27,7 +28,7 @@ record GatewayKeys(KeyFile master) {
   /** Returns a request id for wallet that nobody can compute without the master key. */
   UUID deriveMarkerId(Address wallet) {
     byte[] tag = computeHmac(master.seed().getArray(), "marker:" + wallet);
-    return IdempotencyKeys.deriveId("marker:" + HexFormat.of().formatHex(tag));
+    return RequestIds.deriveLabelId("marker:" + HexFormat.of().formatHex(tag));
   }
 
   private KeyFile deriveKey(String label, @Nullable Integer ledger) {

@@ -22,11 +22,12 @@ import org.tarnwell.cli.gateway.Messages.PaymentOutcome;
 import org.tarnwell.cli.gateway.Operation.Input;
 import org.tarnwell.client.Grantee;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.Payment;
+import org.tarnwell.client.RequestIds;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.update.Result;
-import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.GrantTerms;
 import org.tarnwell.server.http.ApiException;
@@ -44,35 +45,31 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
             .sendPayment(input.getRequestId(), body.to(), body.amount(), getMemo(body.memo())));
   }
 
-  /** The SDK's sendSplit is a batch, whose repeat may add rows. One request has a fixed content. */
   Outcome sendSplit(Input input) {
-    Wallet wallet = wallets.getWallet(input);
     UUID id = input.getRequestId();
-    List<Action.Row> rows = new ArrayList<>();
-    for (NewPayment row : input.getBody(NewSplit.class).payments()) {
-      UUID rowId = IdempotencyKeys.deriveRowId(id, rows.size());
-      rows.add(new Action.Row(rowId, row.to(), row.amount(), getMemo(row.memo())));
-    }
-    long minAmount = rows.stream().mapToLong(Action.Row::amount).min().orElse(0);
-    Outcome debit =
-        awaitOutcome(
-            wallet.submitWithFee(
-                id, minAmount, fee -> new Action.MultiTransfer(rows, fee, id, true)));
-    if (debit.status() != FinalStatus.COMPLETED) {
-      return debit;
+    List<Payment> rows =
+        input.getBody(NewSplit.class).payments().stream()
+            .map(row -> new Payment(row.to(), row.amount(), getMemo(row.memo())))
+            .toList();
+    List<Outcome> outcomes =
+        wallets.getWallet(input).submitSplit(id, rows).join().stream()
+            .map(GatewayPayments::createOutcome)
+            .toList();
+    if (outcomes.stream().allMatch(row -> row.id().equals(id))) {
+      return outcomes.getFirst();
     }
     List<PaymentOutcome> payments = new ArrayList<>();
-    Outcome decisive = debit;
-    for (var status : rows.stream().map(row -> wallet.getStatus(row.id())).toList()) {
-      Outcome row = awaitOutcome(status);
+    Outcome decisive = outcomes.getFirst();
+    for (Outcome row : outcomes) {
       decisive = decisive.status() == FinalStatus.COMPLETED ? row : decisive;
+      int rowIndex = payments.size();
       payments.add(
           new PaymentOutcome(
-              row.id(),
+              RequestIds.deriveSplitRowId(id, rowIndex),
               row.status(),
               row.reason(),
-              Objects.requireNonNull(row.amount()),
-              Objects.requireNonNull(row.fee())));
+              rows.get(rowIndex).amount(),
+              Objects.requireNonNullElse(row.fee(), 0L)));
     }
     return new Outcome(id, decisive.status(), decisive.reason(), null, null, payments);
   }
@@ -203,7 +200,10 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
   }
 
   private static Outcome awaitOutcome(CompletableFuture<RequestResult> future) {
-    RequestResult result = future.join();
+    return createOutcome(future.join());
+  }
+
+  private static Outcome createOutcome(RequestResult result) {
     if (result.status() == RequestResult.Status.UNKNOWN) {
       throw new ApiException(
           ProblemCode.TIMEOUT,

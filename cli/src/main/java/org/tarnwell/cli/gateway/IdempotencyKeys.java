@@ -1,9 +1,7 @@
 package org.tarnwell.cli.gateway;
 
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.UUID;
-import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.client.RequestIds;
 
 /**
  * Maps an Idempotency-Key to a request id, which the ledger applies once. The mapping must never
@@ -21,19 +19,8 @@ final class IdempotencyKeys {
     if (!key.matches("[ -~]{1,255}") || key.isBlank()) {
       throw new IllegalArgumentException("expected 1 to 255 printable ASCII characters");
     }
-    return key.matches(VERSION_7_UUID) ? UUID.fromString(key) : deriveId("key:" + key);
-  }
-
-  static UUID deriveRowId(UUID splitId, int rowIndex) {
-    return deriveId("row:" + splitId + ":" + rowIndex);
-  }
-
-  /** Returns a version 8 UUID that has neither a recovery key's form nor a payment request's. */
-  static UUID deriveId(String label) {
-    ByteBuffer words =
-        ByteBuffer.wrap(Hashing.hashBytes(label.getBytes(StandardCharsets.UTF_8)).getArray());
-    return new UUID(
-        (words.getLong() & Long.MAX_VALUE & ~0xf000L) | 0x8000,
-        (words.getLong() >>> 2) | Long.MIN_VALUE | 0x100);
+    return key.matches(VERSION_7_UUID)
+        ? UUID.fromString(key)
+        : RequestIds.deriveLabelId("key:" + key);
   }
 }

@@ -210,7 +210,14 @@ final class BatchCommand extends WalletSubcommand {
               batchId,
               batch.listPayments(),
               review -> {
-                checkSimilarRows(new BatchFindings(file, batch, review));
+                BatchFindings findings = new BatchFindings(file, batch, review);
+                if (isReviewed.get()) {
+                  if (!allowsSimilarRows) {
+                    findings.refuseRowsPaidMeanwhile();
+                  }
+                  return;
+                }
+                checkSimilarRows(findings);
                 // Otherwise streamBatch refuses the batch, which must leave no file.
                 if (review.hasSufficientBalance()) {
                   prepareResultFile(output, review, Arrays.asList(results));

@@ -72,6 +72,17 @@ record BatchFindings(Path file, BatchFile batch, BatchReview review) {
     }
   }
 
+  /** Throws if a review during the run shows a row that another payment may have paid. */
+  void refuseRowsPaidMeanwhile() {
+    Optional<String> rows =
+        describeRows(row -> row.similarPayment() != null, BatchFindings::describeSimilarPayment);
+    if (rows.isPresent()) {
+      throw new CommandException(
+          "the unpaid rows were not sent: during this run, these rows may have been paid under other ids:\n%s\nRemove the paid rows. If they are new payments, add --allow-similar."
+              .formatted(rows.get()));
+    }
+  }
+
   /** Throws if a run would refuse the batch, or a row of it would fail. */
   void requirePayableRows() {
     if (!review.hasSufficientBalance()) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.client.KeyFile;
+import org.tarnwell.client.RequestIds;
 import org.tarnwell.protocol.encoding.Bytes;
 
 class GatewayTest {
@@ -32,7 +33,7 @@ class GatewayTest {
     UUID id = UUID.fromString("5dc789f8-1d5e-85e5-b9e4-6c0b92b92730");
     assertThat(IdempotencyKeys.parseKey("order-17")).isEqualTo(id);
     assertThat(IdempotencyKeys.parseKey("\"order-17\"")).isEqualTo(id);
-    assertThat(IdempotencyKeys.deriveRowId(id, 2))
+    assertThat(RequestIds.deriveSplitRowId(id, 2))
         .hasToString("2dda1913-1de2-810f-a180-6ee940897157");
     String version7 = "01900000-0000-7000-8000-00000000000a";
     assertThat(IdempotencyKeys.parseKey(version7)).hasToString(version7);

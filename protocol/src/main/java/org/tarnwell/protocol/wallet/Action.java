@@ -226,6 +226,11 @@ public sealed interface Action {
   }
 
   private static void requireValidText(String name, String text) {
+    for (int index = 0; index < text.length(); index = text.offsetByCodePoints(index, 1)) {
+      if (Character.getType(text.codePointAt(index)) == Character.SURROGATE) {
+        throw new IllegalArgumentException(name + " has an unpaired surrogate at index=" + index);
+      }
+    }
     int byteCount = text.getBytes(StandardCharsets.UTF_8).length;
     if (byteCount > Limits.MAX_MEMO_BYTES) {
       throw new IllegalArgumentException(

@@ -1,0 +1,112 @@
+package org.tarnwell.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Request;
+
+/** Refunds and payment requests whose earlier attempts a declared base has voided. */
+class RepairedRepeatTest extends NetworkFixture {
+  private Result.Posting credit;
+
+  @BeforeEach
+  void receivePayment() {
+    client.getWallet(1, RECIPIENT_KEY).sendPayment(ID, wallet.getAddress(), 500, "").join();
+    credit = wallet.findCredit(ID, RECIPIENT).join();
+  }
+
+  private void rejectRefund(String refundId) {
+    source.isRejecting = true;
+    assertThat(wallet.refundPayment(credit, 300, refundId).join().status())
+        .isEqualTo(Status.REJECTED);
+    source.isRejecting = false;
+  }
+
+  @Test
+  void refundAfterUnusedSlotsCountsTowardsTheSum() {
+    for (int attempt = 0; attempt < 3; attempt++) {
+      rejectRefund("item-1");
+    }
+    wallet.refundPayment(credit, 300, "item-1").join();
+    source.repairChannels();
+    assertThatThrownBy(wallet.refundPayment(credit, 201, "item-2")::join)
+        .hasMessageContaining("remaining 200");
+    wallet.refundPayment(credit, 200, "item-2").join();
+    assertThatThrownBy(wallet.refundPayment(credit, 1, "item-3")::join)
+        .hasMessageContaining("remaining 0");
+    assertThat(wallet.refundOnce(credit, 300, "item-1").join().isRepeat()).isTrue();
+    assertThat(listPayments()).extracting(Payment::amount).containsExactly(300L, 200L);
+  }
+
+  @Test
+  void refundWaitsForTheRepairOfItsChannel() {
+    source.heldLedgers = List.of(1);
+    CompletableFuture<RequestResult> refund = wallet.refundPayment(credit, 500);
+    waitUntil(() -> refund.isDone() || countAbsenceCalls() > 9);
+    assertThat(listSubmissions().filter(signed -> signed.request().wallet().ledger() == 0))
+        .isEmpty();
+    source.applyTransfer(createRefund(1), network.ledgers.get(1));
+    source.heldLedgers = List.of();
+    assertThat(refund.join().isRepeat()).isTrue();
+    assertThat(listPayments()).hasSize(1);
+  }
+
+  private long countAbsenceCalls() {
+    return network.receivedCalls.stream()
+        .filter(call -> call.ledger() == 0 && call.call() instanceof Call.GetAbsence)
+        .count();
+  }
+
+  private Request createRefund(int slot) {
+    return new Request(
+        wallet.getAddress(),
+        RequestIds.deriveRefundId(ID, RECIPIENT, slot),
+        130,
+        new Action.Transfer(RECIPIENT, 500, 1, "refund " + ID + " #0123456789ab"));
+  }
+
+  @Test
+  void signatureThatWasInFlightDuringTheDeclarationPaysNoSecondRefund() {
+    rejectRefund("item-1");
+    Request delayed = createRefund(1);
+    source.repairChannels();
+    wallet.refundPayment(credit, 500).join();
+    source.applyTransfer(delayed, network.ledgers.get(1));
+    expectFailure("refund-in-flight-across-repair", () -> assertThat(listPayments()).hasSize(1));
+  }
+
+  @Test
+  void plainPaymentUnderALaterAttemptsIdIsNoAttempt() {
+    PaymentRequest request = network.createRequest(RECIPIENT, 5);
+    sendRawPayment(wallet, RequestIds.deriveAttemptId(request.id(), 3), 5, request.reference());
+    assertThat(wallet.payRequest(request).join().status()).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void paidRequestKeepsItsStatusAndItsFirstOutcome() {
+    PaymentRequest request = network.createRequest(RECIPIENT, 5);
+    source.isRejecting = true;
+    wallet.payRequest(request).join();
+    source.isRejecting = false;
+    wallet.payRequest(request).join();
+    source.repairChannels();
+    assertThat(wallet.getStatus(request).join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(wallet.getStatus(request.id()).join().status()).isEqualTo(Status.COMPLETED);
+
+    // A client of release 0.4 signs the first attempt again, which is refunded as ALREADY_PAID.
+    Action attempt = new Action.Transfer(RECIPIENT, 5, 1, request.reference(), request.getTerms());
+    source.applyTransfer(
+        new Request(wallet.getAddress(), RequestIds.deriveAttemptId(request.id(), 0), 130, attempt),
+        network.ledgers.get(1));
+    assertThat(wallet.payRequest(request).join().status()).isEqualTo(Status.COMPLETED);
+  }
+}

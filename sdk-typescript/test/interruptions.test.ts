@@ -1,0 +1,121 @@
+// Runs interruptions.json of test-vectors, and other repeats after a repair, against a ledger in memory.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { sendRefund, sendRequestPayment } from "../src/checkout-payer.js";
+import { createPaymentRequest, ExcessiveRefundError, parseAddress } from "../src/index.js";
+import { createKey, getKeyAddress } from "../src/keys.js";
+import { RefundSlots } from "../src/refunds.js";
+import { computeSplitRowId, summarizeRows } from "../src/row-status.js";
+import type { Posting } from "../src/verification.js";
+import { MemoryLedger, PAYER } from "./memory-ledger.js";
+
+interface Step {
+  fault: string;
+  status: string;
+}
+
+const table: { operations: string[]; interruptions: object; histories: Step[][] } = JSON.parse(
+  readFileSync(new URL("../../test-vectors/interruptions.json", import.meta.url), "utf8"),
+);
+const ID = "0190f1a2-7b3c-7d4e-8f50-123456789abc";
+const REMOTE = getKeyAddress(createKey(1));
+const ROWS = [
+  { to: REMOTE, amount: 500n, memo: "first" },
+  { to: REMOTE, amount: 7n, memo: "second" },
+  { to: getKeyAddress(createKey(0)), amount: 9n, memo: "local" },
+];
+const wallet = parseAddress(PAYER).key;
+const CREDIT = { type: "credit", id: ID, wallet, counterparty: REMOTE, amount: 500n } as Posting;
+const REQUEST = createPaymentRequest({ to: REMOTE, amount: 500n });
+const { signal } = new AbortController();
+
+function refundCredit(ledger: MemoryLedger, amount: bigint, refundId?: string) {
+  const fields = { amount, refundId, mayBeAmbiguous: false };
+  return sendRefund(ledger.createCheckoutContext(), CREDIT, fields);
+}
+
+async function runOperation(ledger: MemoryLedger, operation: string) {
+  if (operation === "refund") return refundCredit(ledger, 500n);
+  if (operation === "payment_request")
+    return sendRequestPayment(ledger.createCheckoutContext(), REQUEST);
+  const payer = ledger.createPayer({ id: ID, rows: ROWS, isAtomic: operation === "split" });
+  return (await (operation === "split" ? payer.sendUnreviewedRows() : payer.sendRows()))[0];
+}
+
+/** The SDK keeps no state between calls, so only the delayed signatures show a restart or a new key. */
+async function runScenario(operation: string, history: Step[], interruption = "", stepIndex = -1) {
+  const ledger = new MemoryLedger();
+  const description = JSON.stringify({ history, interruption, stepIndex });
+  for (const [index, { fault, status }] of history.entries()) {
+    ledger.isRejecting = fault === "rejection";
+    ledger.isSilent = fault === "silence";
+    ledger.isDelaying = fault === "delay";
+    ledger.decideStatus = ({ recipient }) =>
+      fault === "refusal" && recipient === REMOTE ? "refunded" : "completed";
+    const result = await runOperation(ledger, operation);
+    assert.equal(result?.status, status, `call ${index} of ${description}`);
+    if (index !== stepIndex) continue;
+    if (interruption === "restart") ledger.applyDelayedRequests();
+    else if (interruption === "key_rotation") ledger.delayedRequests.length = 0;
+    else if (interruption === "repair") ledger.repairChannels();
+    else throw new Error(`unknown interruption=${interruption}`);
+  }
+  ledger.applyDelayedRequests();
+  const paidAmounts = [...ledger.debits.values()]
+    .filter(({ status }) => status === "completed")
+    .map(({ amount }) => amount);
+  const expected = ["split", "batch"].includes(operation) ? [500n, 7n, 9n] : [500n];
+  assert.deepEqual(paidAmounts.sort(), expected, description);
+}
+
+for (const operation of table.operations) {
+  test(`interruptions.json: every history of a ${operation} pays once`, async () => {
+    for (const history of table.histories) {
+      await runScenario(operation, history);
+      for (const interruption of Object.keys(table.interruptions))
+        for (let stepIndex = 0; stepIndex < history.length - 1; stepIndex++)
+          await runScenario(operation, history, interruption, stepIndex);
+    }
+  });
+}
+
+test("a refund after unused slots is listed, and counts towards the sum", async () => {
+  const ledger = new MemoryLedger();
+  ledger.isRejecting = true;
+  for (let attempt = 0; attempt < 3; attempt++) await refundCredit(ledger, 300n, "item-1");
+  ledger.isRejecting = false;
+  await refundCredit(ledger, 300n, "item-1");
+  ledger.repairChannels();
+  await assert.rejects(refundCredit(ledger, 201n, "item-2"), new ExcessiveRefundError(201n, 200n));
+  await refundCredit(ledger, 200n, "item-2");
+  const slots = new RefundSlots(ledger.createCheckoutContext().outcomes, REMOTE, ID);
+  await slots.readAllSlots(signal);
+  assert.equal(slots.refundedAmount, 500n);
+});
+
+test("a split's row ids are those of the gateway", () => {
+  assert.equal(
+    computeSplitRowId("5dc789f8-1d5e-85e5-b9e4-6c0b92b92730", 2),
+    "2dda1913-1de2-810f-a180-6ee940897157",
+  );
+});
+
+test("the status of a request with rows is that of its rows", async () => {
+  const getStatus = (memos: string[], changeLedger?: (ledger: MemoryLedger) => unknown) => {
+    const ledger = new MemoryLedger();
+    ledger.decideStatus = ({ memo }) => (memo === "refuse" ? "refunded" : "completed");
+    const rows = memos.map((memo, index) => {
+      return { id: computeSplitRowId(ID, index), recipient: REMOTE, amount: 5n, memo };
+    });
+    ledger.applyAction(ID, { kind: "multi_transfer", rows, maxFee: 1n, nonce: ID, isAtomic: true });
+    changeLedger?.(ledger);
+    const outcome = ledger.applyAction(ID, { kind: "cancel" });
+    return summarizeRows(ledger.createLookups(), ID, outcome, signal).then(({ status }) => status);
+  };
+  assert.equal(await getStatus(["", ""]), "completed");
+  assert.equal(await getStatus(["refuse", "refuse"]), "refunded");
+  assert.equal(await getStatus(["", "refuse"]), "unknown");
+  // A gateway of release 0.4 cancels a split whose rows a repair has repeated.
+  assert.equal(await getStatus(["", ""], (ledger) => ledger.repairChannels()), "unknown");
+});
