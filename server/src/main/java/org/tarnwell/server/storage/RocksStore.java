@@ -479,10 +479,12 @@ public final class RocksStore implements Store, AutoCloseable {
     bufferedBytes = 0;
     writesOverdue = false;
     unsyncedInEngine = !sync;
+    // The listener must not retain the writes: during a start, no loop runs it.
+    CompletableFuture<Void> written = batch.written();
     runOnCompletion(
-        batch.written(),
+        written,
         _ -> {
-          if (inFlight == batch) {
+          if (inFlight != null && inFlight.written() == written) {
             finishBatch();
           }
         });

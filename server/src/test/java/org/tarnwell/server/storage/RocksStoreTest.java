@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -75,6 +77,28 @@ class RocksStoreTest {
           .filter(file -> file.toString().endsWith(WriteAheadLog.FILE_SUFFIX))
           .min(Comparator.naturalOrder())
           .orElseThrow();
+    }
+  }
+
+  /** The import of a genesis is one event. */
+  @Test
+  void blockingSyncFreesItsWritesWithinTheEvent() throws Exception {
+    try (LoopThread thread = openStore(directory)) {
+      long retainedCount =
+          thread.callOnLoop(
+              () -> {
+                List<WeakReference<byte[]>> values = new ArrayList<>();
+                for (int index = 0; index < 20; index++) {
+                  byte[] value = new byte[1000];
+                  values.add(new WeakReference<>(value));
+                  store.putValue(createKey(index), value);
+                  store.syncBlocking();
+                }
+                System.gc();
+                return values.stream().filter(value -> value.get() != null).count();
+              });
+      // The engine's thread may still refer to the last batch.
+      assertThat(retainedCount).isLessThan(5);
     }
   }
 
