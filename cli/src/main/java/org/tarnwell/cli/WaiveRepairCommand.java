@@ -25,7 +25,7 @@ final class WaiveRepairCommand extends FreezeCommands.RunningChainCommand {
   public Integer call() throws IOException, InterruptedException {
     if (!isForced) {
       throw new CommandException(
-          "nothing was waived. If ledger=%d lost a payment to or from peer=%d, that payment can be reported as expired and still apply later, exceed its grant, or pay a request twice. Make the peer commit if you can; otherwise repeat the command with --force"
+          "nothing was waived. If ledger=%d lost a payment to or from peer=%d, that payment can be reported as expired and still apply later, exceed its grant, pay a request twice, or be refunded for lack of headroom. Make the peer commit if you can; otherwise repeat the command with --force"
               .formatted(ledger, peer));
     }
     VoidHead waiver = VoidHead.createWaiver(peer);

@@ -41,10 +41,6 @@ final class Advances {
     return guaranteedAmounts.getOrDefault(guarantor, 0L);
   }
 
-  long sumAdvances() {
-    return guaranteedAmounts.values().stream().mapToLong(Long::longValue).sum();
-  }
-
   List<Advance> listAdvances() {
     return List.copyOf(advances.values());
   }

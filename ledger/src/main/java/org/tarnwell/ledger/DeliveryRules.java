@@ -67,6 +67,20 @@ final class DeliveryRules {
     return Admission.INVALID;
   }
 
+  /** Returns whether a credit of delivery must wait, so that no leader can cause its refund. */
+  static boolean awaitsRepair(LedgerState state, Entry.Delivery delivery) {
+    return !state.heldChannels.isEmpty()
+        && state.hasFormatFiveRules()
+        && countReadyMessages(
+                state,
+                delivery.getSource(),
+                delivery.messages(),
+                state.chainHeight,
+                Long.MAX_VALUE,
+                state.accounting.getCreditLimit())
+            < delivery.messages().size();
+  }
+
   /** Hashes the deliveries of different sources at once, ahead of their {@link #checkDelivery}. */
   static void hashDeliveries(LedgerState state, List<Entry> entries) {
     Set<Integer> sources = new HashSet<>();
@@ -110,7 +124,7 @@ final class DeliveryRules {
   /**
    * Returns how many of messages precede the first credit that should wait. A credit waits for
    * headroom only if settling the net position would make room for it. One that a void update may
-   * have accepted waits without a timeout, unless it exceeds all that the ledger can have had.
+   * have accepted waits until it fits, or until the administrator waives the repair.
    *
    * @param messages from the channel's next expected message
    * @param overdueSequence messages up to this one have waited long enough
@@ -153,8 +167,7 @@ final class DeliveryRules {
         long uncovered = credit.amount() - state.advances.getOwedAmount(credit.recipient());
         if (uncovered <= limit) {
           limit -= credit.amount();
-        } else if (uncovered - state.advances.sumAdvances() <= liquidity
-            && state.heldChannels.getHold(source).isAwaited(chainHeight)) {
+        } else if (state.heldChannels.getHold(source).isAwaited(chainHeight)) {
           return index;
         }
       } else if (state.wallets.findIndex(credit.recipient()) != WalletTable.ABSENT) {

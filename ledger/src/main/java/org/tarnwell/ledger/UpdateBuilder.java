@@ -350,7 +350,8 @@ public final class UpdateBuilder {
         || !(state.isFormatOne() || EntryChecks.isBounded(delivery, state.hasFormatFourRules()))) {
       return Admission.INVALID;
     }
-    if (delivery.getTimeMillis() > state.timeMillis) {
+    if (delivery.getTimeMillis() > state.timeMillis
+        || DeliveryRules.awaitsRepair(state, delivery)) {
       return Admission.DEFERRED;
     }
     new DeliveryExecutor(context).executeDelivery(delivery);

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -36,6 +38,7 @@ final class NetworkPropertyTest {
 
   private final TestChain chain = new TestChain();
   private final List<TestLedger> ledgers = new ArrayList<>();
+  private final Set<UUID> voidCreditIds = new HashSet<>();
   private SplittableRandom random;
   private long supply;
   private long voidWithdrawalAmount;
@@ -45,7 +48,7 @@ final class NetworkPropertyTest {
   }
 
   static IntStream listLossSeeds() {
-    return IntStream.range(0, 60);
+    return IntStream.range(0, 100);
   }
 
   @ParameterizedTest
@@ -92,6 +95,14 @@ final class NetworkPropertyTest {
     }
     settleNetwork();
     assertConserved();
+    assertThat(ledgers.stream().flatMap(ledger -> ledger.results.stream()))
+        .as("refunds of completed payments")
+        .filteredOn(
+            result ->
+                result instanceof Result.WalletEntry entry
+                    && entry.type() == EntryType.REFUND
+                    && voidCreditIds.contains(entry.id()))
+        .isEmpty();
   }
 
   /** The vault has paid every withdrawal. The chain lists each void one once. */
@@ -103,6 +114,8 @@ final class NetworkPropertyTest {
       if (result instanceof Result.WalletEntry entry && entry.isPayableWithdrawal()) {
         chain.addEvent(TestRepairs.createWithdrawalEvent(entry));
         voidWithdrawalAmount += entry.amount();
+      } else if (result instanceof Result.WalletEntry entry && entry.type() == EntryType.CREDIT) {
+        voidCreditIds.add(entry.id());
       }
     }
   }
@@ -211,7 +224,9 @@ final class NetworkPropertyTest {
         ResultProof proof = random.nextBoolean() ? proofs.getLast() : chooseElement(proofs);
         Entry.Delivery delivery = peer.createDelivery(ledger, proof);
         boolean isDeliverable = ledger.operator.isDeliverable(delivery, chain);
-        assertThat(builder.addEntry(delivery) == Admission.APPLIED).isEqualTo(isDeliverable);
+        boolean isApplicable =
+            isDeliverable && !DeliveryRules.awaitsRepair(ledger.operator.getState(), delivery);
+        assertThat(builder.addEntry(delivery) == Admission.APPLIED).isEqualTo(isApplicable);
       } else {
         Entry.Submission request = createRandomRequest(ledger, peer);
         if (RepairRules.awaitsRepair(ledger.operator.getState(), request.request().request())) {

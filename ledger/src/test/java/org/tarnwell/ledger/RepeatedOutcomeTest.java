@@ -13,7 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.chain.VoidHead;
-import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
@@ -51,7 +50,7 @@ final class RepeatedOutcomeTest {
 
     repairChannel(ledger, peer);
     assertThat(ledger.operator.listAwaitedPeers()).contains(peer.id);
-    deliverReadyMessages(peer);
+    offerDelivery(peer);
 
     assertThat(ledger.getBalance(merchant)).isEqualTo(BALANCE + 5);
     assertThat(ledger.results).filteredOn(Result.RequestPayment.class::isInstance).hasSize(1);
@@ -66,7 +65,7 @@ final class RepeatedOutcomeTest {
     repairChannel(ledger, third);
 
     assertThat(findRejection(payRequest)).isEqualTo(Reason.LEDGER_FULL);
-    deliverReadyMessages(peer);
+    offerDelivery(peer);
     assertThat(findRejection(payRequest)).isEqualTo(Reason.ALREADY_PAID);
   }
 
@@ -80,7 +79,7 @@ final class RepeatedOutcomeTest {
     repairChannel(ledger, peer);
     repairChannel(ledger, third);
 
-    deliverReadyMessages(peer);
+    offerDelivery(peer);
 
     assertThat(ledger.results).contains(new Result.Refusal(peer.id, 1, Reason.ALREADY_PAID));
   }
@@ -94,7 +93,7 @@ final class RepeatedOutcomeTest {
     peer.applyEntries(peer.createTransfer(0, ledger.getAddress(8), 40));
     repairChannel(ledger, peer);
 
-    deliverReadyMessages(peer);
+    offerDelivery(peer);
 
     assertThat(ledger.getBalance(opened)).isEqualTo(30);
     assertThat(ledger.results).contains(new Result.Refusal(peer.id, 2, Reason.UNKNOWN_RECIPIENT));
@@ -109,11 +108,10 @@ final class RepeatedOutcomeTest {
     repairChannel(ledger, peer);
     chain.advanceBlocks(20);
 
-    deliverReadyMessages(peer);
-    assertThat(ledger.operator.getInboundSequence(peer.id)).isZero();
+    assertThat(offerDelivery(peer)).isEqualTo(Admission.DEFERRED);
     chain.advanceBlocks(1);
     chain.addEvent(ledger.id, VaultEvent.Kind.ADD_LIQUIDITY, LIQUIDITY, merchant.key(), null);
-    deliverReadyMessages(peer);
+    offerDelivery(peer);
 
     assertThat(ledger.getBalance(merchant)).isEqualTo(BALANCE + 40_000);
   }
@@ -128,19 +126,22 @@ final class RepeatedOutcomeTest {
     assertThat(ledger.operator.getOwedAmount(merchant.key())).isEqualTo(40_000);
     repairChannel(ledger, peer);
 
-    deliverReadyMessages(peer);
+    offerDelivery(peer);
 
     assertThat(ledger.operator.getOwedAmount(merchant.key())).isZero();
     assertThat(ledger.operator.listRepairingPeers()).isEmpty();
   }
 
+  /** A void update may have offset it against acknowledgements. */
   @Test
-  void pendingCreditAboveAllLiquidityIsRefunded() {
+  void pendingCreditAboveAllLiquidityIsRefundedOnlyAfterAWaiver() {
     peer.applyEntries(peer.createTransfer(0, merchant, LIQUIDITY + 1));
     resumeAtBase(false);
     repairChannel(ledger, peer);
+    assertThat(offerDelivery(peer)).isEqualTo(Admission.DEFERRED);
 
-    deliverReadyMessages(peer);
+    TestRepairs.approveHead(ledger, VoidHead.createWaiver(peer.id));
+    offerDelivery(peer);
 
     assertThat(ledger.results).contains(new Result.Refusal(peer.id, 1, Reason.NO_HEADROOM));
   }
@@ -164,7 +165,7 @@ final class RepeatedOutcomeTest {
     peer.applyEntries(peer.createTransfer(0, ledger.getAddress(8), 40));
     resumeAtBase(true);
     repairChannel(ledger, peer);
-    deliverReadyMessages(peer);
+    offerDelivery(peer);
 
     assertThat(ledger.results).contains(new Result.Refusal(peer.id, 1, Reason.UNKNOWN_RECIPIENT));
     assertRequestsProceed();
@@ -235,17 +236,9 @@ final class RepeatedOutcomeTest {
         .noneMatch(Result.Refusal.class::isInstance);
   }
 
-  /** Delivers source's messages unless one must wait, after every timeout of a new credit. */
-  private void deliverReadyMessages(TestLedger source) {
-    ledger.applyEntries();
+  private Admission offerDelivery(TestLedger source) {
     ledger.restoreMember();
-    Entry.Delivery delivery = source.createDelivery(ledger);
-    int readyCount =
-        ledger.operator.countReadyMessages(
-            source.id, delivery.messages(), chain.getHeight(), Long.MAX_VALUE);
-    if (readyCount == delivery.messages().size()) {
-      ledger.applyEntries(delivery);
-    }
+    return ledger.offerEntry(source.createDelivery(ledger));
   }
 
   private @Nullable Reason findRejection(Action action) {
