@@ -19,9 +19,12 @@ const HISTORY_COLUMNS = "sequence,chain_height,type,amount,fee,balance,id,counte
 const FORMULA_START =
   /(?<=^|[;|])(?=[\p{Zs}"]*[-=+@'\uff1d\uff0b\uff0d\uff20])|(?<= )(?=["']*=[^ ])/gu;
 
+/** Spelling and emoji need the other format characters. */
+const UNSAFE_IN_MEMO = /[\p{Cc}\p{Cs}\p{Zl}\p{Zp}\u202a-\u202e\u2066-\u2069\ufeff]/gu;
+
 /** Anyone who pays the wallet chooses the memo. test-vectors/exported-memos.json has the cases. */
 function escapeMemo(memo: string): string {
-  return escapeControls(memo).replace(FORMULA_START, "'");
+  return memo.replace(UNSAFE_IN_MEMO, escapeControls).replace(FORMULA_START, "'");
 }
 
 function formatCsv(header: string, rows: unknown[][]): string {

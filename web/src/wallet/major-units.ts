@@ -18,6 +18,9 @@ const NUMBER = "(?<![0-9.,])([0-9]+)(?:[.,]00)?(?![.,]?[0-9])";
 const PRICES = [String.raw`${UNIT}\p{Zs}?${NUMBER}`, String.raw`${NUMBER}\p{Zs}?${UNIT}`].map(
   (source) => new RegExp(source, "gu"),
 );
+/** A word, or a UUID. One whose letters and digits alternate is an identifier, and no price. */
+const WORD = /[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-z]+/g;
+const PRICE_WORD = /^(?:[a-z]*[0-9]*|[0-9]+[a-z]+)$/;
 
 /** Names are matched without their symbols, so "Amount ($)" is that of the amount's column. */
 export function hasUnitInHeader(name: string, normalizedName: string, isAmount: boolean): boolean {
@@ -33,7 +36,7 @@ export function hasUnitInTitle(title: string): boolean {
 
 /** Returns whether `cell` is a unit alone, or has `amount` with a unit. */
 export function hasUnitInCell(cell: string, amount: string): boolean {
-  const text = cell.toLowerCase();
+  const text = cell.toLowerCase().replace(WORD, (word) => (PRICE_WORD.test(word) ? word : "_"));
   return (
     ONLY_UNIT.test(text) ||
     (text.includes(amount) &&

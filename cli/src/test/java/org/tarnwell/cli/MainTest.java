@@ -154,6 +154,7 @@ class MainTest {
         "cluster up --quorum-size=4 | 3, 5 or 7",
         "genesis --chain-host=c.invalid --operator-hosts=a.invalid | must be within",
         "genesis --chain-host=c.invalid --operator-hosts=a.invalid,a.invalid | shares a port",
+        "genesis --chain-host=c.invalid --operator-hosts=a.invalid.,a.invalid | shares a port",
         "genesis --chain-host=c_1.invalid --operator-hosts=a.invalid | underscore"
       })
   void invalidOperatorArgumentsExitWithTheUsageCode(String command, String expectedMessage) {

@@ -279,6 +279,32 @@ class OperatorRepeatIT {
   }
 
   @Test
+  void importAppliesNothingIfAHoldReservesItsFunds() throws Exception {
+    Path hold = directory.resolve("operator-hold.key");
+    Address customer = KeyFile.generateKey(1).getAddress();
+    long balance = Long.parseLong(cluster.getBalance(getNodeKey(1)));
+    Object[] terms = {
+      "--to",
+      cluster.runWallet("address", getNodeKey(1), "--ledger", 1).getString("address"),
+      "--amount",
+      10,
+      "--expires-in",
+      "1d",
+      "--output",
+      hold,
+      "--ledger",
+      1
+    };
+    cluster.runWallet("hold create", getNodeKey(1), terms).requireSuccess();
+    Path file =
+        Files.writeString(
+            directory.resolve("held.csv"), "address,balance\n%s,%d\n".formatted(customer, balance));
+    runOperator(1, "import", file, "--dry-run").requireFailure("nothing was imported");
+    cluster.runWallet("hold release", hold).requireSuccess();
+    runOperator(1, "import", file, "--dry-run").requireSuccess();
+  }
+
+  @Test
   void commandsWorkAfterARotationOfTheOperatorsWallet() throws Exception {
     Path rotatedKey = directory.resolve("rotated.key");
     cluster.runWallet("rotate-key", getNodeKey(2), "--output", rotatedKey).requireSuccess();

@@ -234,6 +234,25 @@ class WalletRepeatIT {
   }
 
   @Test
+  void rotationAcceptsARecoveryKeyFileThatNamesNoWallet() throws Exception {
+    Path current = recoverWallet("current.key");
+    Path shared = directory.resolve("gateway.recovery");
+    KeyFiles.writeKeyFile(
+        shared,
+        new KeyFile(KeyFiles.readKeyFile(recovery).seed(), null, null, KeyFile.Role.SIGNING),
+        null);
+    Path other = directory.resolve("other.recovery");
+    KeyFiles.createKeyFile(other, null);
+    Path output = directory.resolve("next.key");
+    cluster
+        .runWallet("rotate-key", current, "--output", output, "--recovery-key", other)
+        .requireFailure("can take the wallet");
+    cluster
+        .runWallet("rotate-key", current, "--output", output, "--recovery-key", shared)
+        .requireSuccess();
+  }
+
+  @Test
   void failedRotationKeepsTheFileOfAnEarlierRun() throws Exception {
     // The ledger rejects the recovery key as the signing key.
     KeyFile key = KeyFiles.readKeyFile(recovery);

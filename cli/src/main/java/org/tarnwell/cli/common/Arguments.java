@@ -55,12 +55,17 @@ public final class Arguments {
     }
   }
 
+  /** TLS cannot name a host in the absolute form that DNS tools print. */
+  public static String removeFinalDot(String address) {
+    return address.replaceFirst("\\.(?=(:[0-9]+)?$)", "");
+  }
+
   /** Accepts an API URL that the registry can publish. */
   public static final class ApiUrl implements ITypeConverter<String> {
     @Override
     public String convert(String text) throws Exception {
       BlockedPorts.requireReachable(text);
-      return checkText(text, OperatorAddresses::checkApiUrl);
+      return checkText(removeFinalDot(text), OperatorAddresses::checkApiUrl);
     }
   }
 

@@ -37,6 +37,12 @@ final class MajorUnits {
       List.of(
           Pattern.compile(UNIT + "\\p{Zs}?" + NUMBER), Pattern.compile(NUMBER + "\\p{Zs}?" + UNIT));
 
+  /** A word, or a UUID. One whose letters and digits alternate is an identifier, and no price. */
+  private static final Pattern WORD =
+      Pattern.compile("[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-z]+");
+
+  private static final Pattern PRICE_WORD = Pattern.compile("[a-z]*+[0-9]*+|[0-9]++[a-z]++");
+
   private MajorUnits() {}
 
   /** Names are matched without their symbols, so "Amount ($)" is that of the amount's column. */
@@ -58,7 +64,12 @@ final class MajorUnits {
     return ONLY_UNIT.matcher(text).matches()
         || (text.contains(amount)
             && PRICES.stream()
-                .flatMap(price -> price.matcher(text).results())
+                .flatMap(price -> price.matcher(removeIdentifiers(text)).results())
                 .anyMatch(price -> price.group(1).equals(amount)));
+  }
+
+  private static String removeIdentifiers(String text) {
+    return WORD.matcher(text)
+        .replaceAll(word -> PRICE_WORD.matcher(word.group()).matches() ? "$0" : "_");
   }
 }

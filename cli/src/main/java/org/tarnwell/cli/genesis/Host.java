@@ -2,6 +2,7 @@ package org.tarnwell.cli.genesis;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.UsageException;
 import org.tarnwell.protocol.chain.OperatorAddresses;
 
@@ -10,7 +11,8 @@ record Host(String name, int port) {
   private static final Pattern WITH_PORT = Pattern.compile("(.*):([0-9]{1,5})");
 
   /** Parses HOST or HOST:PORT, or throws {@link UsageException}. */
-  static Host parseHost(String text, int defaultPort) {
+  static Host parseHost(String argument, int defaultPort) {
+    String text = Arguments.removeFinalDot(argument);
     Matcher matcher = WITH_PORT.matcher(text);
     Host host =
         matcher.matches()

@@ -70,7 +70,7 @@ final class ImportCommand extends NetworkSubcommand {
     }
     long balance;
     try {
-      balance = wallet.getBalance().join().getBalance();
+      balance = wallet.getGrants().readGrants().join().getAvailable();
     } catch (CompletionException failure) {
       throw accountKey.explainFailure(operator, wallet, failure);
     }
@@ -89,7 +89,7 @@ final class ImportCommand extends NetworkSubcommand {
             .reduce(BigInteger.ZERO, BigInteger::add);
     if (total.compareTo(BigInteger.valueOf(balance)) > 0) {
       throw new CommandException(
-          "nothing was imported: the rows need %d, but the operator's wallet has balance=%d. Fund it with: tarnwell wallet deposit --network %s --key %s --ledger %d --amount %d"
+          "nothing was imported: the rows need %d, but the operator's wallet has available=%d. Fund it with: tarnwell wallet deposit --network %s --key %s --ledger %d --amount %d"
               .formatted(
                   total,
                   balance,

@@ -23,7 +23,7 @@ final class CsvText {
    * before it, so that a reader can always remove one. Control characters are escaped.
    */
   static String protectText(String text) {
-    return FORMULA_START.matcher(Texts.escapeControls(text)).replaceAll("'");
+    return FORMULA_START.matcher(Texts.escapeMemo(text)).replaceAll("'");
   }
 
   /** Returns text as a cell, which is quoted if it has punctuation. */

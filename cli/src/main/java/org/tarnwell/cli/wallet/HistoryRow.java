@@ -86,7 +86,7 @@ public record HistoryRow(
             fee,
             balance,
             id,
-            Objects.toString(counterparty, "-") + "  " + Texts.escapeControls(memo))
+            Objects.toString(counterparty, "-") + "  " + Texts.escapeMemo(memo))
         .stripTrailing();
   }
 

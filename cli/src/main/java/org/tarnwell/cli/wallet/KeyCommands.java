@@ -135,7 +135,7 @@ final class KeyCommands {
       PublicKey currentKey = wallet.getBalance().join().state().getKeys().recoveryKey();
       Wallet signer = wallet;
       if (currentKey != null && !currentKey.equals(wallet.getSigner().getPublicKey())) {
-        if (!currentKey.equals(recoveryKey.findPublicKey(key.getFile(), wallet.getAddress()))) {
+        if (!currentKey.equals(recoveryKey.findExpectedKey(key.getFile(), wallet.getAddress()))) {
           throw new CommandException(
               "the wallet has recovery key %s, which only that key can replace. Give its file as --recovery-key. If it is not yours, move the funds to a new wallet now."
                   .formatted(currentKey));

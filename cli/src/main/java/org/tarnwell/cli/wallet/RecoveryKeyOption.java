@@ -23,6 +23,12 @@ final class RecoveryKeyOption {
     return chosenFile != null ? chosenFile : KeyFiles.getRecoveryFile(keyFile);
   }
 
+  /** As {@link #findPublicKey}, but also accepts a key of no single wallet, as a gateway's is. */
+  @Nullable PublicKey findExpectedKey(Path keyFile, Address wallet) throws IOException {
+    KeyFiles.PublicPart key = chosenFile == null ? null : KeyFiles.readPublicPart(chosenFile);
+    return key != null && key.ledger() == null ? key.publicKey() : findPublicKey(keyFile, wallet);
+  }
+
   /** Returns null if no file is chosen and the default one is missing. Needs no passphrase. */
   @Nullable PublicKey findPublicKey(Path keyFile, Address wallet) throws IOException {
     Path file = getFile(keyFile);

@@ -69,7 +69,7 @@ final class RotateCommand extends KeyCommands.NewKeyCommand {
     PublicKey expectedKey =
         recoveryPublicKey != null
             ? recoveryPublicKey
-            : recoveryKey.findPublicKey(key.getFile(), wallet.getAddress());
+            : recoveryKey.findExpectedKey(key.getFile(), wallet.getAddress());
     // Once written, output is never deleted: a delayed or concurrent run may install its key.
     boolean isRepeat = Files.exists(output);
     KeyFile newKey = isRepeat ? readEarlierKey(wallet) : writeKey(wallet, expectedKey);
