@@ -35,7 +35,7 @@ import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Address;
 
 /**
- * Starts this build on networks that commits 0acc51e, 3baa6b2 and 0d0bfe35 (formats 1 to 3) wrote
+ * Starts this build on networks that commits 0acc51e, 3baa6b2, 0d0bfe35 and 22cc4dc4 (formats 1 to 4) wrote
  * and then killed. WriteFixture.java, beside each archive, is the scenario.
  */
 @Execution(ExecutionMode.CONCURRENT)
@@ -46,7 +46,7 @@ class MigrationIT {
   private TestCluster cluster;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void oldNetworkOpensWholeAndFinishesItsRequests(int format) throws Exception {
     Path fixture =
         CommandRun.ROOT.resolve(
@@ -76,8 +76,11 @@ class MigrationIT {
           Map.of("first-epoch", "1000", "same-ledger", "200", "second-epoch", "300"));
       if (format == 2) {
         requireOldBusinessPayments();
-      } else if (format == 3) {
-        repeatBusinessPayments();
+      } else if (format >= 3) {
+        repeatBusinessPayments(format);
+      }
+      if (format == 4) {
+        continueOldGrant();
       }
       cluster.requireCleanAudit();
       startFromACheckpointOfOldBlocks();
@@ -228,8 +231,8 @@ class MigrationIT {
         .requireFailure("name the payer");
   }
 
-  /** Repeats a payment request and a batch of format 3, and appends a row to the batch. */
-  private void repeatBusinessPayments() throws Exception {
+  /** Repeats a payment request and a batch of format 3 or 4, and appends a row to the batch. */
+  private void repeatBusinessPayments(int format) throws Exception {
     String uri = Files.readString(directory.resolve("paid-request.uri"));
     cluster.runWallet("wait", getKey("erin-view"), "--request", uri).requireSuccess();
     cluster.runWallet("pay", getKey("frank"), "--request", uri).requireSuccess();
@@ -248,11 +251,21 @@ class MigrationIT {
     String request = "\"request\":\"" + PaymentRequest.parseUri(uri).id();
     assertThat(cluster.runWallet("statement", getKey("erin-view")).output())
         .containsOnlyOnce(request);
-    // Only the appended row stores the batch's name.
-    assertThat(cluster.runWallet("statement", getKey("frank")).output())
-        .containsOnlyOnce(request)
-        .containsOnlyOnce("\"batch_name\":\"payroll\"");
+    String statement = cluster.runWallet("statement", getKey("frank")).output();
+    assertThat(statement).containsOnlyOnce(request);
+    // The rows of format 3 do not store the batch's name.
+    assertThat(statement.split("\"batch_name\":\"payroll\"").length - 1).isEqualTo(format == 3 ? 1 : 3);
     requireOldReceipts(Map.of("paid-request", "450"));
+  }
+
+  /** The grant has spent 60 of 100. The fixture's holds expire, so only their captures remain. */
+  private void continueOldGrant() throws Exception {
+    requireOldHistories("grace");
+    String payee = cluster.runWallet("address", getKey("heidi")).getString("address");
+    assertThat(cluster.runWallet("pay", getKey("mandate"), "--to", payee, "--amount", 41).getString("reason"))
+        .isEqualTo("limit_exceeded");
+    cluster.runWallet("pay", getKey("mandate"), "--to", payee, "--amount", 40).requireSuccess();
+    assertThat(cluster.getBalance(getKey("heidi"))).isEqualTo("800");
   }
 
   /** Later formats may add properties to an entry, but every old one keeps its value. */
