@@ -35,8 +35,8 @@ import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Address;
 
 /**
- * Starts this build on networks that commits 0acc51e, 3baa6b2, 0d0bfe35 and 22cc4dc4 (formats 1 to 4) wrote
- * and then killed. WriteFixture.java, beside each archive, is the scenario.
+ * Starts this build on networks that commits 0acc51e, 3baa6b2, 0d0bfe35 and 22cc4dc4 (formats 1 to
+ * 4) wrote and then killed. WriteFixture.java, beside each archive, is the scenario.
  */
 @Execution(ExecutionMode.CONCURRENT)
 class MigrationIT {
@@ -254,7 +254,8 @@ class MigrationIT {
     String statement = cluster.runWallet("statement", getKey("frank")).output();
     assertThat(statement).containsOnlyOnce(request);
     // The rows of format 3 do not store the batch's name.
-    assertThat(statement.split("\"batch_name\":\"payroll\"").length - 1).isEqualTo(format == 3 ? 1 : 3);
+    assertThat(statement.split("\"batch_name\":\"payroll\"").length - 1)
+        .isEqualTo(format == 3 ? 1 : 3);
     requireOldReceipts(Map.of("paid-request", "450"));
   }
 
@@ -262,7 +263,10 @@ class MigrationIT {
   private void continueOldGrant() throws Exception {
     requireOldHistories("grace");
     String payee = cluster.runWallet("address", getKey("heidi")).getString("address");
-    assertThat(cluster.runWallet("pay", getKey("mandate"), "--to", payee, "--amount", 41).getString("reason"))
+    assertThat(
+            cluster
+                .runWallet("pay", getKey("mandate"), "--to", payee, "--amount", 41)
+                .getString("reason"))
         .isEqualTo("limit_exceeded");
     cluster.runWallet("pay", getKey("mandate"), "--to", payee, "--amount", 40).requireSuccess();
     assertThat(cluster.getBalance(getKey("heidi"))).isEqualTo("800");
