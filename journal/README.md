@@ -155,6 +155,7 @@ One file per design decision: the problem, the options with their numbers, the f
 ## Open bugs
 
 - [depositions-leave-no-candidate](bugs/depositions-leave-no-candidate.md): After many depositions, one dead node stalls every ledger
+- [diverged-channel-stays-closed](bugs/diverged-channel-stays-closed.md): A channel that diverged under 0.3.0 or earlier stays closed, with its wrong amounts
 - [forced-declaration-voids-unproven-update](bugs/forced-declaration-voids-unproven-update.md): A forced declaration voids a payment that the operator holds without its certificate
 - [forwards-gain-lead](bugs/forwards-gain-lead.md): A member gains a quiet ledger's lead by forwarding requests
 - [gap-blocks-rotation-to-existing-key](bugs/gap-blocks-rotation-to-existing-key.md): After a permanent gap, a rotation to an existing key times out
@@ -173,12 +174,13 @@ One file per design decision: the problem, the options with their numbers, the f
 - [j35-lead-on-slow-machine](bugs/j35-lead-on-slow-machine.md): The lead can stay on a slow machine
 - [j36-client-waits](bugs/j36-client-waits.md): Three kinds of call wait for members or the chain (J36)
 - [j37-missing-headroom](bugs/j37-missing-headroom.md): Missing headroom refunds or delays payments
-- [j40-large-peer-frame](bugs/j40-large-peer-frame.md): Large peer frames stop a node, and can cost it the lead
 - [j41-paid-request-quota](bugs/j41-paid-request-quota.md): A flood of paid requests gets other payers refunded
 - [j43-voters-for-forged-delivery](bugs/j43-voters-for-forged-delivery.md): Members that vote for a forged delivery are not convicted (J43)
 - [j44-bearer-read-grant](bugs/j44-bearer-read-grant.md): A copied read grant opens the wallet
 - [j44-timing-shows-used-id](bugs/j44-timing-shows-used-id.md): The response time shows whether a wallet has used an id
+- [late-repair-needs-approval](bugs/late-repair-needs-approval.md): A repair needs the administrator's approval if the peer answers late, or no node holds its proof
 - [late-transfer-in-random-seeds](bugs/late-transfer-in-random-seeds.md): Late signatures keep a transfer open while an honest member is down
+- [liquidity-pays-for-void-payment](bugs/liquidity-pays-for-void-payment.md): A liquidity provider pays for a void local payment
 - [majority-with-slow-clocks](bugs/majority-with-slow-clocks.md): A majority whose clocks step back stalls a ledger during a chain outage
 - [minority-stalls-every-redraw](bugs/minority-stalls-every-redraw.md): A dishonest minority stalls a ledger for as long as every redraw seats it
 - [operator-in-own-quorum](bugs/operator-in-own-quorum.md): A lottery's winner stays a member of the ledger that it operates
@@ -194,13 +196,17 @@ One file per design decision: the problem, the options with their numbers, the f
 - [undetected-member-rollback](bugs/undetected-member-rollback.md): An honest member on an old disk signs twice if no answering peer shows it what it signed
 - [vacancy-without-candidate](bugs/vacancy-without-candidate.md): A deposed operator gets no successor while every member operates 8 ledgers
 - [view-keys-multiply-update-cost](bugs/view-keys-multiply-update-cost.md): View keys multiply the cost of a full update
+- [void-keys-invent-debits](bugs/void-keys-invent-debits.md): For 30 blocks after a declaration, two dishonest majorities can invent debits
 
 ## Fixed bugs, and reports that became limits
 
 - [abandoned-call-counts-as-overloaded](bugs/abandoned-call-counts-as-overloaded.md): An abandoned call counted as overloaded
 - [accept-ignores-zero-quality](bugs/accept-ignores-zero-quality.md): `Accept` with `q=0` selected the binary format
+- [address-read-as-price](bugs/address-read-as-price.md): A valid CSV file was refused because an address was read as a price
+- [announced-fee-rejects-holds](bugs/announced-fee-rejects-holds.md): An announced fee increase rejected holds 31 days early
 - [approval-covers-hidden-similar-payment](bugs/approval-covers-hidden-similar-payment.md): An approval of similar rows covered a payment that the review had not shown
 - [arguments-read-after-return](bugs/arguments-read-after-return.md): The SDKs read arguments after the call had returned
+- [atomic-part-has-no-claim](bugs/atomic-part-has-no-claim.md): An atomic batch was not ordered against a run of release 0.3.0
 - [audit-misses-uncertified-base](bugs/audit-misses-uncertified-base.md): An audit right after a freeze reported a ledger as unavailable
 - [auditor-cannot-be-revoked](bugs/auditor-cannot-be-revoked.md): A chain in a container cannot revoke an auditor
 - [background-read-drops-store](bugs/background-read-drops-store.md): A node's own read of a damaged old update dropped its store
@@ -214,6 +220,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [base-without-a-copy](bugs/base-without-a-copy.md): A ledger stalls for good if every copy of a freeze's base is lost
 - [batch-callback-throws](bugs/batch-callback-throws.md): TypeScript: `sendBatch` threw after it had paid rows
 - [batch-id-differs-between-sdks](bugs/batch-id-differs-between-sdks.md): Some batch names gave different batches in Java and TypeScript
+- [batch-mistakes-gateway-payment](bugs/batch-mistakes-gateway-payment.md): A batch took gateway payments for rows of release 0.2
 - [batch-needs-chain-for-old-row-log](bugs/batch-needs-chain-for-old-row-log.md): While the chain was down, a batch whose rows were paid some epochs ago timed out
 - [batch-needs-rejection-quota](bugs/batch-needs-rejection-quota.md): A flood of rejections stops a wallet's batches after four runs
 - [batch-outage-exit-1](bugs/batch-outage-exit-1.md): A batch that lost the network discarded its results
@@ -224,7 +231,10 @@ One file per design decision: the problem, the options with their numbers, the f
 - [batch-repeats-exhaust-rejection-quota](bugs/batch-repeats-exhaust-rejection-quota.md): Repeats of one large batch stopped the batches of every wallet on its ledger
 - [batch-result-file-formula](bugs/batch-result-file-formula.md): The result file of `pay-batch` left a formula in a memo unquoted
 - [batch-retries-refund-after-review](bugs/batch-retries-refund-after-review.md): A batch retried a row whose refund arrived after the review
+- [batch-review-miscounts-captured-hold](bugs/batch-review-miscounts-captured-hold.md): A capture during the review let an uncovered batch pay in part
 - [blocked-log-pipe](bugs/blocked-log-pipe.md): A log that nobody read stopped the process
+- [captured-hold-keeps-slot](bugs/captured-hold-keeps-slot.md): A fully captured hold kept one of its wallet's 256 slots
+- [catch-up-needs-two-states](bugs/catch-up-needs-two-states.md): A node whose heap held its ledger ran out of memory when it caught up, or imported its genesis
 - [chain-clock-ahead-no-leader](bugs/chain-clock-ahead-no-leader.md): A rolling restart without the chain stalls every ledger if the chain's clock was ahead
 - [chain-disk-and-certificate-alerts-cannot-fire](bugs/chain-disk-and-certificate-alerts-cannot-fire.md): The disk and certificate alerts could not fire for the chain
 - [chain-down-after-handover](bugs/chain-down-after-handover.md): After a handover, old entries needed the chain
@@ -243,6 +253,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [chown-stops-the-chain](bugs/chown-stops-the-chain.md): After `chown -R` the chain waited for a dead node
 - [cluster-up-fails-after-operator-commands](bugs/cluster-up-fails-after-operator-commands.md): `cluster up` failed after an operator changed a key or a port
 - [coarse-timer-exception](bugs/coarse-timer-exception.md): A timer that threw dropped other timers
+- [completed-request-refunded](bugs/completed-request-refunded.md): A declaration turned a completed payment from an intact ledger into a refund
 - [concurrent-batch-overwrites-results](bugs/concurrent-batch-overwrites-results.md): `pay-batch` overwrote the result file of a concurrent batch
 - [conflict-names-queued-deposit](bugs/conflict-names-queued-deposit.md): A conflict named a deposit that never applied
 - [conversion-forfeits-stake](bugs/conversion-forfeits-stake.md): A long data conversion forfeits the stake
@@ -254,6 +265,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [csv-split-amount-with-currency-name](bugs/csv-split-amount-with-currency-name.md): A row of `12,50 Euro` paid 12
 - [csv-split-amount-with-currency](bugs/csv-split-amount-with-currency.md): A row of `1,250 USD` paid 1
 - [csv-thousands-separator](bugs/csv-thousands-separator.md): A row of `1,250` paid 1
+- [d2-silent-peer-blocks-requests](bugs/d2-silent-peer-blocks-requests.md): After a declaration, one unrelated dead ledger blocked requests, grants and cancellations for good
 - [damage-hides-discarded-deposit](bugs/damage-hides-discarded-deposit.md): Damage in a replaced store hid a deposit of a discarded branch
 - [damaged-chain-store-blocks-later-reboot](bugs/damaged-chain-store-blocks-later-reboot.md): A damaged store from a finished restore stopped the chain after a later reboot
 - [dead-member-hides-paid-request](bugs/dead-member-hides-paid-request.md): While a ledger could not commit, a paid request's status was `unknown`
@@ -285,9 +297,11 @@ One file per design decision: the problem, the options with their numbers, the f
 - [empty-key-file-after-full-disk](bugs/empty-key-file-after-full-disk.md): A full disk left an empty key file
 - [expired-batch-row-signed-again-unchecked](bugs/expired-batch-row-signed-again-unchecked.md): TypeScript signed an expired batch row again without reading the history
 - [expired-copy-fails-fresh-request](bugs/expired-copy-fails-fresh-request.md): A valid request got 410 `expired`, and was paid
+- [expired-holds-block-grants](bugs/expired-holds-block-grants.md): Expired holds counted towards the limits on grants
 - [expiry-chosen-without-header](bugs/expiry-chosen-without-header.md): A request or token that is prepared while a lagging ledger is unreachable is refused
 - [explorer-shows-stale-totals-as-current](bugs/explorer-shows-stale-totals-as-current.md): The explorer showed a cut-off operator's old totals as current
 - [failover-denies-completed-credit](bugs/failover-denies-completed-credit.md): After a leader's crash, clients denied a completed payment
+- [fee-decrease-rejects-payments](bugs/fee-decrease-rejects-payments.md): After a fee decrease, a ledger without the chain rejected every payment
 - [feed-flood-refuses-view-keys](bugs/feed-flood-refuses-view-keys.md): A flood of feeds refuses other wallets' new view keys
 - [finished-batch-keeps-row-claim](bugs/finished-batch-keeps-row-claim.md): A batch that was finished with an appended row counted as unfinished
 - [finished-batch-refuses-next-id](bugs/finished-batch-refuses-next-id.md): A finished batch refused the same rows under another id
@@ -306,6 +320,8 @@ One file per design decision: the problem, the options with their numbers, the f
 - [gap-hides-outcome-from-repeat](bugs/gap-hides-outcome-from-repeat.md): After a permanent gap, the repeat of a completed payment was `unknown`
 - [gateway-code-counts-as-answer](bugs/gateway-code-counts-as-answer.md): A gateway's error with a known `code` passed for the chain's answer
 - [gateway-json-error-not-retried](bugs/gateway-json-error-not-retried.md): TypeScript's chain queries did not retry a gateway's JSON error
+- [genesis-host-with-trailing-dot](bugs/genesis-host-with-trailing-dot.md): A network whose host name ended with a dot never started
+- [grant-creation-follows-revocation](bugs/grant-creation-follows-revocation.md): A delayed creation could follow the revocation of its grant
 - [grant-flood-fills-table](bugs/grant-flood-fills-table.md): A flood of grants refuses other wallets' grants and holds
 - [half-converted-store-stalls-recovery](bugs/half-converted-store-stalls-recovery.md): A recovery cannot read a store whose conversion did not finish
 - [health-serving-while-payments-wait](bugs/health-serving-while-payments-wait.md): A ledger reports `serving` while it refuses every new payment
@@ -317,6 +333,8 @@ One file per design decision: the problem, the options with their numbers, the f
 - [hung-disk-forfeits-stake](bugs/hung-disk-forfeits-stake.md): Under load, a hung disk cost the operator its stake
 - [hung-disk-member-keeps-seat](bugs/hung-disk-member-keeps-seat.md): A member whose disk hangs keeps its seat
 - [idle-client-chain-outage](bugs/idle-client-chain-outage.md): During a chain outage, an idle TypeScript client signed expired payments
+- [idle-client-signs-old-fee](bugs/idle-client-signs-old-fee.md): Clients signed a route's fee as their maximum
+- [import-ignores-holds](bugs/import-ignores-holds.md): An import applied a part of a file that was not covered
 - [intact-channel-reported-diverged](bugs/intact-channel-reported-diverged.md): An intact channel was reported as diverged
 - [interrupted-address-overrides-later-one](bugs/interrupted-address-overrides-later-one.md): An interrupted `operator address` overrides a later one
 - [interrupted-backup-leftovers](bugs/interrupted-backup-leftovers.md): An interrupted backup left its files
@@ -345,6 +363,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [j40-false-chain-heights](bugs/j40-false-chain-heights.md): False chain heights delayed a node that could not reach the chain
 - [j40-forged-submissions](bugs/j40-forged-submissions.md): Forged submissions from one address get other payments refused
 - [j40-handshake-eviction](bugs/j40-handshake-eviction.md): One address could keep new peers from connecting
+- [j40-large-peer-frame](bugs/j40-large-peer-frame.md): Large peer frames stop a node, and can cost it the lead
 - [j41-free-payouts](bugs/j41-free-payouts.md): Free payouts from many ledgers fill every block
 - [j41-work-flood](bugs/j41-work-flood.md): A flood with proof of work keeps `Open` out
 - [j42-unbounded-growth](bugs/j42-unbounded-growth.md): A former member's disk only grew
@@ -358,15 +377,22 @@ One file per design decision: the problem, the options with their numbers, the f
 - [j7-restored-members-late-operator](bugs/j7-restored-members-late-operator.md): A freeze loses a completed payment when members are restored and the operator is late (J7)
 - [j8-former-members](bugs/j8-former-members.md): Former members could forge proofs for 30 blocks (J8)
 - [j9-open-registration](bugs/j9-open-registration.md): Anyone could register operators and capture a quorum
+- [java-accepts-balance-of-former-quorum](bugs/java-accepts-balance-of-former-quorum.md): Java clients accepted grants and balances that only former members had signed
+- [java-accepts-hold-of-another-key](bugs/java-accepts-hold-of-another-key.md): Java clients showed a hold of another key as the payee's
+- [java-batch-pays-before-invalid-row](bugs/java-batch-pays-before-invalid-row.md): A Java batch paid 255 rows, and then threw for an invalid row
 - [java-clock-after-suspend](bugs/java-clock-after-suspend.md): After a suspend, the Java SDK signed expired requests
 - [java-key-file-of-other-wallet](bugs/java-key-file-of-other-wallet.md): The Java SDK installed a key file of another wallet
 - [java-mixed-problem-codes](bugs/java-mixed-problem-codes.md): The Java SDK added up different problem codes to a majority
 - [java-outbox-expired-id-pays](bugs/java-outbox-expired-id-pays.md): An id that Java's `sendRequest` had reported as expired paid later
+- [java-split-repeat-pays-twice](bugs/java-split-repeat-pays-twice.md): The repeat of a Java split paid an unknown row again
 - [java-status-of-unused-ids-times-out](bugs/java-status-of-unused-ids-times-out.md): Java's status of many unused ids timed out
 - [java-submit-once-confirms-no-terms](bugs/java-submit-once-confirms-no-terms.md): Java's `submitOnce` reported a plain payment under an attempt's id as the attempt
 - [join-never-forms-after-member-loss](bugs/join-never-forms-after-member-loss.md): A new ledger never forms if a drawn member is gone
 - [join-succeeds-for-vacated-ledger](bugs/join-succeeds-for-vacated-ledger.md): `join` reported success for a vacated ledger
+- [joiner-escaped-in-exported-memo](bugs/joiner-escaped-in-exported-memo.md): An exported memo lost its joiners
+- [jvm-warning-in-json-output](bugs/jvm-warning-in-json-output.md): The output of `--json` could start with a JVM warning
 - [keyless-audit-false-conservation](bugs/keyless-audit-false-conservation.md): An audit without a key reports value that nobody created
+- [keyless-audit-needs-uncertified-base](bugs/keyless-audit-needs-uncertified-base.md): An audit without a key failed right after a freeze, and skipped a check if a ledger opened
 - [lab-run-with-joined-operator](bugs/lab-run-with-joined-operator.md): A lab run ended without a report if an operator joined
 - [lagging-ledger-strands-payment](bugs/lagging-ledger-strands-payment.md): A payment that starts during a stall of a lagging ledger times out
 - [lagging-members-deny-valid-key](bugs/lagging-members-deny-valid-key.md): Restored members deny a valid key, and accept a revoked one
@@ -392,6 +418,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [lost-update-listed-as-complete](bugs/lost-update-listed-as-complete.md): A node listed a history with a lost update as complete
 - [lying-leader-passes-dry-run](bugs/lying-leader-passes-dry-run.md): One node's answer made an unopened wallet count as open
 - [manifest-bit-hangs-start](bugs/manifest-bit-hangs-start.md): One bit of the manifest made a start hang
+- [max-heap-option-stops-node](bugs/max-heap-option-stops-node.md): A node did not start with only `-Xmx` in `TARNWELL_JAVA_OPTS`
 - [member-stuck-at-handover](bugs/member-stuck-at-handover.md): A member stays stuck at a handover
 - [members-without-links-refuse-lookups](bugs/members-without-links-refuse-lookups.md): Members that heard only their leader refused every lookup
 - [merged-result-file-pays-again](bugs/merged-result-file-pays-again.md): A result file with two payers let each pay the rows of the other
@@ -418,6 +445,8 @@ One file per design decision: the problem, the options with their numbers, the f
 - [operator-command-repeats](bugs/operator-command-repeats.md): Three wrong results of operator commands
 - [operator-commands-after-key-rotation](bugs/operator-commands-after-key-rotation.md): `release` and `import` worked with neither key after a rotation
 - [other-node-answers-chain-recovery](bugs/other-node-answers-chain-recovery.md): Another node at an operator's address let a restored chain fork
+- [outdated-target-creates-money](bugs/outdated-target-creates-money.md): After two declarations, a repair credited a payment whose debit was void
+- [oversized-tags-out-of-memory](bugs/oversized-tags-out-of-memory.md): One address without a wallet ended a node with `OutOfMemoryError`
 - [oversized-update-blocks-backfill](bugs/oversized-update-blocks-backfill.md): An update that books over about 170,000 deposits cannot be backfilled
 - [own-debit-shown-as-similar](bugs/own-debit-shown-as-similar.md): The review of a shortened batch showed its own debit as a similar payment
 - [own-unreadable-store-is-ignored](bugs/own-unreadable-store-is-ignored.md): The chain ignored its own unreadable store beside restored nodes
@@ -425,12 +454,14 @@ One file per design decision: the problem, the options with their numbers, the f
 - [paid-request-of-0-2-not-found](bugs/paid-request-of-0-2-not-found.md): A request that was paid under 0.2 had no entry
 - [partial-receipt-blocks-repeat](bugs/partial-receipt-blocks-repeat.md): A partly written receipt made every repeat of a payment exit with 1
 - [partial-refund-list](bugs/partial-refund-list.md): A timeout cut off the list of refunds and its sum
+- [participants-flood-small-messages](bugs/participants-flood-small-messages.md): Operators or members could take almost all of a node's core thread with small messages
 - [pause-sets-clock-back](bugs/pause-sets-clock-back.md): A member that is paused just after its start takes a late block's time, and refuses updates
 - [paused-chain-skips-moved-nodes](bugs/paused-chain-skips-moved-nodes.md): A chain that was paused after its start skipped moved nodes
 - [pay-waits-twice](bugs/pay-waits-twice.md): `wallet pay` waited for its timeout twice on a stalled ledger
 - [pending-file-of-old-key](bugs/pending-file-of-old-key.md): A repeat said that the current key was revoked
 - [plain-payment-under-attempt-id](bugs/plain-payment-under-attempt-id.md): A plain payment passed for the payment of a request
 - [plain-payment-under-request-id](bugs/plain-payment-under-request-id.md): The id of an unpaid request shows as completed after a plain payment under it
+- [presence-restores-unstaked-seats](bugs/presence-restores-unstaked-seats.md): A presence restored the seats of an operator without a stake
 - [prevotes-bypass-leader](bugs/prevotes-bypass-leader.md): A member that keeps its prevotes from the leader holds a debit without its credit
 - [quarantined-fork-hides-update](bugs/quarantined-fork-hides-update.md): A fork in one replaced store hid the committed update in another
 - [queued-deposit-repeat-exits-1](bugs/queued-deposit-repeat-exits-1.md): The repeat of a queued deposit fails after a recovery, and the deposit applies
@@ -443,24 +474,33 @@ One file per design decision: the problem, the options with their numbers, the f
 - [recovery-fills-disk](bugs/recovery-fills-disk.md): The recovery from a damaged store cannot finish on a disk that is over half full
 - [recovery-never-reaches-third-address](bugs/recovery-never-reaches-third-address.md): The chain's recovery never reached a node behind two silent addresses
 - [recovery-reinstalls-stolen-key](bugs/recovery-reinstalls-stolen-key.md): A recovery reinstalled a stolen key after a rotation back to the first key
+- [recovery-repeat-misjudges-grants](bugs/recovery-repeat-misjudges-grants.md): A repeated recovery misjudged whether the new key was used
 - [recreated-grant-resets-limit](bugs/recreated-grant-resets-limit.md): A lost grant that is created again after the repair has its whole limit
 - [redemption-needs-chain-route](bugs/redemption-needs-chain-route.md): An operator that reaches only its peers forfeits its stake
 - [redraw-counts-stall-twice](bugs/redraw-counts-stall-twice.md): A stall that redrew the quorum could count towards the next redraw
 - [redraw-seats-dead-majority](bugs/redraw-seats-dead-majority.md): A freeze could resume with a majority that is down
 - [refund-empties-operator-account](bugs/refund-empties-operator-account.md): A refunded payment empties the operator's account although no repeat can fit
+- [refund-in-flight-across-repair](bugs/refund-in-flight-across-repair.md): A refund that is in flight during a forced declaration can pay beside its repeat
 - [refund-pays-before-refusing-receipt](bugs/refund-pays-before-refusing-receipt.md): `wallet refund` paid before it refused another refund's receipt file
 - [refund-pays-over-plain-receipt](bugs/refund-pays-over-plain-receipt.md): `wallet refund` paid before it refused a plain payment's receipt file
 - [refund-repeat-refuses-own-0-2-receipt](bugs/refund-repeat-refuses-own-0-2-receipt.md): A repeated refund of release 0.2 refuses its own receipt
+- [refund-repeats-after-repair](bugs/refund-repeats-after-repair.md): A completed refund paid again after a repair
 - [refund-status-drops-store](bugs/refund-status-drops-store.md): The status of a refunded payment makes a node with one damaged bit drop its store
+- [refunded-capture-loses-fee-reserve](bugs/refunded-capture-loses-fee-reserve.md): After a refunded capture, held money could no longer be captured
+- [refunded-split-has-status-completed](bugs/refunded-split-has-status-completed.md): A refunded split had the status completed
 - [refused-recovery-applies](bugs/refused-recovery-applies.md): Java reports a recovery as refused, but it applies
 - [relayed-blocks-exceed-frame-limit](bugs/relayed-blocks-exceed-frame-limit.md): A page of relayed blocks could exceed the recipient's frame limit
 - [relayed-old-block-freezes-ledger](bugs/relayed-old-block-freezes-ledger.md): An old block from a peer froze a ledger during a chain outage
+- [released-channel-awaits-notice](bugs/released-channel-awaits-notice.md): After a late repair, the peer's messages waited for up to 16 blocks
 - [released-members-ignore-unreadable-store](bugs/released-members-ignore-unreadable-store.md): Members of 0.3.0 did not wait for an upgraded node's replaced store
 - [released-programs-refused-without-upgrade-step](bugs/released-programs-refused-without-upgrade-step.md): Inputs that 0.3.0 accepted were refused without an upgrade step
+- [repaired-split-expires](bugs/repaired-split-expires.md): After a repair, the gateway reported a paid split as expired
 - [repaired-store-voids-payment](bugs/repaired-store-voids-payment.md): Repairing an unreadable store before the node's restart voided a payment
 - [repeated-debit-lacks-nonce](bugs/repeated-debit-lacks-nonce.md): A payment that a repair repeated was reported as a repeat
 - [repeated-fetches-fill-slow-link](bugs/repeated-fetches-fill-slow-link.md): A restored node behind a slow link does not catch up
+- [repeated-final-capture-keeps-hold](bugs/repeated-final-capture-keeps-hold.md): A repair repeated a final capture, and left its hold open
 - [repeated-join-ignores-addresses](bugs/repeated-join-ignores-addresses.md): A repeated `operator join` ignored its addresses
+- [repeated-payment-changes-event-id](bugs/repeated-payment-changes-event-id.md): A repeated payment got a second webhook id
 - [repeated-recovery-key-change-fails](bugs/repeated-recovery-key-change-fails.md): The repeat of a recovery key change was reported as failed
 - [repeated-recovery-reinstalls-replaced-key](bugs/repeated-recovery-reinstalls-replaced-key.md): A repeated recovery reinstalled a key that had been replaced
 - [repeated-rotation-says-key-was-replaced](bugs/repeated-rotation-says-key-was-replaced.md): A repeated rotation reported the wallet's only signing key as replaced
@@ -492,6 +532,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [revoked-view-key-returns](bugs/revoked-view-key-returns.md): A delayed request undid a later key change
 - [rolling-restores-lose-history](bugs/rolling-restores-lose-history.md): Rolling restores of old backups lost a ledger's history
 - [rolling-start-freezes-ledger](bugs/rolling-start-freezes-ledger.md): A rolling start during a chain outage can freeze a ledger
+- [rotate-key-denies-gateway-recovery-key](bugs/rotate-key-denies-gateway-recovery-key.md): `rotate-key` denied that a gateway's recovery key was the wallet's
 - [rotation-during-command-exits-1](bugs/rotation-during-command-exits-1.md): A credited deposit exited with 1 if the key was rotated during it
 - [rotation-timeout-exits-1](bugs/rotation-timeout-exits-1.md): A rotation that timed out exited with 1
 - [second-address-drops-credentials](bugs/second-address-drops-credentials.md): Java sent no credentials or cookies to a name's later address
@@ -512,6 +553,8 @@ One file per design decision: the problem, the options with their numbers, the f
 - [slow-client-starves-in-row-log](bugs/slow-client-starves-in-row-log.md): A slow client's batch times out while faster clients of its wallet pay other batches
 - [slow-link-never-syncs](bugs/slow-link-never-syncs.md): A node behind a slow link never finished its sync
 - [slow-start-chain-host-name](bugs/slow-start-chain-host-name.md): A slow start forfeited the stake behind some host names
+- [snapshot-chunk-limit](bugs/snapshot-chunk-limit.md): No node could download a ledger with over 3.05 million wallets that have a recovery key
+- [snapshot-rounds-prolong-outage](bugs/snapshot-rounds-prolong-outage.md): A newcomer refused a large ledger's honest snapshot for 2 blocks
 - [snapshots-hide-diverged-channel](bugs/snapshots-hide-diverged-channel.md): A diverged channel stayed open if every replica of the destination came from a snapshot
 - [stale-head-blocks-payments](bugs/stale-head-blocks-payments.md): One old header made the Java SDK sign expired requests
 - [stale-nodes-deny-completed-payment](bugs/stale-nodes-deny-completed-payment.md): Nodes that lagged denied a completed payment
@@ -530,6 +573,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [token-needs-chain](bugs/token-needs-chain.md): `wallet token` failed while the chain was down
 - [trimmed-proposal-convicts-nobody](bugs/trimmed-proposal-convicts-nobody.md): An equivocation convicts nobody once the committed proposal is trimmed
 - [truncation-keeps-backfill-floor](bugs/truncation-keeps-backfill-floor.md): A rollback below a snapshot leaves a hole in the history
+- [two-addresses-take-all-connections](bugs/two-addresses-take-all-connections.md): Two addresses could take all client connections, or all call slots of a ledger
 - [two-unproven-logs](bugs/two-unproven-logs.md): A ledger stalls if most disks are lost while two uncommitted logs conflict
 - [typescript-blocks-from-outside-route](bugs/typescript-blocks-from-outside-route.md): The TypeScript SDK asked operators outside a route for blocks
 - [typescript-chain-query-not-retried](bugs/typescript-chain-query-not-retried.md): TypeScript calls failed after one failed query of the chain
