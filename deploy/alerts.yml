@@ -112,6 +112,8 @@ groups:
         expr: >
           tarnwell_disk_free_bytes < 0.15 * tarnwell_disk_size_bytes
           or predict_linear(tarnwell_disk_free_bytes[1h], 6 * 3600) < 0
+          or tarnwell_archive_disk_free_bytes < 0.15 * tarnwell_archive_disk_size_bytes
+          or predict_linear(tarnwell_archive_disk_free_bytes[1h], 6 * 3600) < 0
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -257,4 +257,27 @@ class BackupTest {
     runMain("operator", "restore", "--dir", other, archive).requireFailure("belongs to key=");
     assertThat(other.resolve("data/store")).doesNotExist();
   }
+
+  @Test
+  void restoreWithoutAConfigurationKeepsAnIntactStore() throws IOException {
+    Files.delete(operator.resolve("config.json"));
+
+    runMain("operator", "restore", "--dir", operator, archive).requireFailure("--discard");
+
+    assertThat(storeFile).hasContent("new content");
+  }
+
+  @Test
+  void restoreOmitsAnArchiveDirectoryThatTheHostLacks() throws IOException {
+    Path config = operator.resolve("config.json");
+    Files.writeString(
+        config,
+        Files.readString(config).replaceFirst("\\{", "{\"archive_directory\": \"absent\","));
+    Path backup = directory.resolve("with-archive.zip");
+    runMain("operator", "backup", "--dir", operator, "--output", backup).requireSuccess();
+
+    runMain("operator", "restore", "--dir", directory.resolve("new"), backup).requireSuccess();
+
+    assertThat(directory.resolve("new/config.json")).content().doesNotContain("archive_directory");
+  }
 }

@@ -22,7 +22,10 @@ import org.tarnwell.cli.cluster.FileTrees;
 import org.tarnwell.cli.cluster.ManagedProcess;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.NetworkDescriptor;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
 
 /**
  * Restores the chain from a backup that lacks a deposit, and skips every node that holds it: the
@@ -118,6 +121,15 @@ class ChainJournalIT {
     FileTrees.deleteTree(chain.getFiles().getDataDirectory().resolve("store"));
     if (losesJournal) {
       Files.move(chain.getFiles().directory().resolve("journal"), directory.resolve("lost"));
+      // A reboot also removes this record of the published height.
+      NetworkDescriptor network;
+      try (NetworkClient client = cluster.openClient()) {
+        network = client.getNetwork();
+      }
+      Hash keyHash = Hashing.hashBytes(network.chainKey().getArray());
+      Files.delete(
+          Path.of(
+              "/dev/shm/tarnwell-chain-" + Hashing.combineHashes(network.networkId(), keyHash)));
     }
     runChain(cluster, "restore", directory.resolve("chain.zip")).requireSuccess();
     runChain(cluster, "skip-wait", "--operators", "0").requireFailure("not running");

@@ -55,7 +55,8 @@ class FullDiskIT {
       disk.fillUntil(usage.reserveBytes() - (1 << 20));
       TestCluster.waitUntil(
           status, run -> run.errors().contains("only the ledgers that it operates"));
-      TestCluster.waitUntil(status, run -> !run.output().contains(" member "));
+      TestCluster.waitUntil(
+          status, run -> !run.output().matches("(?s).* (member|newcomer|former) .*"));
       requirePayment(payer, payee);
       assertThat(getStatus(node).replicas())
           .map(NodeStatus.ReplicaStatus::role)
@@ -117,6 +118,15 @@ class FullDiskIT {
       disk.fillUntil(1 << 20);
       TestCluster.waitUntil(status, run -> run.errors().contains("is full"));
       assertThat(getStatus(node).disk().freeBytes()).isLessThanOrEqualTo(1 << 20);
+      assertThat(ChainJournalIT.fetchText(node.getUrl() + "/metrics"))
+          .contains("tarnwell_archive_disk_free_bytes");
+      node.stopProcess();
+      node.startProcess();
+      TestCluster.waitUntil(status, _ -> readLog(node).contains("the node starts once it has"));
+      assertThat(status.call().errors()).contains("the disk of " + disk.getRoot() + " is full");
+      CommandRun.runMain(
+              "operator", "backup", "--dir", operator, "--output", directory.resolve("full.zip"))
+          .requireSuccess();
       disk.deleteFiller();
       node.stopProcess();
       Path stoppedBackup = directory.resolve("stopped.zip");
@@ -161,5 +171,34 @@ class FullDiskIT {
   private static void requirePayment(Wallet payer, Wallet payee) {
     assertThat(payer.sendPayment(payee.getAddress(), 1, "").join().status())
         .isEqualTo(RequestResult.Status.COMPLETED);
+  }
+
+  /** Members 1 and 2 of ledger 0 are at the level disk_full, and member 3 sees the stall. */
+  @Test
+  void chainStatusNamesALedgerWhoseMembersAnswerButCannotRunIt() throws Exception {
+    try (SmallDisk first = new SmallDisk(directory.resolve("first"), 160 << 20);
+        SmallDisk second = new SmallDisk(directory.resolve("second"), 160 << 20);
+        TestCluster cluster =
+            TestCluster.startCluster(
+                directory,
+                ClusterSpec.createSpec(4, 3).withBlockIntervalMs(2000).withSilenceBlocks(300))) {
+      List<SmallDisk> disks = List.of(first, second);
+      List<ManagedProcess> members = cluster.processes.getNodes().subList(1, 3);
+      cluster.processes.getChain().stopProcess();
+      for (int index = 0; index < disks.size(); index++) {
+        members.get(index).stopProcess();
+        disks.get(index).moveDirectory(members.get(index).getFiles().getDataDirectory());
+        disks.get(index).fillUntil(28 << 20);
+        members.get(index).startProcess();
+      }
+      cluster.processes.getChain().startProcess();
+      Path config = cluster.processes.getChain().getFiles().getConfigFile();
+
+      TestCluster.waitUntil(
+          () -> CommandRun.runMain("chain", "status", "--config", config, "--json"),
+          run ->
+              run.exitCode() == 1
+                  && run.output().replaceAll("\\s", "").contains("\"stalled_members\":[1,2,3]"));
+    }
   }
 }

@@ -285,6 +285,7 @@ public final class Node implements NodeEvents {
         }
       } else if (replicas.containsKey(ledger.id())) {
         replicas.remove(ledger.id()).closeReplica();
+        Objects.requireNonNull(pauses).removeLedger(ledger.id());
         former.addLedger(ledger.id());
       } else if (Objects.requireNonNull(pauses).removeLedger(ledger.id())) {
         former.addLedger(ledger.id());
@@ -455,6 +456,7 @@ public final class Node implements NodeEvents {
     }
     if (message instanceof PeerMessage.Status status) {
       Objects.requireNonNull(formerReplicas).onStatus(peer, status);
+      Objects.requireNonNull(pauses).onStatus(peer, status);
       if (status.chainHeight() > chain.getHeight()) {
         peersAhead.put(peer, status.chainHeight());
       } else if (replica == null || !replica.hasSession(status.epoch())) {
@@ -507,6 +509,9 @@ public final class Node implements NodeEvents {
     List<NodeStatus.ReplicaStatus> current = new ArrayList<>();
     List<NodeStatus.ReplicaStatus> former =
         new ArrayList<>(formerReplicas == null ? List.of() : formerReplicas.listStatuses());
+    if (pauses != null) {
+      former.addAll(pauses.listStatuses());
+    }
     for (Replica replica : replicas.values()) {
       NodeStatus.ReplicaStatus status = replica.getStatus();
       (status.role() == NodeStatus.Role.FORMER ? former : current).add(status);

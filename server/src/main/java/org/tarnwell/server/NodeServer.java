@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -14,7 +13,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
@@ -177,11 +175,7 @@ public final class NodeServer {
   }
 
   private Path findFullestDirectory() {
-    return Stream.of(config.dataDirectory(), config.archiveDirectory())
-        .filter(Objects::nonNull)
-        .map(configFile::resolveSibling)
-        .min(Comparator.comparingLong(DiskBudget::measureFreeBytes))
-        .orElseThrow();
+    return DiskBudget.findFullestDirectory(configFile, config);
   }
 
   private ResourceLimits getLimits() {

@@ -21,12 +21,20 @@ abstract class ChainFinalityContract extends ChainRecoveryFixture {
     ChainServer.trimJournal(directory.resolve("chain.json"), data.resolve("store"));
   }
 
+  /** Only a file journal then needs an answer from operator 3, which holds no block. */
+  private void rebootHost() throws IOException {
+    fixture.deleteTipMarker();
+    if (Files.exists(journal)) {
+      startLastNode(0);
+    }
+  }
+
   /** Only the stopped node of operator 3 could hold the newest blocks. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void restoredChainNeedsNoHolderOfItsBlocks(boolean hasCheckpoint) throws Exception {
     replaceData(hasCheckpoint);
-    fixture.deleteTipMarker();
+    rebootHost();
     restartNodeWithoutBlocks();
 
     fixture.launchChain();
@@ -75,7 +83,7 @@ abstract class ChainFinalityContract extends ChainRecoveryFixture {
           Files.createDirectories(directory.resolve(store)).resolve("CURRENT"), "damaged");
     }
     restartNodeWithoutBlocks();
-    fixture.deleteTipMarker();
+    rebootHost();
 
     fixture.launchChain();
     requireHistoryPrefix(published);
@@ -165,6 +173,7 @@ abstract class ChainFinalityContract extends ChainRecoveryFixture {
   void refusesTheStoreOfAnotherBranch() throws Exception {
     String config = Files.readString(directory.resolve("chain.json"));
     fixture.configureJournal("other-journal", null);
+    fixture.deleteTipMarker();
     replaceData(true);
     restartNodeWithoutBlocks();
     startLastNode(0);

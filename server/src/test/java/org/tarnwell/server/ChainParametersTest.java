@@ -231,6 +231,7 @@ class ChainParametersTest {
     Files.createFile(directory.resolve("chain-data/restored"));
     if (restartsWhileWaiting) {
       Files.move(directory.resolve("journal"), directory.resolve("lost-journal"));
+      fixture.deleteTipMarker();
       var oldestKeptHeight = fixture.node.oldestKeptHeight;
       fixture.node.oldestKeptHeight = fixture.node.blocks.size() + 1;
       writeGenesis(revoked, 5);

@@ -49,7 +49,6 @@ class ChainRecoveryTest extends ChainRecoveryFixture {
 
     fixture.stopServer(chain);
     lastNode.stop(0);
-    fixture.deleteTipMarker();
     fixture.launchChain();
     requireHistoryPrefix(published);
   }
@@ -98,13 +97,28 @@ class ChainRecoveryTest extends ChainRecoveryFixture {
 
   /** Only the stopped operator 3 and the tip marker know of the later blocks. */
   @Test
-  void rollbackOfStoreAndJournalWithoutARebootWaitsForEveryNode() throws Exception {
+  void rollbackOfStoreAndJournalWithoutARebootNeverSigns() throws Exception {
     runAndRollBackHost(false);
     restartNodeWithoutBlocks();
-
     fixture.stopServer(fixture.launchChain());
+    LoopThread chain = fixture.launchChain();
+    requireWait("restore a newer backup");
+    assertThat(fixture.skipWait("operators=3")).isEqualTo(404);
+    startLastNode(0);
+    requireExit(chain, fixture.getTipMarkerFile().toString());
+  }
+
+  /** Only the stopped operator 3 could hold the later blocks. */
+  @Test
+  void rollbackOfTheWholeHostWaitsForEveryNodeAndServesRoutesMeanwhile() throws Exception {
+    runAndRollBackHost(false);
+    fixture.deleteTipMarker();
+    restartNodeWithoutBlocks();
     fixture.launchChain();
+
     requireWait(AWAITS_LAST_NODE);
+    assertThat(fixture.sendGet(fixture.chainPort, "/v1/chain").statusCode()).isEqualTo(200);
+    assertThat(fixture.sendGet(fixture.chainPort, "/v1/blocks").statusCode()).isEqualTo(503);
   }
 
   @Test
@@ -242,14 +256,15 @@ class ChainRecoveryTest extends ChainRecoveryFixture {
   }
 
   @Test
-  void rebootWaitsForAMajorityOfTheNodes() throws Exception {
+  void rebootWaitsForEveryNodeThatIsNotSkipped() throws Exception {
     fixture.stopServer(nodeThread);
     fixture.deleteTipMarker();
     startLastNode(0);
     fixture.launchChain();
-    requireWait("enough nodes of operators=[0, 1, 2]");
+    requireWait("all nodes of operators=[0, 1, 2]");
+    assertThat(fixture.sendGet(fixture.chainPort, "/v1/chain").statusCode()).isEqualTo(503);
     assertThat(fixture.skipWait("operators=0")).isEqualTo(202);
-    requireWait("enough nodes of operators=[1, 2]");
+    requireWait("all nodes of operators=[1, 2]");
     fixture.startNode();
     requireHistoryPrefix(published);
   }

@@ -54,6 +54,12 @@ public final class Backups {
 
   public static Written writeBackup(Path archive, Content content)
       throws IOException, InterruptedException {
+    return writeBackup(archive, content, false);
+  }
+
+  /** isAwaitingSpace is whether the process may hold its lock with a closed store. */
+  public static Written writeBackup(Path archive, Content content, boolean isAwaitingSpace)
+      throws IOException, InterruptedException {
     if (!Files.isWritable(archive.toAbsolutePath().resolveSibling("."))) {
       throw new CommandException(
           "--output "
@@ -98,7 +104,9 @@ public final class Backups {
       }
       AdminClient admin = AdminClient.findClient(content.dataDirectory());
       Runnable checkSources =
-          admin == null ? new StoppedData(content.dataDirectory())::requireUnchanged : () -> {};
+          admin == null
+              ? new StoppedData(content.dataDirectory(), isAwaitingSpace)::requireUnchanged
+              : () -> {};
       try {
         sources.putAll(
             admin == null

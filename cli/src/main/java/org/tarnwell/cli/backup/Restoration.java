@@ -268,6 +268,11 @@ public final class Restoration {
     config.put("data_directory", ProcessFiles.DATA_DIRECTORY);
     // A listed operator may have returned since the backup, and hold the last copy of a payment.
     config.remove("lost_operators");
+    // The restored store holds the archive files itself, and a new host may lack that volume.
+    if (config.get("archive_directory") instanceof String path
+        && !Files.isDirectory(getDirectory().resolve(path))) {
+      config.remove("archive_directory");
+    }
     ProcessFiles files = new ProcessFiles(getDirectory());
     if (config.replace("admin_token_file", ProcessFiles.ADMIN_TOKEN_FILE) != null) {
       Files.deleteIfExists(files.getAdminTokenFile());

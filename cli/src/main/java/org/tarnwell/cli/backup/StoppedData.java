@@ -22,10 +22,10 @@ final class StoppedData {
   private final Path dataDirectory;
   private final Map<Path, Map<String, Object>> attributes;
 
-  /** Throws if a process holds dataDirectory. */
-  StoppedData(Path dataDirectory) throws IOException {
+  /** Throws if a process holds dataDirectory, unless that only waits for disk space. */
+  StoppedData(Path dataDirectory, boolean isAwaitingSpace) throws IOException {
     this.dataDirectory = dataDirectory;
-    try (DirectoryLock _ = new DirectoryLock(dataDirectory)) {
+    try (DirectoryLock _ = isAwaitingSpace ? null : new DirectoryLock(dataDirectory)) {
       attributes = readAttributes();
     } catch (StoreRefusedException inUse) {
       throw new CommandException(

@@ -43,7 +43,8 @@ final class BackupCommand extends OperatorSubcommand {
                     ProcessFiles.ACCOUNT_KEY_FILE,
                     operator.resolvePath(ProcessFiles.ACCOUNT_KEY_FILE)),
                 files,
-                operator.getDataDirectory()));
+                operator.getDataDirectory()),
+            operator.isDiskFull());
     return printResult(written, written.formatText());
   }
 }

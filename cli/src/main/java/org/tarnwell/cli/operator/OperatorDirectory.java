@@ -91,16 +91,19 @@ record OperatorDirectory(ProcessFiles files, NodeConfig config) {
 
   /** Returns whether the disk lacks the space that a node needs to open its store. */
   boolean isDiskFull() {
-    return Files.isDirectory(getDataDirectory())
-        && DiskBudget.measureFreeBytes(getDataDirectory())
-            < DiskBudget.getStartBytes(
-                Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS));
+    return DiskBudget.measureFreeBytes(findFullestDirectory())
+        < DiskBudget.getStartBytes(
+            Objects.requireNonNullElse(config.limits(), ResourceLimits.DEFAULTS));
+  }
+
+  private Path findFullestDirectory() {
+    return DiskBudget.findFullestDirectory(files.getConfigFile(), config);
   }
 
   String describeDownNode() {
     if (isDiskFull()) {
       return "the node cannot start, because the disk of %s is full; grow it or free space, or run `tarnwell operator resign`"
-          .formatted(getDataDirectory());
+          .formatted(findFullestDirectory());
     }
     return "the node is down. Start it with: tarnwell node --config " + files.getConfigFile();
   }

@@ -31,16 +31,26 @@ final class RestoreCommand extends OperatorSubcommand {
     Restoration.Owner owner = null;
     if (Files.exists(configFile)) {
       OperatorDirectory operator = OperatorDirectory.openDirectory(directory);
-      if (!discardsIntactStore && StoreSalvage.hasIntactStore(operator.getDataDirectory())) {
-        throw new CommandException(
-            "the store in %s is intact, and may hold payments that the backup lacks. Start the node with it, or replace it with --discard. Nothing was changed."
-                .formatted(operator.getDataDirectory()));
-      }
       owner =
           new Restoration.Owner(
               operator.readNetwork().networkId(),
               operator.getKeyFile(),
               operator.getDataDirectory());
+    }
+    Path dataDirectory =
+        owner == null
+            ? configFile.resolveSibling(ProcessFiles.DATA_DIRECTORY)
+            : owner.dataDirectory();
+    if (!discardsIntactStore
+        && Files.isDirectory(dataDirectory)
+        && StoreSalvage.hasIntactStore(dataDirectory)) {
+      throw new CommandException(
+          "the store in %s is intact, and may hold payments that the backup lacks. %s with it, or replace it with --discard. Nothing was changed."
+              .formatted(
+                  dataDirectory,
+                  owner == null
+                      ? "Restore into an empty directory, copy all but its data/ here, and start the node"
+                      : "Start the node"));
     }
     Restoration.Restored restored =
         new Restoration(archive, Restoration.Kind.NODE, configFile).restoreBackup(owner);

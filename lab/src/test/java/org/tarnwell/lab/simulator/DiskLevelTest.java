@@ -2,11 +2,13 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
@@ -50,6 +52,29 @@ class DiskLevelTest {
     assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 1, 100), 2))
         .isEqualTo(SimulatedRequest.State.COMPLETED);
     setLevel(scenario, 1, DiskLevel.NORMAL);
+    scenario.finishScenario();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,2,SEATS_PAUSED", "3,3,SEATS_PAUSED", "5,3,SEATS_PAUSED", "3,2,FULL"})
+  void membersWhoseDisksFillTogetherAreReplaced(int quorumSize, int pausedCount, DiskLevel level) {
+    Scenario scenario = new Scenario(Topology.createTopology(10, quorumSize), 1);
+    List<StakeEvent> forfeits = scenario.recordStakeEvents(StakeEvent.Kind.FORFEITED);
+    List<Integer> paused = scenario.listMembers().subList(0, pausedCount);
+    paused.forEach(node -> setLevel(scenario, node, level));
+    scenario.simulation.runBlocks(1);
+    assertThat(
+            Objects.requireNonNull(scenario.world.getNode(paused.getFirst()).findStatus())
+                .formerReplicas())
+        .anyMatch(replica -> replica.ledger() == 0 && replica.phase() == NodeStatus.Phase.PAUSED);
+
+    scenario.simulation.runUntil(
+        "redrawn seats", 30, () -> Collections.disjoint(scenario.listMembers(), paused));
+
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 5))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+    assertThat(forfeits).isEmpty();
+    paused.forEach(node -> setLevel(scenario, node, DiskLevel.NORMAL));
     scenario.finishScenario();
   }
 

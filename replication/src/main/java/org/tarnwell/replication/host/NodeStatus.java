@@ -9,7 +9,7 @@ import org.tarnwell.protocol.update.Totals;
  * A node's condition, for metrics and administration.
  *
  * @param operator the node's registry id, or -1 before it is registered
- * @param formerReplicas the replicas with role FORMER, which replicas omits
+ * @param formerReplicas the replicas with role FORMER or phase PAUSED, which replicas omits
  * @param isReadingChain whether the node runs no ledger until the chain has shown it its tip
  */
 public record NodeStatus(
@@ -33,7 +33,9 @@ public record NodeStatus(
     SYNCING,
     SERVING,
     AMNESIA,
-    FROZEN
+    FROZEN,
+    /** The node does not run the ledger, for lack of disk space. */
+    PAUSED
   }
 
   /**
@@ -51,7 +53,7 @@ public record NodeStatus(
    * @param channelBacklog the most unacknowledged messages on one outbound channel
    * @param backfillHeight the highest update whose history may still be missing, or 0. It is
    *     positive for a replica that has no state or has yet to catch up.
-   * @param health null for role FORMER, which observes no commits
+   * @param health null for role FORMER and phase PAUSED, which observe no commits
    * @param leader the operator id of the participant that orders updates, or -1 while there is none
    * @param missingLiquidity what the ledger lacks and this node, as its operator, cannot top up
    * @param divergedLedgers the peer ledgers whose channel has diverged; null if there are none

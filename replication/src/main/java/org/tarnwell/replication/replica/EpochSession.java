@@ -466,6 +466,11 @@ final class EpochSession {
       member.shareAttestation();
       member.sendEcho(rules.findOpenEcho());
       failover.requestLeadIfDue();
+      // A member that runs without disk space asks for the redraw of its seat.
+      if (context.store().getDiskLevel().pausesSeats()
+          && rules.getRecord().operator() != context.self()) {
+        takeover.accuseParticipant(context.self(), Accusation.Kind.ABSENCE);
+      }
     }
     member.onTick();
     if (detector.isStalled()) {

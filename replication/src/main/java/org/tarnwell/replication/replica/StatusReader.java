@@ -117,11 +117,33 @@ final class StatusReader {
   /** quarantinedHeight is the highest update in a store that was moved aside, or 0. */
   static NodeStatus.ReplicaStatus createFormerStatus(
       EpochRecord epoch, LedgerLog.State stored, long quarantinedHeight) {
+    return createStoredStatus(
+        epoch, NodeStatus.Role.FORMER, NodeStatus.Phase.SERVING, stored, quarantinedHeight);
+  }
+
+  static NodeStatus.ReplicaStatus createPausedStatus(
+      int self, EpochRecord epoch, LedgerLog.State stored) {
+    NodeStatus.Role role =
+        epoch.findSeat(self) == null ? NodeStatus.Role.NEWCOMER : NodeStatus.Role.MEMBER;
+    return createStoredStatus(
+        epoch,
+        epoch.operator() == self ? NodeStatus.Role.OPERATOR : role,
+        NodeStatus.Phase.PAUSED,
+        stored,
+        0);
+  }
+
+  private static NodeStatus.ReplicaStatus createStoredStatus(
+      EpochRecord epoch,
+      NodeStatus.Role role,
+      NodeStatus.Phase phase,
+      LedgerLog.State stored,
+      long quarantinedHeight) {
     return new NodeStatus.ReplicaStatus(
         epoch.ledger(),
         epoch.epoch(),
-        NodeStatus.Role.FORMER,
-        NodeStatus.Phase.SERVING,
+        role,
+        phase,
         stored.headHeight(),
         stored.certifiedHeight(),
         0,

@@ -89,7 +89,18 @@ final class AccusationPool {
           && (held == null || accusation.expiry() > held.accusation().expiry())
           && context.verifySignature(accusation.accuser(), accusation, signed.signature())) {
         addAccusation(signed);
+        supportSelfAccusation(accusation);
       }
+    }
+  }
+
+  /** A member that reports its own absence gets the same redraw as one that stops. */
+  private void supportSelfAccusation(Accusation accusation) {
+    if (accusation.kind() == Accusation.Kind.ABSENCE
+        && accusation.accuser() == accusation.accused()
+        && accusation.accuser() != context.self()
+        && record.findSeat(context.self()) != null) {
+      accuseParticipant(accusation.accused(), Accusation.Kind.ABSENCE);
     }
   }
 

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.update.ExecutedUpdate;
@@ -118,5 +120,52 @@ final class LogTruncationTest {
         Hash.ZERO,
         new Totals(0, 0, 0, 0, 0, 0, 0),
         0);
+  }
+
+  @Test
+  void snapshotKeepsCommittedUpdatesWithoutACertificate() {
+    appendEntry(1, EntryType.DEBIT);
+    appendEntry(2, EntryType.DEBIT);
+
+    log.skipTo(createHeader(10), 1);
+
+    assertThat(log.findUpdate(1)).isNotNull();
+    assertThat(log.findUpdate(2)).isNull();
+    assertThat(log.getState().backfillFloor()).isOne();
+  }
+
+  @Test
+  void backfillSetsAsideAFloorThatItsHashChainContradicts() {
+    appendEntry(1, EntryType.DEBIT);
+    appendEntry(2, EntryType.DEBIT);
+    log.skipTo(createHeader(10), 2);
+
+    log.verifyGapFloor(Hash.ZERO);
+    log.verifyGapFloor(Hashing.hashRecord(createHeader(1)));
+
+    assertThat(log.getState().backfillFloor()).isOne();
+    assertThat(log.findUpdate(2)).isNull();
+    assertThat(log.listVoidUpdates(10))
+        .map(copy -> copy.executed().update().header())
+        .containsExactly(createHeader(2));
+  }
+
+  @Test
+  void longRollbackMovesItsUpdatesInStepsThatSurviveARestart() {
+    LongStream.rangeClosed(1, 5000).forEach(height -> appendEntry(height, EntryType.DEBIT));
+    PendingRollback first = new PendingRollback(store, log, 0);
+    first.beginRollback(2, new SnapshotStore(store, 0));
+    first.moveVoidUpdates();
+
+    LedgerLog reopened = new LedgerLog(store, 0);
+    PendingRollback second = new PendingRollback(store, reopened, 0);
+    assertThat(reopened.getState().headHeight()).isEqualTo(2);
+    assertThat(second.hasVoidUpdates()).isTrue();
+    while (second.hasVoidUpdates()) {
+      second.moveVoidUpdates();
+    }
+
+    assertThat(reopened.listUpdates(1, 5000, Integer.MAX_VALUE)).hasSize(2);
+    assertThat(reopened.listVoidUpdates(5000)).hasSize(4998);
   }
 }

@@ -10,6 +10,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.runtime.ConfigFiles;
+import org.tarnwell.server.storage.ArchiveLink;
 import org.tarnwell.server.storage.DirectoryLock;
 
 /**
@@ -17,7 +18,7 @@ import org.tarnwell.server.storage.DirectoryLock;
  * that runs there. The token is new at each start, so a stale file reveals nothing of value.
  */
 public record AdminEndpoint(String url, String token) {
-  static final String CHECKPOINT_PREFIX = "checkpoint-";
+  static final String CHECKPOINT_PREFIX = ArchiveLink.CHECKPOINT_PREFIX;
 
   /** Returns null unless a live process holds the directory and has bound its listener. */
   public static @Nullable AdminEndpoint findEndpoint(Path dataDirectory) throws IOException {

@@ -2,6 +2,7 @@ package org.tarnwell.server.chain;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -65,6 +66,7 @@ public final class BlockLog {
   private final ParameterEdits parameterEdits;
   private final TipMarker tipMarker;
   private boolean isCurrent;
+  private boolean isRestored;
 
   /**
    * Whether an earlier release, which left no tip marker, wrote the store, and no restore is
@@ -91,7 +93,7 @@ public final class BlockLog {
     if (snapshot == null) {
       chain = Chain.createChain(genesis, new StoredArchive(store), signer, verifier);
       store.putValue(GENESIS_KEY, identity.getArray());
-      tipMarker = new TipMarker(identity);
+      tipMarker = new TipMarker(identity, store.getDirectory());
       markOutdated();
       return;
     }
@@ -117,7 +119,7 @@ public final class BlockLog {
     clock.recordTimestamp(tip.timestampMs());
     // A crash can leave a block that is readable but not durable.
     store.syncBlocking();
-    tipMarker = new TipMarker(identity);
+    tipMarker = new TipMarker(identity, store.getDirectory());
     Hash published = tipMarker.readHash();
     // The marker names the parent after a crash between storing a block and publishing it.
     isCurrent =
@@ -184,6 +186,22 @@ public final class BlockLog {
     return isCurrent;
   }
 
+  boolean hasPublishedSinceBoot() {
+    return tipMarker.readHeight() > 0;
+  }
+
+  /**
+   * Returns the height that this host has published since its boot, or 0. The blocks of a copy of
+   * the network in another directory count only for a restored store, which may be that copy's.
+   */
+  long getPublishedHeight() {
+    return isRestored || tipMarker.isWrittenForStore() ? tipMarker.readHeight() : 0;
+  }
+
+  Path getTipMarkerFile() {
+    return tipMarker.getFile();
+  }
+
   /** Returns whether this host has published a block above the log's newest since its boot. */
   boolean lacksPublishedBlock() {
     return tipMarker.readHeight() > getHeight();
@@ -200,6 +218,7 @@ public final class BlockLog {
    * Records that the store comes from a backup, and that the genesis file may be of another age.
    */
   void markRestored() {
+    isRestored = true;
     markOutdated();
     parameterEdits.recordRestore(this::streamParameterVersions);
   }

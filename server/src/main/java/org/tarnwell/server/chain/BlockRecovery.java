@@ -62,6 +62,7 @@ final class BlockRecovery {
   private List<Integer> awaitedOperators = List.of();
 
   private final Set<Integer> skippedOperators = new TreeSet<>();
+  private boolean servesRoutes;
   private boolean isWaitingForClocks;
   private boolean skipsClocks;
 
@@ -95,6 +96,14 @@ final class BlockRecovery {
   /** Returns what the recovery waits for. */
   String getStatus() {
     return status;
+  }
+
+  /**
+   * Returns whether wallets may read the ledgers' routes, as of a height that a majority has
+   * confirmed. Such a route is as good as the cached one with which a wallet pays in any outage.
+   */
+  boolean servesRoutes() {
+    return servesRoutes && log.getHeight() == roundStartHeight;
   }
 
   /** Throws {@link ApiException} unless status names all that this call skips. */
@@ -235,7 +244,9 @@ final class BlockRecovery {
     List<Integer> unsettled = listUnsettled().stream().map(OperatorRecord::id).toList();
     int participantCount = listParticipants().size();
     int settledCount = participantCount - unsettled.size();
-    long knownHeight = Math.max(provenHeight, replay.getJournalHeight());
+    long knownHeight =
+        Math.max(Math.max(provenHeight, log.getPublishedHeight()), replay.getJournalHeight());
+    servesRoutes = false;
     isWaitingForClocks = false;
     if (knownHeight > log.getHeight()) {
       handleGap(unsettled, knownHeight);
@@ -249,6 +260,9 @@ final class BlockRecovery {
         finishUnlessAwaited(
             unsettled, "all", "the journal is new, damaged, or older than a published block");
       }
+    } else if (replay.mayBeRolledBack()) {
+      servesRoutes = 2 * settledCount > participantCount;
+      finishUnlessAwaited(unsettled, "all", "the host has rebooted, which looks like a rollback");
     } else if (2 * settledCount < participantCount + (log.isCurrent() ? 0 : 1)) {
       finishUnlessAwaited(unsettled, "enough", "too few participants have answered");
     } else {
@@ -277,6 +291,11 @@ final class BlockRecovery {
             .formatted(log.getHeight(), knownHeight);
     awaitedOperators = List.of();
     if (heights.keySet().containsAll(unsettled)) {
+      if (Math.max(provenHeight, replay.getJournalHeight()) <= log.getHeight()) {
+        reason +=
+            ". Only file=%s shows that block; delete it to abandon the published blocks with their payments"
+                .formatted(log.getTipMarkerFile());
+      }
       loop.reportFailure(new UncheckedIOException(reason, new IOException(reason)));
     } else {
       waitForNodes(reason + ", or start the nodes of operators=" + unsettled);

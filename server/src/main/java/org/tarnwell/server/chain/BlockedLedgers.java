@@ -2,13 +2,16 @@ package org.tarnwell.server.chain;
 
 import java.util.List;
 
-/** The ledgers that are frozen, that lack their base, or that too few members answer for. */
+/**
+ * The ledgers that are frozen or stalled, that lack their base, or that too few members answer for.
+ */
 public record BlockedLedgers(long chainHeight, List<Ledger> ledgers) {
   /**
    * One ledger in its current epoch. All lists hold operator ids.
    *
    * @param frozenAt the height of the freeze, or 0
    * @param unreachableMembers those whose nodes do not answer the chain
+   * @param stalledMembers those that answer, but do not run the unfrozen ledger or see it stalled
    * @param missingMembers those whose reports the freeze awaits
    * @param recoveredMembers those that reported the loss of their state
    * @param lostMembers those that are declared lost
@@ -26,6 +29,7 @@ public record BlockedLedgers(long chainHeight, List<Ledger> ledgers) {
       List<Integer> members,
       long frozenAt,
       List<Integer> unreachableMembers,
+      List<Integer> stalledMembers,
       List<Integer> missingMembers,
       List<Integer> recoveredMembers,
       List<Integer> lostMembers,

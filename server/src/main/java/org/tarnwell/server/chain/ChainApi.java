@@ -52,6 +52,7 @@ public final class ChainApi {
   private final Map<CacheKey, byte[]> cache = new HashMap<>();
   private final Map<Exchange, LongPoll> longPolls = new LinkedHashMap<>();
   private long cacheBytes;
+  private long cacheHeight;
   private long overviewNanos = System.nanoTime();
 
   ChainApi(
@@ -238,6 +239,11 @@ public final class ChainApi {
 
   private <T> void respondCached(
       Exchange exchange, String resource, Class<T> type, Supplier<T> supplier) {
+    // A recovery adds blocks without publishing them.
+    if (cacheHeight != log.getHeight()) {
+      cacheHeight = log.getHeight();
+      clearCache();
+    }
     WireFormat format = exchange.getResponseFormat();
     CacheKey key = new CacheKey(resource, format);
     byte[] content = cache.get(key);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.NodeUrlPolicy;
@@ -50,6 +51,10 @@ public final class ChainRuntime {
 
   /** In the data directory, it marks a restored store, which the genesis file may predate. */
   private static final String RESTORED_FILE = "restored";
+
+  /** What a wallet reads from the chain to pay. */
+  private static final Pattern ROUTE_PATH =
+      Pattern.compile("/v1/(chain|ledgers/[0-9]+(/epochs/[0-9]+)?)");
 
   private static final long INDEX_SLICE_NANOS = 10_000_000;
 
@@ -177,7 +182,9 @@ public final class ChainRuntime {
 
   /** Until the log is known to be current, a fact or a tip height could be false. */
   private void handleExchange(Exchange exchange) {
-    if (recovery != null && !List.of("/health", "/metrics").contains(exchange.getPath())) {
+    if (recovery != null
+        && !List.of("/health", "/metrics").contains(exchange.getPath())
+        && !(recovery.servesRoutes() && ROUTE_PATH.matcher(exchange.getPath()).matches())) {
       throw new ApiException(ProblemCode.UNAVAILABLE, recovery.getStatus());
     }
     router.dispatchExchange(exchange);

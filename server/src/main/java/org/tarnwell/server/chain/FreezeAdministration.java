@@ -167,7 +167,8 @@ final class FreezeAdministration {
       int answeringCount = epoch.members().size() - unreachableMembers.size();
       if (freeze.frozenAt() == 0
           && !missingHeights.containsKey(id)
-          && answeringCount >= epoch.getThresholds().voteThreshold()) {
+          && answeringCount >= epoch.getThresholds().voteThreshold()
+          && !isStalled(id)) {
         continue;
       }
       WitnessSet witnessSet = chain.findWitnessSet(id);
@@ -189,6 +190,7 @@ final class FreezeAdministration {
               epoch.listMembers(),
               freeze.frozenAt(),
               unreachableMembers,
+              freeze.frozenAt() == 0 ? monitor.listStalledMembers(epoch) : List.of(),
               freeze.missingMembers(),
               freeze.recoveredMembers(),
               freeze.lostMembers(),
@@ -199,6 +201,16 @@ final class FreezeAdministration {
               missingHeights.getOrDefault(id, 0L)));
     }
     return new BlockedLedgers(chain.getReader().getHeight(), ledgers);
+  }
+
+  /** Agrees with the health in the overview. */
+  private boolean isStalled(int ledger) {
+    List<EpochRecord> epochs = Objects.requireNonNull(chain.findRoute(ledger)).epochs();
+    return epochs.getFirst().state() != EpochRecord.State.FORMING
+        && monitor
+                .getLedgerHealth(epochs.getFirst(), epochs.size() > 1 ? epochs.getLast() : null)
+                .health()
+            == Health.STALLED;
   }
 
   private List<Integer> listUnreachable(List<Integer> operators) {

@@ -51,6 +51,11 @@ final class JournalReplay {
     return blocks.isEmpty() ? Position.BELOW_GAP : Position.REPLAYING;
   }
 
+  /** Returns whether the journal may be an older copy, which only the nodes can show. */
+  boolean mayBeRolledBack() {
+    return journal.isOnChainHost() && !log.hasPublishedSinceBoot();
+  }
+
   /** Returns the height of the journal's tip as of the last {@link #replayPage}. */
   long getJournalHeight() {
     return tip.height();

@@ -51,6 +51,23 @@ final class NodeMonitor {
     return probe != null && probe.findStatus() != null;
   }
 
+  /** Returns the members that answer, but do not run epoch's ledger or report it as stalled. */
+  List<Integer> listStalledMembers(EpochRecord epoch) {
+    return epoch.listMembers().stream()
+        .filter(
+            member -> {
+              NodeProbe probe = probes.get(member);
+              NodeHealth status = probe == null ? null : probe.findStatus();
+              return status != null
+                  && status.ledgers().stream()
+                      .noneMatch(
+                          report ->
+                              report.ledger() == epoch.ledger()
+                                  && report.health() != Health.STALLED);
+            })
+        .toList();
+  }
+
   /** Returns whether a member of epoch says that its read of witness has had no answer. */
   boolean isAwaitedWitness(EpochRecord epoch, int witness) {
     return epoch.listMembers().stream()

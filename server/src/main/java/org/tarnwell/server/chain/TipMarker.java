@@ -3,6 +3,7 @@ package org.tarnwell.server.chain;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.server.runtime.Log;
 
 /**
@@ -24,14 +26,27 @@ final class TipMarker {
   /** Format 3 left another value in the 8 bytes after the hash. */
   private static final int HEIGHT_OFFSET = HASH_BYTES + Long.BYTES;
 
-  private static final int FILE_BYTES = HEIGHT_OFFSET + Long.BYTES;
+  private static final int STORE_OFFSET = HEIGHT_OFFSET + Long.BYTES;
+  private static final int FILE_BYTES = STORE_OFFSET + HASH_BYTES;
+
+  private final Path file;
+
+  /** The hash of the path of this process's store. */
+  private final Hash storeHash;
 
   /** Mapped, so that a write needs no descriptor and cannot fail. */
   private final ByteBuffer content;
 
   /** identity stands for the network and the chain's key. */
-  TipMarker(Hash identity) {
-    Path file = DIRECTORY.resolve("tarnwell-chain-" + identity);
+  TipMarker(Hash identity, Path storeDirectory) {
+    storeHash =
+        Hashing.hashBytes(
+            storeDirectory
+                .toAbsolutePath()
+                .normalize()
+                .toString()
+                .getBytes(StandardCharsets.UTF_8));
+    file = DIRECTORY.resolve("tarnwell-chain-" + identity);
     ByteBuffer mapped;
     try {
       mapped = mapFile(file);
@@ -87,5 +102,15 @@ final class TipMarker {
 
   void writeHeight(long height) {
     content.putLong(HEIGHT_OFFSET, height);
+    content.put(STORE_OFFSET, storeHash.getArray());
+  }
+
+  /** Returns whether the height was written by a process with this one's store directory. */
+  boolean isWrittenForStore() {
+    return content.slice(STORE_OFFSET, HASH_BYTES).equals(ByteBuffer.wrap(storeHash.getArray()));
+  }
+
+  Path getFile() {
+    return file;
   }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import org.tarnwell.server.runtime.LatencyHistogram;
 import org.tarnwell.server.runtime.Sockets;
 import org.tarnwell.server.storage.RocksStore;
+import org.tarnwell.server.storage.VolumeSpace;
 
 /** Collects the samples of one scrape. Labels are alternating names and values. */
 public final class MetricsPage {
@@ -51,6 +52,14 @@ public final class MetricsPage {
         "disk_size_bytes",
         "Size of the data directory's file system",
         dataDirectory.toFile().getTotalSpace());
+    VolumeSpace archive = store.findArchiveSpace();
+    if (archive != null) {
+      addGauge(
+          "archive_disk_free_bytes",
+          "Usable space of the archive's file system",
+          archive.freeBytes());
+      addGauge("archive_disk_size_bytes", "Size of the archive's file system", archive.sizeBytes());
+    }
   }
 
   public void addListener(HttpListener listener) {

@@ -24,6 +24,9 @@ public interface BlockJournal extends AutoCloseable {
 
   Tip readTip();
 
+  /** Returns whether a rollback of the chain's host can remove blocks without a trace. */
+  boolean isOnChainHost();
+
   /**
    * Makes block the tip, durably and atomically, if the tip's hash is parentHash, and otherwise
    * throws. After a failure the block may or may not be in the journal.

@@ -49,6 +49,11 @@ public final class EtcdJournal implements BlockJournal {
   }
 
   @Override
+  public boolean isOnChainHost() {
+    return false;
+  }
+
+  @Override
   public Tip readTip() {
     try {
       byte[] value = gateway.findValue(prefix + "tip");

@@ -89,18 +89,15 @@ public final class FileJournal implements BlockJournal {
     boolean isIntact = true;
     for (Map.Entry<Long, Path> entry : listSegments(directory).reversed().entrySet()) {
       Path file = entry.getValue();
-      long height = entry.getKey() - 1;
-      byte[] lastRecord = null;
-      SegmentReader.End end;
-      try (SegmentReader reader = new SegmentReader(file)) {
-        for (byte[] record; (record = reader.readRecord()) != null; height++) {
-          lastRecord = record;
-        }
-        end = reader.getEnd();
-      }
+      SegmentReader reader = new SegmentReader(file);
+      Map.Entry<Long, byte[]> last = readRecords(reader, entry.getKey()).lastEntry();
+      long height = last == null ? entry.getKey() - 1 : last.getKey();
+      byte[] lastRecord = last == null ? null : last.getValue();
+      SegmentReader.End end = reader.getEnd();
       // A segment gets its name only once its first frame is durable.
       if (end == SegmentReader.End.DAMAGED || lastRecord == null) {
-        Log.logWarning("journal_damaged", "file=" + file + " is unreadable above height=" + height);
+        Log.logWarning(
+            "journal_damaged", "file=" + file + " is damaged, and readable to height=" + height);
         isIntact = false;
       }
       if (lastRecord != null) {
@@ -117,6 +114,21 @@ public final class FileJournal implements BlockJournal {
     }
   }
 
+  /** After damage, which may cover several frames, only a record's content tells its height. */
+  private NavigableMap<Long, byte[]> readRecords(SegmentReader reader, long firstHeight) {
+    NavigableMap<Long, byte[]> records = new TreeMap<>();
+    for (byte[] record; (record = reader.readRecord()) != null; ) {
+      long height =
+          reader.getEnd() == SegmentReader.End.DAMAGED
+              ? codec.findHeight(record)
+              : firstHeight + records.size();
+      if (height >= firstHeight) {
+        records.put(height, record);
+      }
+    }
+    return records;
+  }
+
   /** Returns the segments by their first height. */
   private static NavigableMap<Long, Path> listSegments(Path directory) throws IOException {
     NavigableMap<Long, Path> segments = new TreeMap<>();
@@ -129,6 +141,11 @@ public final class FileJournal implements BlockJournal {
       }
     }
     return segments;
+  }
+
+  @Override
+  public boolean isOnChainHost() {
+    return true;
   }
 
   @Override
@@ -202,13 +219,10 @@ public final class FileJournal implements BlockJournal {
     try {
       Map.Entry<Long, Path> entry = listSegments(directory).floorEntry(fromHeight);
       if (entry != null) {
-        try (SegmentReader reader = new SegmentReader(entry.getValue())) {
-          long height = entry.getKey();
-          for (byte[] record; (record = reader.readRecord()) != null; height++) {
-            if (height >= fromHeight) {
-              blocks.add(codec.decodeRecord(record, height));
-            }
-          }
+        Map<Long, byte[]> records =
+            readRecords(new SegmentReader(entry.getValue()), entry.getKey());
+        for (long height = fromHeight; records.containsKey(height); height++) {
+          blocks.add(codec.decodeRecord(records.get(height), height));
         }
       }
     } catch (IOException exception) {

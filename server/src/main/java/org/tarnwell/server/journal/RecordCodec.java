@@ -38,6 +38,16 @@ public final class RecordCodec {
     return Encoding.encodeValue(Content.class, new Content(block, signature));
   }
 
+  /** Returns the height of the block in bytes, or -1 unless they are a record of this chain. */
+  long findHeight(byte[] bytes) {
+    try {
+      return decodeRecord(bytes, Encoding.decodeValue(Content.class, bytes).block().height())
+          .height();
+    } catch (MalformedException | IOException _) {
+      return -1;
+    }
+  }
+
   /** Throws unless bytes are this chain's record of expectedHeight. */
   Block decodeRecord(byte[] bytes, long expectedHeight) throws IOException {
     Content content;

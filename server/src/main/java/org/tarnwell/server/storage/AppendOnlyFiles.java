@@ -10,7 +10,6 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -88,7 +87,7 @@ final class AppendOnlyFiles implements AutoCloseable {
   private final Map<Integer, FileChannel> writers = new HashMap<>();
 
   private final Set<Integer> changedNumbers = new HashSet<>();
-  private final List<Integer> obsoleteNumbers = new ArrayList<>();
+  private final Set<Integer> obsoleteNumbers = new HashSet<>();
 
   /** The unwritten bytes, which belong at bufferPosition. */
   private @Nullable ByteBuffer buffer;
@@ -272,10 +271,19 @@ final class AppendOnlyFiles implements AutoCloseable {
     return changed;
   }
 
-  /** The rows of {@link #syncFiles} must be durable. */
+  /**
+   * The rows of {@link #syncFiles} must be durable. A file that a checkpoint needs stays until a
+   * later call.
+   */
   void deleteObsoleteFiles() throws IOException {
-    for (int number : obsoleteNumbers) {
-      Files.deleteIfExists(getPath(number));
+    for (Integer number : List.copyOf(obsoleteNumbers)) {
+      Path file = getPath(number);
+      if (!directory.equals(file.getParent())
+          && ArchiveLink.isLinkedByCheckpoint(directory, file)) {
+        continue;
+      }
+      Files.deleteIfExists(file);
+      obsoleteNumbers.remove(number);
       // An open descriptor would keep the file's blocks allocated.
       LogSegment.File reader;
       synchronized (idleReaders) {
@@ -285,7 +293,6 @@ final class AppendOnlyFiles implements AutoCloseable {
         reader.channel().close();
       }
     }
-    obsoleteNumbers.clear();
   }
 
   /** Deletes the files that were in the store's directory at the start, but have no row. */

@@ -1,6 +1,7 @@
 package org.tarnwell.server.storage;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ArchiveLink {
   static final String NAME = "archive";
+
+  /** Starts the name of a checkpoint's directory, which is beside its store. */
+  public static final String CHECKPOINT_PREFIX = "checkpoint-";
 
   private ArchiveLink() {}
 
@@ -81,6 +85,20 @@ public final class ArchiveLink {
   public static List<Path> listLinkedFiles(Path store) throws IOException {
     Path target = findTarget(store);
     return target == null || isCopied(store) ? List.of() : listFiles(target);
+  }
+
+  /** Returns whether a checkpoint of store has a symbolic link to file, which a deletion breaks. */
+  static boolean isLinkedByCheckpoint(Path store, Path file) throws IOException {
+    try (DirectoryStream<Path> checkpoints =
+        Files.newDirectoryStream(
+            store.toAbsolutePath().resolveSibling("."), CHECKPOINT_PREFIX + "*")) {
+      for (Path checkpoint : checkpoints) {
+        if (Files.isSymbolicLink(checkpoint.resolve(file.getFileName()))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   static List<Path> listFiles(Path directory) throws IOException {

@@ -1,7 +1,11 @@
 package org.tarnwell.server.storage;
 
 import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.tarnwell.replication.host.DiskLevel;
+import org.tarnwell.server.config.NodeConfig;
 import org.tarnwell.server.config.ResourceLimits;
 
 /**
@@ -52,6 +56,15 @@ public record DiskBudget(long workingBytes, long reserveBytes, long backfillMarg
   public static long measureFreeBytes(Path directory) {
     long freeBytes = directory.toFile().getUsableSpace();
     return freeBytes > 0 || directory.toFile().getTotalSpace() > 0 ? freeBytes : Long.MAX_VALUE;
+  }
+
+  /** Returns the one of config's data and archive directories that has less free space. */
+  public static Path findFullestDirectory(Path configFile, NodeConfig config) {
+    return Stream.of(config.dataDirectory(), config.archiveDirectory())
+        .filter(Objects::nonNull)
+        .map(configFile::resolveSibling)
+        .min(Comparator.comparingLong(DiskBudget::measureFreeBytes))
+        .orElseThrow();
   }
 
   /** Returns whether a write failed for lack of space. The launchers set the text's locale. */

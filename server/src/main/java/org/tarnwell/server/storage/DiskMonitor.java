@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.replication.host.DiskLevel;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.runtime.Log;
@@ -25,11 +26,20 @@ final class DiskMonitor {
     final Path directory;
     final LongSupplier getStoreBytes;
     final LongSupplier getTableBytes;
+    final LongSupplier getReplacedBytes;
+    final LongSupplier getFreeBytes;
     final GrowthRate growth = new GrowthRate();
     DiskBudget budget = new DiskBudget(0, 0, 0);
     DiskLevel level = DiskLevel.NORMAL;
 
-    Volume(Path directory, LongSupplier getStoreBytes, LongSupplier getTableBytes) {
+    Volume(
+        Path directory,
+        LongSupplier getStoreBytes,
+        LongSupplier getTableBytes,
+        LongSupplier getReplacedBytes,
+        LongSupplier getFreeBytes) {
+      this.getReplacedBytes = getReplacedBytes;
+      this.getFreeBytes = getFreeBytes;
       this.directory = directory;
       this.getStoreBytes = getStoreBytes;
       this.getTableBytes = getTableBytes;
@@ -44,7 +54,7 @@ final class DiskMonitor {
     }
 
     void updateLevel() {
-      long freeBytes = DiskBudget.measureFreeBytes(directory);
+      long freeBytes = getFreeBytes.getAsLong();
       DiskLevel next = budget.selectLevel(freeBytes, level);
       if (next != level) {
         level = next;
@@ -60,7 +70,7 @@ final class DiskMonitor {
     }
 
     DiskUsage measureUsage(List<DiskUsage.LedgerUsage> ledgers) {
-      long freeBytes = DiskBudget.measureFreeBytes(directory);
+      long freeBytes = getFreeBytes.getAsLong();
       return new DiskUsage(
           level,
           engine.getStoredBytes(),
@@ -73,29 +83,57 @@ final class DiskMonitor {
 
   private final ResourceLimits limits;
   private final StorageEngine engine;
-  private final LongSupplier getReplacedBytes;
+  private final @Nullable BackgroundSample<VolumeSpace> archiveSpace;
   private final List<Volume> volumes;
   private DiskLevel level = DiskLevel.NORMAL;
   private long checkDueNanos = System.nanoTime();
   private long budgetDueNanos = checkDueNanos;
 
   DiskMonitor(
-      Path directory, ResourceLimits limits, StorageEngine engine, LongSupplier getReplacedBytes)
+      Path directory, ResourceLimits limits, StorageEngine engine, QuarantinedStores replaced)
       throws IOException {
     this.limits = limits;
     this.engine = engine;
-    this.getReplacedBytes = getReplacedBytes;
     Database database = engine.getDatabase();
     Path linked = ArchiveLink.findTarget(directory);
+    LongSupplier getFreeBytes = () -> DiskBudget.measureFreeBytes(directory);
+    if (linked == null || getDevice(linked).equals(getDevice(directory))) {
+      archiveSpace = null;
+      volumes =
+          List.of(
+              new Volume(
+                  directory,
+                  engine::getStoredBytes,
+                  database::getTableBytes,
+                  () -> replaced.measureLocalBytes() + replaced.measureLinkedBytes(),
+                  getFreeBytes));
+      return;
+    }
+    BackgroundSample<VolumeSpace> space =
+        new BackgroundSample<>(
+            () ->
+                new VolumeSpace(
+                    DiskBudget.measureFreeBytes(linked), linked.toFile().getTotalSpace()));
+    BackgroundSample<Long> replacedBytes = new BackgroundSample<>(replaced::measureLinkedBytes);
+    archiveSpace = space;
     volumes =
-        linked == null || getDevice(linked).equals(getDevice(directory))
-            ? List.of(new Volume(directory, engine::getStoredBytes, database::getTableBytes))
-            : List.of(
-                new Volume(
-                    directory,
-                    () -> engine.getStoredBytes() - database.getLinkedArchiveBytes(),
-                    database::getTableBytes),
-                new Volume(linked, database::getLinkedArchiveBytes, () -> 0));
+        List.of(
+            new Volume(
+                directory,
+                () -> engine.getStoredBytes() - database.getLinkedArchiveBytes(),
+                database::getTableBytes,
+                replaced::measureLocalBytes,
+                getFreeBytes),
+            new Volume(
+                linked,
+                database::getLinkedArchiveBytes,
+                () -> 0,
+                replacedBytes::pollSample,
+                () -> space.pollSample().freeBytes()));
+  }
+
+  @Nullable VolumeSpace findArchiveSpace() {
+    return archiveSpace == null ? null : archiveSpace.pollSample();
   }
 
   private static Object getDevice(Path directory) throws IOException {

@@ -68,8 +68,14 @@ public final class QuarantinedStores implements AutoCloseable {
                         .toList()));
   }
 
-  long measureBytes() {
-    return listDirectories().stream().mapToLong(QuarantinedStores::measureBytes).sum();
+  /** Returns the size of the files in the data directory. Thread-safe. */
+  long measureLocalBytes() {
+    return measureBytes(listDirectories().stream());
+  }
+
+  /** Returns the size of the files behind the stores' {@link ArchiveLink}s. Thread-safe. */
+  long measureLinkedBytes() {
+    return measureBytes(listDirectories().stream().map(store -> store.resolve(ArchiveLink.NAME)));
   }
 
   private List<Path> listDirectories() {
@@ -129,8 +135,14 @@ public final class QuarantinedStores implements AutoCloseable {
             && isAbsentOrEmpty(directory.resolve(names[0])));
   }
 
-  private static long measureBytes(Path directory) {
-    return listFiles(directory).stream().mapToLong(File::length).sum();
+  /** Skips the link, whose target may be on a hung mount. */
+  private static long measureBytes(Stream<Path> directories) {
+    return directories
+        .map(directory -> directory.toFile().listFiles((_, name) -> !name.equals(ArchiveLink.NAME)))
+        .filter(Objects::nonNull)
+        .flatMap(Arrays::stream)
+        .mapToLong(File::length)
+        .sum();
   }
 
   /**

@@ -92,7 +92,7 @@ public final class RocksStore implements Store, AutoCloseable {
     quarantined = new QuarantinedStores(directory, loop);
     try {
       engine = new StorageEngine(directory, limits, loop::reportFailure);
-      diskMonitor = new DiskMonitor(directory, limits, engine, quarantined::measureBytes);
+      diskMonitor = new DiskMonitor(directory, limits, engine, quarantined);
     } catch (StoreRefusedException refusal) {
       throw refusal;
     } catch (IOException exception) {
@@ -322,6 +322,15 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public DiskLevel getDiskLevel() {
     return diskMonitor.getLevel();
+  }
+
+  public Path getDirectory() {
+    return engine.getDatabase().getDirectory();
+  }
+
+  /** Returns null unless the archive has a volume of its own. */
+  public @Nullable VolumeSpace findArchiveSpace() {
+    return diskMonitor.findArchiveSpace();
   }
 
   public DiskUsage measureUsage() {

@@ -65,19 +65,41 @@ class FileJournalTest extends BlockJournalContract {
     }
   }
 
-  /** Covers each field of both frames. A damaged length must not look like a torn append. */
+  /** Covers each field of a frame. A damaged length must not look like a torn append. */
+  private int[] listFieldOffsets() {
+    return new int[] {0, 2, 3, 5, 9, 12, frameBytes - 1};
+  }
+
+  private static byte[] flipBit(Path segment, int offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[offset] ^= 0x40;
+    Files.write(segment, bytes);
+    return bytes;
+  }
+
   @Test
   void damagedByteIsReported() throws IOException {
     Path parent = directory;
-    for (int frameIndex = 0; frameIndex < 2; frameIndex++) {
-      for (int offset : new int[] {0, 2, 3, 5, 9, 12, frameBytes - 1}) {
-        Path segment = createLastSegment(parent);
-        byte[] bytes = Files.readAllBytes(segment);
-        bytes[frameIndex * frameBytes + offset] ^= 0x40;
-        Files.write(segment, bytes);
-        requireRecovery(3 + frameIndex, false);
-        assertThat(directory).isDirectoryContaining(file -> hasContent(file, bytes));
+    for (int offset : listFieldOffsets()) {
+      byte[] bytes = flipBit(createLastSegment(parent), frameBytes + offset);
+      requireRecovery(4, false);
+      assertThat(directory).isDirectoryContaining(file -> hasContent(file, bytes));
+    }
+  }
+
+  @Test
+  void damagedFrameHidesNoLaterBlock() throws IOException {
+    Path parent = directory;
+    for (int offset : listFieldOffsets()) {
+      byte[] bytes = flipBit(createLastSegment(parent), offset);
+      try (BlockJournal journal = openJournal(codec)) {
+        assertThat(journal.readTip().height()).isEqualTo(5);
+        assertThat(journal.readTip().isIntact()).isFalse();
+        assertThat(journal.readBlocks(4)).isEmpty();
+        appendBlocks(journal, 1);
+        assertThat(readAllBlocks(journal, 5)).map(Block::height).containsExactly(5L, 6L);
       }
+      assertThat(directory).isDirectoryContaining(file -> hasContent(file, bytes));
     }
   }
 

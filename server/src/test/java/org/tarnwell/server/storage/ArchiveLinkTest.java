@@ -21,13 +21,15 @@ class ArchiveLinkTest {
   private static final byte[] KEY = Table.BODY.createKey(0, 1);
   private static final byte[] VALUE = {1, 2, 3};
 
-  @TempDir Path store;
+  @TempDir Path dataDirectory;
+  private Path store;
   @TempDir Path volume;
   private final List<byte[]> pointers = new ArrayList<>();
   private Map<Integer, FileRow> fileRows = Map.of();
 
   @BeforeEach
   void writeLinkedFile() throws IOException {
+    store = dataDirectory.resolve("store");
     ArchiveLink.createLink(store, volume);
     try (ArchiveFiles archive = new ArchiveFiles(store, Map.of())) {
       archive.addValue(KEY, VALUE, (_, pointer) -> pointers.add(pointer));
@@ -78,6 +80,25 @@ class ArchiveLinkTest {
       assertThatThrownBy(() -> readValue(archive))
           .isInstanceOf(StoreRefusedException.class)
           .hasMessageContaining("mount its volume");
+    }
+  }
+
+  @Test
+  void deletedLedgerKeepsItsFileWhileACheckpointLinksToIt() throws IOException {
+    Path checkpoint = Files.createDirectory(dataDirectory.resolve("checkpoint-1"));
+    Path link = checkpoint.resolve(ArchiveLink.listLinkedFiles(store).getFirst().getFileName());
+    try (ArchiveFiles archive = new ArchiveFiles(store, fileRows)) {
+      AppendOnlyFiles files = archive.getFiles();
+      files.linkFiles(checkpoint);
+      files.releaseLedger(0);
+      files.syncFiles();
+
+      files.deleteObsoleteFiles();
+      assertThat(link).isNotEmptyFile();
+
+      Files.delete(link);
+      files.deleteObsoleteFiles();
+      assertThat(getTarget()).isEmptyDirectory();
     }
   }
 }
