@@ -161,6 +161,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [gap-blocks-rotation-to-existing-key](bugs/gap-blocks-rotation-to-existing-key.md): After a permanent gap, a rotation to an existing key times out
 - [gap-blocks-statement](bugs/gap-blocks-statement.md): After a permanent gap, a statement of a later period can time out
 - [history-gap-refuses-derived-ids](bugs/history-gap-refuses-derived-ids.md): A permanent gap refuses payment requests, named batches and key recovery
+- [j1-concurrent-batch-row](bugs/j1-concurrent-batch-row.md): A batch row was paid twice by a payment or a batch that overlapped its run (J1)
 - [j17-minority-and-partitioned-member](bugs/j17-minority-and-partitioned-member.md): A dishonest minority and one partitioned member depose an honest operator (J17)
 - [j21-payments-lock-operator-funds](bugs/j21-payments-lock-operator-funds.md): Payments lock the funds of the destination's operator (J21)
 - [j22-successive-dishonest-leaders](bugs/j22-successive-dishonest-leaders.md): Successive dishonest leaders keep a transfer open for over 3 blocks
@@ -187,6 +188,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [overload-delays-other-ledgers](bugs/overload-delays-other-ledgers.md): An overloaded ledger delays the other ledgers of its machines
 - [payer-uses-guessed-capture-id](bugs/payer-uses-guessed-capture-id.md): A payer can use up a capture's id that it guesses
 - [payments-wait-for-backfilling-majority](bugs/payments-wait-for-backfilling-majority.md): Payments wait while most members fetch the history
+- [refund-in-flight-across-repair](bugs/refund-in-flight-across-repair.md): A refund that is in flight during a forced declaration can pay beside its repeat
 - [restarts-beside-dead-member-pause-ledger](bugs/restarts-beside-dead-member-pause-ledger.md): With one member down, a restart of all other participants pauses the ledger for up to 3 blocks
 - [revoked-key-at-partitioned-member](bugs/revoked-key-at-partitioned-member.md): A member that is cut off still accepts a revoked key
 - [saturated-member-freezes-ledger](bugs/saturated-member-freezes-ledger.md): One dead member and one saturated member freeze a ledger
@@ -200,6 +202,7 @@ One file per design decision: the problem, the options with their numbers, the f
 
 ## Fixed bugs, and reports that became limits
 
+- [a3-journal-rollback-forks-chain](bugs/a3-journal-rollback-forks-chain.md): A rollback of the chain's host forked the chain
 - [abandoned-call-counts-as-overloaded](bugs/abandoned-call-counts-as-overloaded.md): An abandoned call counted as overloaded
 - [accept-ignores-zero-quality](bugs/accept-ignores-zero-quality.md): `Accept` with `q=0` selected the binary format
 - [address-read-as-price](bugs/address-read-as-price.md): A valid CSV file was refused because an address was read as a price
@@ -211,6 +214,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [auditor-cannot-be-revoked](bugs/auditor-cannot-be-revoked.md): A chain in a container cannot revoke an auditor
 - [background-read-drops-store](bugs/background-read-drops-store.md): A node's own read of a damaged old update dropped its store
 - [backup-advises-stopping-node](bugs/backup-advises-stopping-node.md): The backup of a starting node advised stopping it
+- [backup-fails-when-ledger-is-deleted](bugs/backup-fails-when-ledger-is-deleted.md): A backup called an intact store corrupt
 - [backup-locks-out-restart](bugs/backup-locks-out-restart.md): The backup of a stopped node kept it from starting
 - [backup-of-damaged-chain](bugs/backup-of-damaged-chain.md): A backup copied a damaged store and succeeded
 - [backup-omits-opening-balances](bugs/backup-omits-opening-balances.md): A backup omitted the opening balances
@@ -249,6 +253,8 @@ One file per design decision: the problem, the options with their numbers, the f
 - [chain-restore-reinstates-auditor](bugs/chain-restore-reinstates-auditor.md): A restore beside an older genesis file still reinstated a revoked auditor
 - [chain-restore-reverts-parameters](bugs/chain-restore-reverts-parameters.md): A restore of the chain reinstated a revoked auditor
 - [chain-returns-to-former-host](bugs/chain-returns-to-former-host.md): A chain that returned to its former host forked
+- [chain-signs-over-known-blocks](bugs/chain-signs-over-known-blocks.md): The chain signed second blocks although its host showed later ones
+- [chain-status-misses-paused-members](bugs/chain-status-misses-paused-members.md): `chain status` said that no ledger waits beside a stalled one
 - [chain-waits-for-moved-node](bugs/chain-waits-for-moved-node.md): A rebooted chain waits for a node that has moved
 - [chown-stops-the-chain](bugs/chown-stops-the-chain.md): After `chown -R` the chain waited for a dead node
 - [cluster-up-fails-after-operator-commands](bugs/cluster-up-fails-after-operator-commands.md): `cluster up` failed after an operator changed a key or a port
@@ -340,7 +346,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [interrupted-backup-leftovers](bugs/interrupted-backup-leftovers.md): An interrupted backup left its files
 - [interrupted-conversion-hides-updates](bugs/interrupted-conversion-hides-updates.md): A replaced store whose conversion was interrupted looked intact and empty
 - [invalid-chain-answer-blames-receipt](bugs/invalid-chain-answer-blames-receipt.md): An invalid answer of the chain was reported as an invalid receipt
-- [j1-concurrent-batch-row](bugs/j1-concurrent-batch-row.md): A batch row was paid twice by a payment or a batch that overlapped its run (J1)
 - [j10-chain-rollback](bugs/j10-chain-rollback.md): A chain on a rolled-back disk signed a second branch
 - [j11-unsynced-marker](bugs/j11-unsynced-marker.md): Damage after a power loss could pass as a torn tail
 - [j12-key-files](bugs/j12-key-files.md): The recovery key lies beside the signing key, and old key files did not open (J12)
@@ -457,6 +462,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [participants-flood-small-messages](bugs/participants-flood-small-messages.md): Operators or members could take almost all of a node's core thread with small messages
 - [pause-sets-clock-back](bugs/pause-sets-clock-back.md): A member that is paused just after its start takes a late block's time, and refuses updates
 - [paused-chain-skips-moved-nodes](bugs/paused-chain-skips-moved-nodes.md): A chain that was paused after its start skipped moved nodes
+- [paused-majority-stalls-ledger](bugs/paused-majority-stalls-ledger.md): Members whose disks filled together stalled their ledger for good
 - [pay-waits-twice](bugs/pay-waits-twice.md): `wallet pay` waited for its timeout twice on a stalled ledger
 - [pending-file-of-old-key](bugs/pending-file-of-old-key.md): A repeat said that the current key was revoked
 - [plain-payment-under-attempt-id](bugs/plain-payment-under-attempt-id.md): A plain payment passed for the payment of a request
@@ -480,7 +486,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [redraw-counts-stall-twice](bugs/redraw-counts-stall-twice.md): A stall that redrew the quorum could count towards the next redraw
 - [redraw-seats-dead-majority](bugs/redraw-seats-dead-majority.md): A freeze could resume with a majority that is down
 - [refund-empties-operator-account](bugs/refund-empties-operator-account.md): A refunded payment empties the operator's account although no repeat can fit
-- [refund-in-flight-across-repair](bugs/refund-in-flight-across-repair.md): A refund that is in flight during a forced declaration can pay beside its repeat
 - [refund-pays-before-refusing-receipt](bugs/refund-pays-before-refusing-receipt.md): `wallet refund` paid before it refused another refund's receipt file
 - [refund-pays-over-plain-receipt](bugs/refund-pays-over-plain-receipt.md): `wallet refund` paid before it refused a plain payment's receipt file
 - [refund-repeat-refuses-own-0-2-receipt](bugs/refund-repeat-refuses-own-0-2-receipt.md): A repeated refund of release 0.2 refuses its own receipt
@@ -507,6 +512,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [replaced-stores-hold-both-branches](bugs/replaced-stores-hold-both-branches.md): A restored chain returned to the discarded branch of a fork
 - [replay-reports-stalled-ledger-as-degraded](bugs/replay-reports-stalled-ledger-as-degraded.md): A stalled ledger was `degraded` while its nodes replayed replaced stores
 - [request-id-paid-twice](bugs/request-id-paid-twice.md): TypeScript: `sendPayment` under a paid request's id paid again
+- [resign-fails-with-full-archive-volume](bugs/resign-fails-with-full-archive-volume.md): `operator resign` failed if the archive's volume was full
 - [resignation-never-ends-in-smallest-network](bugs/resignation-never-ends-in-smallest-network.md): A resigned operator cannot leave the smallest network
 - [resignation-waits-for-old-members](bugs/resignation-waits-for-old-members.md): A node lists its former ledgers while most of their members run 0.3.0
 - [resignation-without-successor-stops-top-ups](bugs/resignation-without-successor-stops-top-ups.md): A resignation without a successor stops the top-ups
@@ -516,6 +522,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [restart-forgets-stall](bugs/restart-forgets-stall.md): After a rolling restart, payments were debited towards a stalled ledger
 - [restart-with-wrong-clock](bugs/restart-with-wrong-clock.md): A member that restarts with a slow clock stalls its ledgers
 - [restarts-beside-dead-member-leave-no-leader](bugs/restarts-beside-dead-member-leave-no-leader.md): With the chain and one member down, a restart of the other participants stops the ledger
+- [restore-discards-intact-store](bugs/restore-discards-intact-store.md): A restore without `config.json` replaced an intact store
 - [restore-moves-keys-and-config](bugs/restore-moves-keys-and-config.md): A restore moved the keys into a directory that it said to delete
 - [restore-reinstalls-lost-operators](bugs/restore-reinstalls-lost-operators.md): A restore on a new host reinstalled `lost_operators`
 - [restore-voids-payments](bugs/restore-voids-payments.md): A restore of the last holder voided completed payments
@@ -530,11 +537,13 @@ One file per design decision: the problem, the options with their numbers, the f
 - [retrying-revocation-undoes-later-addition](bugs/retrying-revocation-undoes-later-addition.md): A revocation that was still retrying undid a later addition
 - [review-hides-similar-payment-of-unknown-row](bugs/review-hides-similar-payment-of-unknown-row.md): A review with only paid and `unknown` rows hid a payment by hand
 - [revoked-view-key-returns](bugs/revoked-view-key-returns.md): A delayed request undid a later key change
+- [rollback-erases-last-copy](bugs/rollback-erases-last-copy.md): A node that returned after a declaration erased the last copy of a ledger
 - [rolling-restores-lose-history](bugs/rolling-restores-lose-history.md): Rolling restores of old backups lost a ledger's history
 - [rolling-start-freezes-ledger](bugs/rolling-start-freezes-ledger.md): A rolling start during a chain outage can freeze a ledger
 - [rotate-key-denies-gateway-recovery-key](bugs/rotate-key-denies-gateway-recovery-key.md): `rotate-key` denied that a gateway's recovery key was the wallet's
 - [rotation-during-command-exits-1](bugs/rotation-during-command-exits-1.md): A credited deposit exited with 1 if the key was rotated during it
 - [rotation-timeout-exits-1](bugs/rotation-timeout-exits-1.md): A rotation that timed out exited with 1
+- [salvage-blocked-by-uncommitted-update](bugs/salvage-blocked-by-uncommitted-update.md): An uncommitted update blocked the salvage, and the runbook then voided payments
 - [second-address-drops-credentials](bugs/second-address-drops-credentials.md): Java sent no credentials or cookies to a name's later address
 - [second-address-loses-host-header](bugs/second-address-loses-host-header.md): With a dead first address, Java sends the IP address as `Host`
 - [second-rename-hides-store](bugs/second-rename-hides-store.md): A second `mv` to `store-corrupt-1` hid the store
