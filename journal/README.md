@@ -196,6 +196,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [slow-member-pauses-sources](bugs/slow-member-pauses-sources.md): One slow member makes a busy ledger pause its sources for longer than it needs
 - [underscore-name-loses-host-header](bugs/underscore-name-loses-host-header.md): For a name with an underscore, Java sends the IP address as `Host`
 - [undetected-member-rollback](bugs/undetected-member-rollback.md): An honest member on an old disk signs twice if no answering peer shows it what it signed
+- [unsigned-request-fails-audit](bugs/unsigned-request-fails-audit.md): One wallet and a dishonest leader fail a ledger's audit for good
 - [vacancy-without-candidate](bugs/vacancy-without-candidate.md): A deposed operator gets no successor while every member operates 8 ledgers
 - [view-keys-multiply-update-cost](bugs/view-keys-multiply-update-cost.md): View keys multiply the cost of a full update
 - [void-keys-invent-debits](bugs/void-keys-invent-debits.md): For 30 blocks after a declaration, two dishonest majorities can invent debits

@@ -65,6 +65,10 @@ That looks like the checker's timing, since the ledger had just served a payment
 
 ## Not tried
 
+- `ReadAuthorizer.withholdRevoked` and `CheckOpen` read the head's state, which may be uncommitted. A rolled-back revocation could withhold feed entries, and a rolled-back opening pass a dry run.
+- `--receipt` does not sync its file, so a power loss after exit code 0 can leave it empty; `wallet status --receipt` fetches it again.
+- With an untrusted certificate of the chain, `wallet pay` once said only "did not answer".
+- A new ledger of 3 members with a dead one once stalled for 5 blocks, and `operator join` printed its former members.
 - 16 MiB recovery answers from several nodes at once.
 - Several simultaneous vacancies among members that operate 8 ledgers.
 - A real `EIO` in a replaced store's log.

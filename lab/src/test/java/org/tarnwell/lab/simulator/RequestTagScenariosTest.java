@@ -1,6 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -100,6 +101,13 @@ final class RequestTagScenariosTest {
 
     assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(forged.height());
     scenario.finishScenario();
+  }
+
+  @Test
+  void requestWithoutAValidSignatureNeverCommits() {
+    UpdateId forged = proposeForgery(() -> forger.sendOwnPayment(wallet, _ -> true));
+
+    expectFailure("unsigned-request-fails-audit", () -> assertThat(isCommitted(forged)).isFalse());
   }
 
   /** Had member 1 relied on its tag, member 2 could not endorse its report. */
