@@ -103,7 +103,7 @@ MUTANTS = (
     Mutant("witness after a lost disk", "Math.max(context.lostStateHeight(), getRollbackHeight())", "getRollbackHeight()", "witness/Witness.java", "lab", "WitnessTest"),
     Mutant("witness after a detected rollback", "Math.max(context.lostStateHeight(), getRollbackHeight())", "context.lostStateHeight()", "witness/Witness.java", "lab", "WitnessTest"),
     Mutant("witness an ended epoch", "epoch == null || !isOpen(epoch) ||", "epoch == null ||", "witness/Witness.java", "lab", "WitnessTest"),
-    Mutant("serve any peer as a witness", "|| !LedgerEpochs.isParticipant(epoch, peer)", "", "witness/Witness.java", "lab", "WitnessTest"),
+    Mutant("serve any peer as a witness", "|| !(LedgerEpochs.isParticipant(epoch, peer) || isSelectingMember(peer, epoch))", "", "witness/Witness.java", "lab", "WitnessTest"),
     Mutant("serve any rate as a witness", "requestCount <= MAX_REQUESTS_PER_SECOND", "true", "witness/Witness.java", "lab", "WitnessTest"),
     Mutant("accept a forged acknowledgement", "&& context.verifySignature(signer, acknowledgement, message.signature())", "", "replica/AcknowledgementRelay.java", "lab", "WitnessScenariosTest"),
     Mutant("write no overdue lock", "hold.onTimeout();", "if (true) { return; }", "replica/WitnessPolicy.java", "lab", "WitnessScenariosTest"),

@@ -270,6 +270,8 @@ export interface HeldUpdate {
   proof?: HeaderProof;
   head: UpdateId;
   storedHeight: bigint;
+  offer: Offer;
+  selection?: SelectionStatus;
 }
 export interface LedgerCall {
   ledger: number;
@@ -298,6 +300,11 @@ export interface NodeHealth_WitnessWait {
   epoch: number;
   witnesses: number[];
 }
+export interface Offer {
+  proofs: QuorumProof[];
+  links: UpdateLink[];
+  confirmedUpdates: string[];
+}
 export interface PaymentToken {
   id: string;
   sender: string;
@@ -310,6 +317,14 @@ export interface ReadGrant {
   ledger: number;
   node: number;
   expiry: bigint;
+}
+export interface SelectionStatus {
+  selection?: SignedSelection;
+  provenHeight: bigint;
+  headers: Header[];
+  rejectedLinks: UpdateLink[];
+  awaitedNodes: number[];
+  hasFork: boolean;
 }
 export interface SignedFact {
   fact: ChainFact;
@@ -326,6 +341,10 @@ export interface Statement_Absence {
 }
 export interface Statement_Commit {
   update: UpdateId;
+}
+export interface UpdateLink {
+  update: UpdateId;
+  parent: string;
 }
 export interface AccountOrder {
   account: string;
@@ -564,11 +583,14 @@ export interface LossDeclaration {
   withheld: boolean;
   forced: boolean;
   chainHeight: bigint;
+  ignoredNodes?: number[];
+  preferredUpdates?: UpdateId[];
 }
 export interface LostMembers {
   ledger: number;
   epoch: number;
   members: number[];
+  recovery?: Recovery;
 }
 export interface MemberPresence {
   operator: number;
@@ -622,6 +644,12 @@ export interface Presence {
   ledger: number;
   epoch: number;
 }
+export interface Recovery {
+  startedAt: bigint;
+  floor: UpdateId;
+  ignoredNodes: number[];
+  preferredUpdates: string[];
+}
 export interface Removal {
   member: number;
   requestedAt: bigint;
@@ -660,6 +688,10 @@ export interface SeatAcceptance {
   operator: number;
   commitment: string;
 }
+export interface SelectedBase {
+  base: UpdateId;
+  chainHeight: bigint;
+}
 export interface SignedAcceptance {
   acceptance: SeatAcceptance;
   signature: string;
@@ -686,6 +718,11 @@ export interface SignedLoadReport {
 }
 export interface SignedReport {
   report: Report;
+  signature: string;
+}
+export interface SignedSelection {
+  selection: SelectedBase;
+  member: number;
   signature: string;
 }
 export interface StakeEvent {
@@ -752,7 +789,8 @@ export type Transaction =
   | ({ kind: "declare_base" } & Transaction_DeclareBase)
   | ({ kind: "approve_repair" } & Transaction_ApproveRepair)
   | ({ kind: "set_capacity" } & Transaction_SetCapacity)
-  | ({ kind: "report_load" } & Transaction_ReportLoad);
+  | ({ kind: "report_load" } & Transaction_ReportLoad)
+  | ({ kind: "select_base" } & Transaction_SelectBase);
 export interface Transaction_AcceptSeat {
   acceptance: SignedAcceptance;
 }
@@ -786,6 +824,7 @@ export interface Transaction_DeclareBase {
   declaration: BaseDeclaration;
   proof?: HeaderProof;
   signature: string;
+  selections?: SignedSelection[];
 }
 export interface Transaction_DeclareLost {
   declaration: LossDeclaration;
@@ -830,6 +869,9 @@ export interface Transaction_Reveal {
 }
 export interface Transaction_Rotation {
   configuration: EndorsedConfiguration;
+}
+export interface Transaction_SelectBase {
+  selections: SignedSelection[];
 }
 export interface Transaction_SetCapacity {
   change: CapacityChange;
@@ -1433,13 +1475,16 @@ export interface Schema {
   "NodeHealth": NodeHealth;
   "NodeHealth.LedgerHealth": NodeHealth_LedgerHealth;
   "NodeHealth.WitnessWait": NodeHealth_WitnessWait;
+  "Offer": Offer;
   "PaymentToken": PaymentToken;
   "ProblemCode": ProblemCode;
   "ReadGrant": ReadGrant;
+  "SelectionStatus": SelectionStatus;
   "SignedFact": SignedFact;
   "Statement": Statement;
   "Statement.Absence": Statement_Absence;
   "Statement.Commit": Statement_Commit;
+  "UpdateLink": UpdateLink;
   "AccountOrder": AccountOrder;
   "AccountOrder.AddLiquidity": AccountOrder_AddLiquidity;
   "AccountOrder.Deposit": AccountOrder_Deposit;
@@ -1489,12 +1534,14 @@ export interface Schema {
   "OrderRequest": OrderRequest;
   "PayoutApproval": PayoutApproval;
   "Presence": Presence;
+  "Recovery": Recovery;
   "Removal": Removal;
   "RepairApproval": RepairApproval;
   "Report": Report;
   "RevealedSecret": RevealedSecret;
   "Seat": Seat;
   "SeatAcceptance": SeatAcceptance;
+  "SelectedBase": SelectedBase;
   "SignedAcceptance": SignedAcceptance;
   "SignedAccusation": SignedAccusation;
   "SignedBlock": SignedBlock;
@@ -1502,6 +1549,7 @@ export interface Schema {
   "SignedExtractPage": SignedExtractPage;
   "SignedLoadReport": SignedLoadReport;
   "SignedReport": SignedReport;
+  "SignedSelection": SignedSelection;
   "StakeEvent": StakeEvent;
   "StakeEvent.Kind": StakeEvent_Kind;
   "StakeRecord": StakeRecord;
@@ -1531,6 +1579,7 @@ export interface Schema {
   "Transaction.RequestEpoch": Transaction_RequestEpoch;
   "Transaction.Reveal": Transaction_Reveal;
   "Transaction.Rotation": Transaction_Rotation;
+  "Transaction.SelectBase": Transaction_SelectBase;
   "Transaction.SetCapacity": Transaction_SetCapacity;
   "Transaction.SubmitOrder": Transaction_SubmitOrder;
   "Transaction.Succeed": Transaction_Succeed;
@@ -1642,7 +1691,7 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.GrantOutcome" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestNonce" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "RunningTotals" | "UpdateBody" | "UpdateEvidence" | "Grant" | "GrantIds.ScopeInput" | "GrantIds.SuffixInput" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "SelectedBase" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.GrantOutcome" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestNonce" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "RunningTotals" | "UpdateBody" | "UpdateEvidence" | "Grant" | "GrantIds.ScopeInput" | "GrantIds.SuffixInput" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
 
 export type Definition =
   | {
@@ -1708,18 +1757,21 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "FeedItem.Disclosed": {"fields":[["entry","entry","Result.WalletEntry"]]},
   "FeedItem.Withheld": {"fields":[["wallet","wallet","public_key"],["sequence","sequence","long"],["entryHash","entry_hash","hash"]]},
   "Health": {"constants":["serving","degraded","stalled"]},
-  "HeldUpdate": {"fields":[["operator","operator","int"],["header","header","Header?"],["proof","proof","HeaderProof?"],["head","head","UpdateId"],["storedHeight","stored_height","long"]]},
+  "HeldUpdate": {"fields":[["operator","operator","int"],["header","header","Header?"],["proof","proof","HeaderProof?"],["head","head","UpdateId"],["storedHeight","stored_height","long"],["offer","offer","Offer"],["selection","selection","SelectionStatus?"]]},
   "LedgerCall": {"fields":[["ledger","ledger","int"],["escalate","escalate","boolean"],["call","call","Call"],["credential","credential","Credential?"]],"plainFieldCount":3,"formats":[1,1,1,2]},
   "NodeHealth": {"fields":[["operator","operator","int"],["chainHeight","chain_height","long"],["ledgers","ledgers","NodeHealth.LedgerHealth[]"],["problems","problems","string[]"],["witnessWaits","witness_waits","NodeHealth.WitnessWait[]"]],"plainFieldCount":4,"formats":[1,1,1,1,4]},
   "NodeHealth.LedgerHealth": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["health","health","Health"],["leader","leader","int"],["view","view","int"],["votingMemberCount","voting_member_count","int"],["headroom","headroom","long"]]},
   "NodeHealth.WitnessWait": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["witnesses","witnesses","int[]"]]},
+  "Offer": {"fields":[["proofs","proofs","QuorumProof[]"],["links","links","UpdateLink[]"],["confirmedUpdates","confirmed_updates","hash[]"]]},
   "PaymentToken": {"domain":121,"fields":[["id","id","uuid"],["sender","sender","Address"],["recipient","recipient","Address"],["amount","amount","long"],["memo","memo","string"]]},
   "ProblemCode": {"constants":["malformed","too_large","bad_signature","expired","expiry_too_far","not_found","not_operator","unavailable","destination_unavailable","overloaded","timeout","conflict","unauthorized","invalid_transaction","rationed"]},
   "ReadGrant": {"domain":120,"fields":[["ledger","ledger","int"],["node","node","int"],["expiry","expiry","long"]]},
+  "SelectionStatus": {"fields":[["selection","selection","SignedSelection?"],["provenHeight","proven_height","long"],["headers","headers","Header[]"],["rejectedLinks","rejected_links","UpdateLink[]"],["awaitedNodes","awaited_nodes","int[]"],["hasFork","has_fork","boolean"]]},
   "SignedFact": {"fields":[["fact","fact","ChainFact"],["signature","signature","signature"]]},
   "Statement": {"variants":[[1,"absence","Statement.Absence"],[2,"commit","Statement.Commit"]]},
   "Statement.Absence": {"domain":63,"fields":[["wallet","wallet","Address"],["chainHeight","chain_height","long"],["ids","ids","uuid[]"],["heldLedgers","held_ledgers","int[]"]],"plainFieldCount":3,"formats":[1,1,1,4]},
   "Statement.Commit": {"domain":64,"fields":[["update","update","UpdateId"]]},
+  "UpdateLink": {"fields":[["update","update","UpdateId"],["parent","parent","hash"]]},
   "AccountOrder": {"domain":17,"fields":[["account","account","public_key"],["nonce","nonce","long"],["instruction","instruction","AccountOrder.Instruction"]]},
   "AccountOrder.AddLiquidity": {"fields":[["ledger","ledger","int"],["amount","amount","long"]]},
   "AccountOrder.Deposit": {"fields":[["wallet","wallet","Address"],["amount","amount","long"]]},
@@ -1758,8 +1810,8 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "LiquidityTopUp": {"domain":85,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["amount","amount","long"],["chainHeight","chain_height","long"]]},
   "Load": {"fields":[["entryRate","entry_rate","long"],["entryCount","entry_count","long"]]},
   "LoadReport": {"domain":161,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["member","member","int"],["chainHeight","chain_height","long"],["load","load","Load"]]},
-  "LossDeclaration": {"domain":90,"fields":[["operators","operators","int[]"],["recoveredOperators","recovered_operators","int[]"],["ledger","ledger","int?"],["withheld","withheld","boolean"],["forced","forced","boolean"],["chainHeight","chain_height","long"]]},
-  "LostMembers": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["members","members","int[]"]]},
+  "LossDeclaration": {"domain":90,"fields":[["operators","operators","int[]"],["recoveredOperators","recovered_operators","int[]"],["ledger","ledger","int?"],["withheld","withheld","boolean"],["forced","forced","boolean"],["chainHeight","chain_height","long"],["ignoredNodes","ignored_nodes","int[]"],["preferredUpdates","preferred_updates","UpdateId[]"]],"plainFieldCount":6,"formats":[1,1,1,1,1,1,5,5]},
+  "LostMembers": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["members","members","int[]"],["recovery","recovery","Recovery?"]],"plainFieldCount":3,"formats":[1,1,1,5]},
   "MemberPresence": {"domain":83,"fields":[["operator","operator","int"],["chainHeight","chain_height","long"]]},
   "NetworkDescriptor": {"fields":[["version","version","int"],["networkId","network_id","hash"],["chainKey","chain_key","public_key"],["chainUrl","chain_url","string"],["blockIntervalMs","block_interval_ms","int"],["certificateAuthority","certificate_authority","string?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2]},
   "NetworkParameters": {"fields":[["silenceBlocks","silence_blocks","int"],["disputeBlocks","dispute_blocks","int"],["registrationFee","registration_fee","long"],["openingFee","opening_fee","long"],["auditors","auditors","public_key[]"]]},
@@ -1769,12 +1821,14 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "OrderRequest": {"domain":86,"fields":[["account","account","public_key"],["id","id","uuid"],["expiry","expiry","long"],["instruction","instruction","AccountOrder.Instruction"]]},
   "PayoutApproval": {"domain":84,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["entryHash","entry_hash","hash"]]},
   "Presence": {"domain":16,"fields":[["ledger","ledger","int"],["epoch","epoch","int"]]},
+  "Recovery": {"fields":[["startedAt","started_at","long"],["floor","floor","UpdateId"],["ignoredNodes","ignored_nodes","int[]"],["preferredUpdates","preferred_updates","hash[]"]]},
   "Removal": {"fields":[["member","member","int"],["requestedAt","requested_at","long"],["deadline","deadline","long"]]},
   "RepairApproval": {"domain":151,"fields":[["ledger","ledger","int"],["voidHead","void_head","VoidHead"],["chainHeight","chain_height","long"]]},
   "Report": {"domain":12,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["member","member","int"],["proof","proof","QuorumProof?"],["hashes","hashes","hash[]"],["handover","handover","Header?"],["verdict","verdict","Verdict"],["invalidUpdate","invalid_update","UpdateId?"],["notVoting","not_voting","int[]"],["recovered","recovered","boolean"],["secret","secret","hash?"]]},
   "RevealedSecret": {"fields":[["member","member","int"],["secret","secret","hash"]]},
   "Seat": {"fields":[["operator","operator","int"],["key","key","public_key"],["commitment","commitment","hash"]]},
   "SeatAcceptance": {"domain":14,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["commitment","commitment","hash"]]},
+  "SelectedBase": {"domain":98,"fields":[["base","base","UpdateId"],["chainHeight","chain_height","long"]]},
   "SignedAcceptance": {"fields":[["acceptance","acceptance","SeatAcceptance"],["signature","signature","signature"]]},
   "SignedAccusation": {"fields":[["accusation","accusation","Accusation"],["signature","signature","signature"]]},
   "SignedBlock": {"fields":[["block","block","Block"],["signature","signature","signature"]]},
@@ -1782,6 +1836,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "SignedExtractPage": {"fields":[["page","page","ExtractPage"],["signature","signature","signature"]]},
   "SignedLoadReport": {"fields":[["report","report","LoadReport"],["signature","signature","signature"]]},
   "SignedReport": {"fields":[["report","report","Report"],["signature","signature","signature"]]},
+  "SignedSelection": {"fields":[["selection","selection","SelectedBase"],["member","member","int"],["signature","signature","signature"]]},
   "StakeEvent": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["kind","kind","StakeEvent.Kind"],["amount","amount","long"]]},
   "StakeEvent.Kind": {"constants":["posted","seized","forfeited","awarded","returned"]},
   "StakeRecord": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["operator","operator","int"],["amount","amount","long"],["status","status","StakeRecord.Status"],["deadline","deadline","long"]]},
@@ -1790,7 +1845,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Takeover": {"fields":[["frozenAt","frozen_at","long"],["reporters","reporters","int[]"],["highestHeight","highest_height","long"],["outcome","outcome","TakeoverOutcome?"]]},
   "TakeoverOutcome": {"fields":[["closedAt","closed_at","long"],["base","base","UpdateId"],["verdict","verdict","Verdict"],["seed","seed","hash"],["ranking","ranking","int[]"],["retainedMembers","retained_members","int[]"],["baseSource","base_source","TakeoverOutcome.BaseSource"]],"plainFieldCount":6,"formats":[1,1,1,1,1,1,4]},
   "TakeoverOutcome.BaseSource": {"constants":["timeout","endorsements","all_reports","declaration"]},
-  "Transaction": {"variants":[[1,"order","Transaction.Order"],[2,"anchor","Transaction.Anchor"],[3,"withdrawal","Transaction.Withdrawal"],[4,"equivocation","Transaction.Equivocation"],[5,"invalid_update","Transaction.InvalidUpdate"],[6,"freeze","Transaction.Freeze"],[7,"add_certificate","Transaction.AddCertificate"],[8,"claim","Transaction.Claim"],[9,"rotation","Transaction.Rotation"],[10,"accept_seat","Transaction.AcceptSeat"],[11,"redeem","Transaction.Redeem"],[12,"accuse","Transaction.Accuse"],[13,"request_epoch","Transaction.RequestEpoch"],[14,"succeed","Transaction.Succeed"],[15,"accept_seats","Transaction.AcceptSeats"],[16,"reveal","Transaction.Reveal"],[17,"prove_presence","Transaction.ProvePresence"],[18,"approve_payout","Transaction.ApprovePayout"],[19,"top_up","Transaction.TopUp"],[20,"submit_order","Transaction.SubmitOrder"],[21,"declare_lost","Transaction.DeclareLost"],[22,"declare_base","Transaction.DeclareBase"],[23,"approve_repair","Transaction.ApproveRepair"],[24,"set_capacity","Transaction.SetCapacity"],[25,"report_load","Transaction.ReportLoad"]]},
+  "Transaction": {"variants":[[1,"order","Transaction.Order"],[2,"anchor","Transaction.Anchor"],[3,"withdrawal","Transaction.Withdrawal"],[4,"equivocation","Transaction.Equivocation"],[5,"invalid_update","Transaction.InvalidUpdate"],[6,"freeze","Transaction.Freeze"],[7,"add_certificate","Transaction.AddCertificate"],[8,"claim","Transaction.Claim"],[9,"rotation","Transaction.Rotation"],[10,"accept_seat","Transaction.AcceptSeat"],[11,"redeem","Transaction.Redeem"],[12,"accuse","Transaction.Accuse"],[13,"request_epoch","Transaction.RequestEpoch"],[14,"succeed","Transaction.Succeed"],[15,"accept_seats","Transaction.AcceptSeats"],[16,"reveal","Transaction.Reveal"],[17,"prove_presence","Transaction.ProvePresence"],[18,"approve_payout","Transaction.ApprovePayout"],[19,"top_up","Transaction.TopUp"],[20,"submit_order","Transaction.SubmitOrder"],[21,"declare_lost","Transaction.DeclareLost"],[22,"declare_base","Transaction.DeclareBase"],[23,"approve_repair","Transaction.ApproveRepair"],[24,"set_capacity","Transaction.SetCapacity"],[25,"report_load","Transaction.ReportLoad"],[30,"select_base","Transaction.SelectBase"]]},
   "Transaction.AcceptSeat": {"fields":[["acceptance","acceptance","SignedAcceptance"]]},
   "Transaction.AcceptSeats": {"fields":[["acceptances","acceptances","SignedAcceptance[]"]]},
   "Transaction.Accuse": {"fields":[["accusations","accusations","SignedAccusation[]"]]},
@@ -1799,7 +1854,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Transaction.ApprovePayout": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["entry","entry","Result"],["approvals","approvals","NodeSignature[]"]]},
   "Transaction.ApproveRepair": {"fields":[["approval","approval","RepairApproval"],["signature","signature","signature"]]},
   "Transaction.Claim": {"fields":[["reports","reports","SignedReport[]"],["configuration","configuration","EndorsedConfiguration"]]},
-  "Transaction.DeclareBase": {"fields":[["declaration","declaration","BaseDeclaration"],["proof","proof","HeaderProof?"],["signature","signature","signature"]]},
+  "Transaction.DeclareBase": {"fields":[["declaration","declaration","BaseDeclaration"],["proof","proof","HeaderProof?"],["signature","signature","signature"],["selections","selections","SignedSelection[]"]],"plainFieldCount":3,"formats":[1,1,1,5]},
   "Transaction.DeclareLost": {"fields":[["declaration","declaration","LossDeclaration"],["signature","signature","signature"]]},
   "Transaction.Equivocation": {"fields":[["first","first","SignedAttestation"],["second","second","SignedAttestation"]]},
   "Transaction.Freeze": {"fields":[["reports","reports","SignedReport[]"],["endorsedBase","endorsed_base","EndorsedBase?"]],"plainFieldCount":1,"formats":[1,4]},
@@ -1811,6 +1866,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Transaction.RequestEpoch": {"fields":[["request","request","EpochRequest"],["signature","signature","signature"]]},
   "Transaction.Reveal": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["secrets","secrets","RevealedSecret[]"]]},
   "Transaction.Rotation": {"fields":[["configuration","configuration","EndorsedConfiguration"]]},
+  "Transaction.SelectBase": {"fields":[["selections","selections","SignedSelection[]"]]},
   "Transaction.SetCapacity": {"fields":[["change","change","CapacityChange"],["signature","signature","signature"]]},
   "Transaction.SubmitOrder": {"fields":[["order","order","OrderRequest"],["signature","signature","signature"]]},
   "Transaction.Succeed": {"fields":[["succession","succession","Succession"],["signature","signature","signature"]]},

@@ -100,20 +100,39 @@ final class FreezeCommands {
     private boolean isWithheld;
 
     @Option(
+        names = "--without",
+        split = ",",
+        paramLabel = "ID",
+        description =
+            "Stop waiting for these running nodes, whose copies are damaged or withheld. It costs them nothing.")
+    private List<Integer> excludedNodes = List.of();
+
+    @Option(
+        names = "--keep",
+        split = ",",
+        paramLabel = "HASH",
+        description = "Among conflicting branches, keep the one with this update, if it is valid.")
+    private List<String> keptUpdates = List.of();
+
+    @Option(
         names = "--force",
         description = "Declare them even if completed payments can be lost, or their nodes run.")
     private boolean isForced;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      DeclarationResult result = openClient().declareLost(operators, ledger, isWithheld, isForced);
+      List<Hash> keptHashes = keptUpdates.stream().map(hash -> parseHash("--keep", hash)).toList();
+      DeclarationResult result =
+          openClient()
+              .declareLost(operators, ledger, isWithheld, isForced, excludedNodes, keptHashes);
       result
           .lossRisks()
           .forEach(risk -> printDiagnostic("tarnwell: can lose completed payments: " + risk));
-      if (!result.lossRisks().isEmpty()) {
-        printDiagnostic(
-            "tarnwell: a payment that only the declared members held becomes void. If the remaining members are dishonest, they can void any payment after the chain's last certificate, or forge the ledger's balances");
-      }
+      result.silentHolders().forEach(holders -> printDiagnostic("tarnwell: " + holders));
+      printDiagnostic(
+          result.lossRisks().isEmpty()
+              ? "tarnwell: a completed payment is lost only if declared and dishonest members are a majority, and no honest node that answers holds it"
+              : "tarnwell: a completed payment becomes void if no honest node that answers holds it, or if it is on a branch that does not remain");
       if (!result.runningOperators().isEmpty()) {
         printDiagnostic(
             "tarnwell: the nodes of operators=%s answer, and no frozen ledger waits for them"
@@ -168,6 +187,15 @@ final class FreezeCommands {
                   result.withdrawalCount(),
                   result.withdrawalAmount(),
                   result.holders());
+      if (!result.silentHolders().isEmpty()) {
+        printDiagnostic(
+            "tarnwell: operators=%s do not answer, and may hold later updates"
+                .formatted(result.silentHolders()));
+      }
+      result
+          .forks()
+          .forEach(
+              fork -> printDiagnostic("tarnwell: " + fork + ". The longest valid branch remains"));
       if (!result.applied()) {
         printDiagnostic("tarnwell: " + loss);
         throw new CommandException(
@@ -193,15 +221,18 @@ final class FreezeCommands {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      VoidHead voidHead;
-      try {
-        voidHead = new VoidHead(peer, Hash.parseHex(head));
-      } catch (IllegalArgumentException | MalformedException _) {
-        throw new UsageException("HEAD must be 64 hexadecimal digits: " + head);
-      }
+      VoidHead voidHead = new VoidHead(peer, parseHash("HEAD", head));
       openClient().approveRepair(ledger, voidHead);
       return printOutcome(
           voidHead, "Approved the repair of ledger=%d with peer=%d.".formatted(ledger, peer));
+    }
+  }
+
+  private static Hash parseHash(String name, String text) {
+    try {
+      return Hash.parseHex(text);
+    } catch (IllegalArgumentException | MalformedException _) {
+      throw new UsageException(name + " must be 64 hexadecimal digits: " + text);
     }
   }
 
@@ -225,6 +256,16 @@ final class FreezeCommands {
     addClause(clauses, "members=%s are declared lost", ledger.lostMembers());
     if (ledger.isEndorsed()) {
       clauses.add("its base is endorsed, and it waits for its next members");
+    } else if (ledger.isRecovering()) {
+      addClause(clauses, "members=%s lost their data", ledger.recoveredMembers());
+      clauses.add("its next members select its base");
+      addClause(
+          clauses,
+          "they await operators=%s. If that lasts, repeat `chain declare-lost`, with --without for those that run",
+          ledger.awaitedNodes());
+      if (ledger.hasFork()) {
+        clauses.add("they hold conflicting updates. Repeat `chain declare-lost` to choose");
+      }
     } else {
       addClause(clauses, "members=%s have not reported", ledger.missingMembers());
       addClause(clauses, "members=%s lost their data", ledger.recoveredMembers());

@@ -53,11 +53,13 @@ record NodeInspector(
   }
 
   @Override
-  public @Nullable HeldUpdate findHeldUpdate(int ledger, long height) {
+  public @Nullable HeldUpdate findHeldUpdate(int ledger) {
+    Replica replica = replicas.apply(ledger);
     NodeContext current = context.get();
     return current == null || chain.findLedger(ledger) == null
         ? null
-        : HeldUpdates.readHeldUpdate(current, ledger, height);
+        : HeldUpdates.readHeldUpdate(
+            current, ledger, replica == null ? null : replica.findSelectionStatus());
   }
 
   @Override

@@ -149,7 +149,7 @@ final class StubNode implements NodeEvents, NodeQueries {
   }
 
   @Override
-  public @Nullable HeldUpdate findHeldUpdate(int ledger, long height) {
+  public @Nullable HeldUpdate findHeldUpdate(int ledger) {
     return null;
   }
 

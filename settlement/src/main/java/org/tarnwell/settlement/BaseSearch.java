@@ -3,51 +3,67 @@ package org.tarnwell.settlement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.HeldUpdate;
+import org.tarnwell.protocol.api.SelectionStatus;
+import org.tarnwell.protocol.api.UpdateLink;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.SignedSelection;
+import org.tarnwell.protocol.crypto.Verifier;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.UpdateId;
 
 /**
- * Decides from the nodes' answers whether a ledger's base is lost, and where the ledger can resume.
- * Members fetch every certified update that a holder serves, so no minority can choose a lower one.
- * A holder's later updates count if any node proves them. The caller asks {@link #listUnaskedNodes}
- * until none remains.
+ * Decides from the nodes' answers whether a ledger's base is lost, and whether the base that its
+ * members have selected omits an update that a node holds.
  */
-public final class BaseSearch {
+public final class BaseSearch implements HolderSearch {
   /** The time that members get to fetch a base, or the updates before it. */
-  static final int MIN_WAIT_BLOCKS = 5;
+  public static final int MIN_WAIT_BLOCKS = 5;
+
+  /** How long a command repeats the search while {@link #isSelecting}. */
+  public static final int MAX_SELECTION_BLOCKS = 6;
+
+  private enum Round {
+    MEMBERS,
+    HOLDERS,
+    /** The members' selections expire, and a silent holder delays the second round. */
+    SELECTIONS,
+    DONE
+  }
 
   private final ChainState state;
   private final LedgerState ledger;
-  private final DeclaredBases declaredBases;
+  private final Verifier verifier;
   private final EpochRecord epoch;
   private final Set<Integer> ignoredHolders;
-  private final Set<Integer> askedNodes = new HashSet<>();
   private final Map<Integer, HeldUpdate> answers = new TreeMap<>();
+  private final Set<Integer> awaitedNodes = new TreeSet<>();
+  private final Set<Integer> silentNodes = new TreeSet<>();
+  private Round round = Round.MEMBERS;
 
-  /** By height, the nodes that were asked to prove a head. */
-  private final Map<Long, Set<Integer>> askedProvers = new HashMap<>();
-
-  private @Nullable HeldUpdate provenHead;
-
-  BaseSearch(
-      ChainState state, int ledger, DeclaredBases declaredBases, Collection<Integer> ignored) {
+  BaseSearch(ChainState state, int ledger, Verifier verifier, Collection<Integer> ignored) {
     this.state = state;
     this.ledger = state.requireLedger(ledger);
-    this.declaredBases = declaredBases;
+    this.verifier = verifier;
     this.epoch = this.ledger.getCurrentEpoch();
     this.ignoredHolders = Set.copyOf(ignored);
+    awaitedNodes.addAll(epoch.listMembers());
+    if (this.ledger.recovery != null) {
+      awaitedNodes.addAll(this.ledger.getNewestEpoch().listMembers());
+    }
   }
 
   /** Returns the start of the epoch that was current when the search began. */
@@ -55,79 +71,32 @@ public final class BaseSearch {
     return Objects.requireNonNullElse(epoch.start(), UpdateId.createOrigin(ledger.id));
   }
 
-  /**
-   * Returns the current members at first, and then every other node that may hold an update. Logs
-   * keep few certificates, so further rounds ask them to prove each head, highest first.
-   */
-  public List<Integer> listUnaskedNodes() {
-    long height = getRequestedHeight();
-    if (height > 0) {
-      return listUnaskedProvers(height);
-    }
-    Collection<Integer> nodes =
-        askedNodes.containsAll(epoch.listMembers()) && isBaseMissing()
-            ? listHolders()
-            : epoch.listMembers();
-    return nodes.stream().filter(node -> !askedNodes.contains(node)).toList();
+  @Override
+  public List<Query> listQueries() {
+    return awaitedNodes.stream().map(node -> new Query(ledger.id, node)).toList();
   }
 
-  private List<Integer> listUnaskedProvers(long height) {
-    Set<Integer> asked = askedProvers.getOrDefault(height, Set.of());
-    return answers.keySet().stream().filter(node -> !asked.contains(node)).toList();
-  }
-
-  /** Returns the height of the update to ask {@link #listUnaskedNodes} for; 0 for their highest. */
-  public long getRequestedHeight() {
-    if (!isBaseMissing() || !askedNodes.containsAll(listHolders())) {
-      return 0;
+  @Override
+  public void addAnswer(Query query, @Nullable HeldUpdate answer) {
+    awaitedNodes.remove(query.node());
+    if (answer != null && answer.operator() == query.node()) {
+      answers.put(query.node(), answer);
+    } else {
+      answers.remove(query.node());
+      silentNodes.add(query.node());
     }
-    long provenHeight = provenHead == null ? 0 : provenHead.computeId(ledger.id).height();
-    return listCandidateHeads().stream()
-        .mapToLong(UpdateId::height)
-        .filter(height -> height >= provenHeight && !listUnaskedProvers(height).isEmpty())
-        .max()
-        .orElse(0);
-  }
-
-  /**
-   * Returns the members' common head, and each higher one that its holder has no certificate for.
-   * Members cannot fetch such updates until the chain names them as the base.
-   */
-  private List<UpdateId> listCandidateHeads() {
-    List<UpdateId> heads = new ArrayList<>();
-    UpdateId common = findMajority(HeldUpdate::head);
-    if (common != null) {
-      heads.add(common);
-    }
-    HeldUpdate committed = findCommittedBase();
-    for (HeldUpdate answer : answers.values()) {
-      long height = answer.head().height();
-      if (committed != null
-          && !ignoredHolders.contains(answer.operator())
-          && height > committed.computeId(ledger.id).height()
-          && height > answer.computeId(ledger.id).height()
-          && height < getAwaitedBase().height()) {
-        heads.add(answer.head());
+    while (awaitedNodes.isEmpty() && round != Round.DONE) {
+      round =
+          !isBaseMissing() || round == Round.SELECTIONS
+              ? Round.DONE
+              : round == Round.MEMBERS ? Round.HOLDERS : Round.SELECTIONS;
+      if (round == Round.HOLDERS) {
+        listHolders().stream()
+            .filter(node -> !answers.containsKey(node) && !silentNodes.contains(node))
+            .forEach(awaitedNodes::add);
+      } else if (round == Round.SELECTIONS) {
+        listMemberAnswers().forEach(member -> awaitedNodes.add(member.operator()));
       }
-    }
-    return heads;
-  }
-
-  /** answer is null if the node did not answer. */
-  public void addAnswer(int operator, @Nullable HeldUpdate answer) {
-    if (askedNodes.add(operator)) {
-      if (answer != null && answer.operator() == operator) {
-        answers.put(operator, answer);
-      }
-      return;
-    }
-    long height = getRequestedHeight();
-    askedProvers.computeIfAbsent(height, _ -> new HashSet<>()).add(operator);
-    if (answer != null
-        && answer.computeId(ledger.id).height() == height
-        && listCandidateHeads().contains(answer.computeId(ledger.id))
-        && isCommitted(answer)) {
-      provenHead = answer;
     }
   }
 
@@ -145,61 +114,126 @@ public final class BaseSearch {
         .toList();
   }
 
-  private @Nullable UpdateId findMajority(Function<HeldUpdate, UpdateId> getUpdate) {
-    List<UpdateId> updates = listMemberAnswers().stream().map(getUpdate).toList();
-    return updates.stream()
-        .filter(
-            update -> Collections.frequency(updates, update) >= epoch.getThresholds().majority())
-        .findFirst()
-        .orElse(null);
+  private Stream<SelectionStatus> streamStatuses(EpochRecord quorum) {
+    return quorum.listMembers().stream()
+        .flatMap(member -> Stream.ofNullable(answers.get(member)))
+        .flatMap(answer -> Stream.ofNullable(answer.selection()));
   }
 
-  /** Returns the nodes whose head or highest committed update is update. */
-  public List<Integer> listHolders(UpdateId update) {
-    return answers.values().stream()
-        .filter(
-            answer -> answer.head().equals(update) || answer.computeId(ledger.id).equals(update))
-        .map(HeldUpdate::operator)
+  /** Returns the nodes that a member of the next quorum awaits in a recovery. */
+  public List<Integer> listAwaitedNodes() {
+    EpochRecord quorum = ledger.getNewestEpoch();
+    return Stream.concat(
+            streamStatuses(quorum).flatMap(status -> status.awaitedNodes().stream()),
+            quorum.listMembers().stream().filter(silentNodes::contains))
+        .distinct()
+        .sorted()
         .toList();
   }
 
-  /**
-   * Returns the highest proven head, or else the committed update of the members' majority, or
-   * null.
-   */
-  public @Nullable HeldUpdate findBase() {
-    return provenHead == null ? findCommittedBase() : provenHead;
+  /** Returns whether a member of the next quorum awaits the administrator's choice of a branch. */
+  public boolean hasFork() {
+    return streamStatuses(ledger.getNewestEpoch()).anyMatch(SelectionStatus::hasFork);
   }
 
-  private @Nullable HeldUpdate findCommittedBase() {
-    UpdateId update = findMajority(answer -> answer.computeId(ledger.id));
-    return listMemberAnswers().stream()
-        .filter(answer -> answer.computeId(ledger.id).equals(update) && isCommitted(answer))
+  /** Returns the statuses of a majority of the members that has selected one base, or none. */
+  private List<SelectionStatus> listAgreeingStatuses() {
+    Map<UpdateId, List<SelectionStatus>> byBase = new LinkedHashMap<>();
+    for (HeldUpdate answer : listMemberAnswers()) {
+      SelectionStatus status = answer.selection();
+      SignedSelection signed = status == null ? null : status.selection();
+      if (status == null || signed == null || signed.member() != answer.operator()) {
+        continue;
+      }
+      UpdateId base = signed.selection().base();
+      if (leadsTo(status, base)
+          && base.height() < getAwaitedBase().height()
+          && signed.selection().chainHeight() >= state.getHeight() - 1
+          && verifier.verifySignature(
+              Objects.requireNonNull(epoch.findSeat(signed.member())).key(),
+              signed.selection(),
+              signed.signature())) {
+        byBase.computeIfAbsent(base, _ -> new ArrayList<>()).add(status);
+      }
+    }
+    return byBase.values().stream()
+        .filter(statuses -> statuses.size() >= epoch.getThresholds().majority())
         .findFirst()
-        .orElse(null);
+        .orElse(List.of());
   }
 
-  private boolean isCommitted(HeldUpdate answer) {
-    try {
-      declaredBases.requireCommitted(ledger, answer.computeId(ledger.id), answer.proof());
-      return true;
-    } catch (RefusedException _) {
-      return false;
+  /** Returns the recent selections of one base by a majority of the members, or none. */
+  public List<SignedSelection> listSelections() {
+    return listAgreeingStatuses().stream()
+        .map(status -> Objects.requireNonNull(status.selection()))
+        .toList();
+  }
+
+  private boolean leadsTo(SelectionStatus status, UpdateId base) {
+    List<Header> headers = status.headers();
+    if (headers.isEmpty()) {
+      return status.provenHeight() == 0 && base.equals(UpdateId.createOrigin(ledger.id));
     }
+    return status.provenHeight() >= 0
+        && headers.getFirst().height() == Math.max(1, status.provenHeight())
+        && headers.getLast().computeId().equals(base)
+        && IntStream.range(1, headers.size())
+            .allMatch(
+                index ->
+                    headers.get(index).parent().equals(headers.get(index - 1).computeId().hash()));
   }
 
-  /** Returns the participants of every epoch from that of the members' update on. */
-  private SortedSet<Integer> listHolders() {
-    HeldUpdate base = findCommittedBase();
-    int firstEpoch = (base == null ? getAwaitedBase() : base.computeId(ledger.id)).epoch();
-    SortedSet<Integer> holders = new TreeSet<>();
-    for (int number = Math.max(1, firstEpoch); number < ledger.getNextEpoch(); number++) {
-      holders.addAll(ledger.getEpoch(number).listParticipants());
-    }
-    return holders;
+  /** Begins the search for the withdrawals after the selected base, which must exist. */
+  public VoidPayouts createVoidPayouts() {
+    // An honest member's proven update is committed, and so is every lower one.
+    SelectionStatus status =
+        Collections.min(
+            listAgreeingStatuses(), Comparator.comparingLong(SelectionStatus::provenHeight));
+    List<Header> headers = status.headers();
+    return status.provenHeight() == 0
+        ? new VoidPayouts(ledger.id, null, headers)
+        : new VoidPayouts(ledger.id, headers.getFirst(), headers.subList(1, headers.size()));
   }
 
-  /** Describes each reason not to lower the base to {@link #findBase}. */
+  /** Returns the participants of every epoch from that of the members' lowest update on. */
+  private NavigableSet<Integer> listHolders() {
+    List<Integer> epochs =
+        listMemberAnswers().stream()
+            .map(answer -> answer.computeId(ledger.id).epoch())
+            .sorted()
+            .toList();
+    int firstEpoch =
+        Math.min(getAwaitedBase().epoch(), epochs.get(epoch.getThresholds().majority() - 1));
+    return OfferTree.listParticipants(state, ledger.id, firstEpoch, Long.MAX_VALUE);
+  }
+
+  /** Returns the possible holders that did not answer. */
+  public List<Integer> listSilentHolders() {
+    return List.copyOf(silentNodes);
+  }
+
+  private OfferTree createTree() {
+    OfferTree tree = new OfferTree();
+    answers.forEach((node, answer) -> tree.addLinks(node, answer.offer().links()));
+    return tree;
+  }
+
+  /** Describes the conflicts among the offered updates, of which the base keeps one each. */
+  public List<String> listForks() {
+    OfferTree tree = createTree();
+    return tree.listForks().stream().map(tree::describeFork).toList();
+  }
+
+  /** Returns whether only the members' selection is missing, which takes a few blocks. */
+  public boolean isSelecting() {
+    return isBaseMissing() && state.getHeight() >= getDueHeight() && listSelections().isEmpty();
+  }
+
+  private long getDueHeight() {
+    return ledger.getEpoch(Math.max(1, getAwaitedBase().epoch())).endedAt() + MIN_WAIT_BLOCKS;
+  }
+
+  /** Describes each reason not to lower the base to the selected one. */
   public List<String> listObstacles() {
     UpdateId awaited = getAwaitedBase();
     if (!isBaseMissing()) {
@@ -213,19 +247,37 @@ public final class BaseSearch {
           "epoch=%d has a proof of height=%d, so its freeze must end first: declare its members lost"
               .formatted(epoch.epoch(), ledger.getHighestProvenHeight()));
     }
-    long dueHeight = ledger.getEpoch(Math.max(1, awaited.epoch())).endedAt() + MIN_WAIT_BLOCKS;
-    if (state.getHeight() < dueHeight) {
-      obstacles.add("the members may fetch the base until block=" + dueHeight);
-    }
-    HeldUpdate base = findBase();
-    if (base == null) {
+    List<SelectionStatus> statuses = listAgreeingStatuses();
+    if (state.getHeight() < getDueHeight()) {
+      obstacles.add("the members may fetch the base until block=" + getDueHeight());
+    } else if (statuses.isEmpty()) {
       obstacles.add(
-          "no majority of members=%s holds the same committed update"
+          "no majority of members=%s has validated the same last update"
               .formatted(epoch.listMembers()));
     }
-    long baseHeight = base == null ? awaited.height() - 1 : base.computeId(ledger.id).height();
+    long baseHeight =
+        statuses.isEmpty()
+            ? awaited.height() - 1
+            : listSelections().getFirst().selection().base().height();
+    // A majority includes an honest member.
+    Set<UpdateLink> rejected =
+        createTree()
+            .listSubtrees(
+                statuses.stream()
+                    .flatMap(
+                        status ->
+                            status.rejectedLinks().stream()
+                                .limit(OfferTree.MAX_LINKS_PER_HOLDER)
+                                .distinct())
+                    .collect(Collectors.groupingBy(link -> link, Collectors.counting()))
+                    .entrySet()
+                    .stream()
+                    .filter(entry -> entry.getValue() >= epoch.getThresholds().majority())
+                    .map(Map.Entry::getKey)
+                    .toList());
     for (int holder : listHolders()) {
-      String obstacle = ignoredHolders.contains(holder) ? null : describeHolder(holder, baseHeight);
+      String obstacle =
+          ignoredHolders.contains(holder) ? null : describeHolder(holder, baseHeight, rejected);
       if (obstacle != null) {
         obstacles.add("operator=" + holder + " " + obstacle);
       }
@@ -233,18 +285,27 @@ public final class BaseSearch {
     return obstacles;
   }
 
-  private @Nullable String describeHolder(int holder, long baseHeight) {
+  private @Nullable String describeHolder(int holder, long baseHeight, Set<UpdateLink> rejected) {
     HeldUpdate answer = answers.get(holder);
     if (answer == null) {
       return state.lostOperators.contains(holder) ? null : "does not answer, and may hold the base";
     }
-    long height = answer.computeId(ledger.id).height();
-    if (height > baseHeight) {
-      return "holds committed updates through height=" + height;
+    long committedHeight = answer.computeId(ledger.id).height();
+    if (committedHeight > baseHeight) {
+      return "holds committed updates through height=" + committedHeight;
     }
-    return answer.storedHeight() < getAwaitedBase().height()
+    List<UpdateLink> links = answer.offer().links();
+    boolean isHeadRejected =
+        links.stream()
+            .anyMatch(
+                link -> rejected.contains(link) && link.update().height() == answer.storedHeight());
+    long height =
+        links.stream()
+            .filter(link -> !rejected.contains(link))
+            .mapToLong(link -> link.update().height())
+            .reduce(isHeadRejected ? 0 : answer.storedHeight(), Math::max);
+    return height <= baseHeight
         ? null
-        : "stores updates through height=%d, perhaps in a replaced store"
-            .formatted(answer.storedHeight());
+        : "stores updates through height=%d, perhaps in a replaced store".formatted(height);
   }
 }

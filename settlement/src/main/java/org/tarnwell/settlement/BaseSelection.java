@@ -12,7 +12,7 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.protocol.update.UpdateId;
 
-/** Selects a base from reports: without endorsements, and for the blocks of formats 2 and 3. */
+/** Selects a base from the intact reports of all members, and for the blocks of formats 2 to 4. */
 final class BaseSelection {
   /** How certain formats 2 and 3 were that the base contains every saved update. */
   enum Certainty {

@@ -2,7 +2,6 @@ package org.tarnwell.settlement;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EndorsedBase;
@@ -116,17 +115,28 @@ final class Bases {
         || state.getNextHeight() < ledger.completedAt + CERTIFICATE_BLOCKS) {
       return null;
     }
+    boolean hasAllReports = hasAllReports(state, ledger);
+    if (state.hasFormatFiveRules() && !hasAllReports) {
+      // A handover starts a new epoch too, because only that holds the channels.
+      UpdateId selected = Recoveries.findSelectedBase(ledger);
+      return selected == null ? null : new Decision(selected, 0, BaseSource.DECLARATION);
+    }
     EpochRecord epoch = ledger.getCurrentEpoch();
-    // Otherwise a withholder could answer its declaration with a report that omits a commit.
-    IntPredicate isExcluded =
-        member -> ledger.lostMembers.contains(member) && state.isConvicted(member);
-    boolean hasAllReports =
-        epoch.listMembers().stream()
-            .allMatch(member -> ledger.hasIntactReport(member) && !isExcluded.test(member));
     return createDecision(
         epoch,
-        BaseSelection.selectFromIntactReports(epoch, ledger.certified, ledger.reports, isExcluded),
+        BaseSelection.selectFromIntactReports(
+            epoch, ledger.certified, ledger.reports, member -> isExcluded(state, ledger, member)),
         hasAllReports ? BaseSource.ALL_REPORTS : BaseSource.DECLARATION);
+  }
+
+  static boolean hasAllReports(ChainState state, LedgerState ledger) {
+    return ledger.getCurrentEpoch().listMembers().stream()
+        .allMatch(member -> ledger.hasIntactReport(member) && !isExcluded(state, ledger, member));
+  }
+
+  /** Otherwise a withholder could answer its declaration with a report that omits a commit. */
+  private static boolean isExcluded(ChainState state, LedgerState ledger, int member) {
+    return ledger.lostMembers.contains(member) && state.isConvicted(member);
   }
 
   /** The rule of formats 2 and 3, under which their blocks replay. */

@@ -10,7 +10,6 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.CapacityStatus;
 import org.tarnwell.protocol.api.ChainFact;
-import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.BaseDeclaration;
 import org.tarnwell.protocol.chain.Block;
@@ -24,6 +23,7 @@ import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.RepairApproval;
 import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.chain.SignedSelection;
 import org.tarnwell.protocol.chain.StakeRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VoidHead;
@@ -33,7 +33,6 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Encoding;
-import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.UpdateId;
@@ -306,14 +305,27 @@ public final class Chain {
     return new Transaction.DeclareLost(declaration, chainSigner.signRecord(declaration));
   }
 
-  /** Begins a search in which the answers of ignoredHolders, or their absence, are no obstacle. */
-  public BaseSearch beginBaseSearch(int ledger, Collection<Integer> ignoredHolders) {
-    return new BaseSearch(state, ledger, executor.declaredBases, ignoredHolders);
+  /** Begins the search for the holders of the ledgers that declaration concerns. */
+  public LossSearch beginLossSearch(LossDeclaration declaration) {
+    return new LossSearch(state, chainSigner, declaration);
   }
 
-  /** Returns the declaration that replaces lostBase by base. payouts must have read the tip. */
+  /** Begins a search in which the answers of ignoredHolders, or their absence, are no obstacle. */
+  public BaseSearch beginBaseSearch(int ledger, Collection<Integer> ignoredHolders) {
+    return new BaseSearch(state, ledger, verifier, ignoredHolders);
+  }
+
+  /**
+   * Returns the declaration that replaces lostBase by the base of payouts, which must have read the
+   * tip.
+   *
+   * @param proof null if selections name that base
+   */
   public Transaction.DeclareBase createBaseDeclaration(
-      UpdateId lostBase, HeldUpdate base, VoidPayouts payouts) {
+      UpdateId lostBase,
+      VoidPayouts payouts,
+      @Nullable HeaderProof proof,
+      List<SignedSelection> selections) {
     if (payouts.getNextHeight() != state.getNextHeight()) {
       throw new IllegalArgumentException(
           "payouts.nextHeight=%d, expected %d"
@@ -323,19 +335,19 @@ public final class Chain {
     BaseDeclaration declaration =
         new BaseDeclaration(
             lostBase,
-            base.computeId(lostBase.ledger()),
+            payouts.getBase(),
             payouts.listEntries(withdrawn),
             withdrawn,
             state.getHeight());
     return new Transaction.DeclareBase(
-        declaration, base.proof(), chainSigner.signRecord(declaration));
+        declaration, proof, chainSigner.signRecord(declaration), selections);
   }
 
   /**
    * Returns null if declaration, created from payouts, lists few enough withdrawals. Otherwise
    * returns a higher base to declare first, which is lost too, so the ledger keeps waiting.
    */
-  public @Nullable HeldUpdate findIntermediateBase(
+  public @Nullable HeaderProof findIntermediateBase(
       BaseDeclaration declaration, VoidPayouts payouts) {
     QuorumProof.Certificate certificate =
         declaration.withdrawals().size() <= DeclaredBases.MAX_WITHDRAWALS
@@ -348,12 +360,7 @@ public final class Chain {
                             proof,
                             state.requireEpoch(proof.header().ledger(), proof.header().epoch()))
                         != null);
-    if (certificate == null) {
-      return null;
-    }
-    Header header = certificate.header();
-    return new HeldUpdate(
-        -1, header, new HeaderProof(List.of(), certificate), header.computeId(), 0);
+    return certificate == null ? null : new HeaderProof(List.of(), certificate);
   }
 
   public Transaction.ApproveRepair createRepairApproval(int ledger, VoidHead voidHead) {

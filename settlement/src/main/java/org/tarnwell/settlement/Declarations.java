@@ -13,8 +13,10 @@ import org.tarnwell.protocol.chain.LostMembers;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.WitnessSet;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.Thresholds;
+import org.tarnwell.protocol.update.UpdateId;
 
 /** Applies the administrator's declarations that operators are lost, which end a freeze's wait. */
 final class Declarations {
@@ -58,7 +60,15 @@ final class Declarations {
         state.ledgers.stream()
             .filter(ledger -> !listRecoveredMembers(ledger, declaration).isEmpty())
             .toList();
-    if (affected.isEmpty() && released.isEmpty()) {
+    List<LedgerState> searched =
+        listSearchedLedgers(state, declaration).stream()
+            .filter(
+                ledger ->
+                    state.hasFormatFiveRules() && declaration.chainHeight() > ledger.declaredAt)
+            .toList();
+    if (affected.isEmpty()
+        && released.isEmpty()
+        && searched.stream().noneMatch(ledger -> changesRecovery(ledger, declaration))) {
       return null;
     }
     if (!declaration.withheld()) {
@@ -74,10 +84,44 @@ final class Declarations {
         Priority.EVIDENCE,
         0,
         () -> {
+          for (LedgerState ledger : searched) {
+            ledger.declaredAt = declaration.chainHeight();
+            ledger.ignoredNodes = declaration.ignoredNodes();
+            ledger.preferredUpdates = listPreferredUpdates(ledger, declaration);
+          }
           released.forEach(
               ledger -> recordLostMembers(ledger, listRecoveredMembers(ledger, declaration)));
           affected.forEach(id -> declareLost(id, declaration.withheld()));
         });
+  }
+
+  /** Returns the ledgers whose current epoch may need a recovery without the declared operators. */
+  static List<LedgerState> listSearchedLedgers(ChainState state, LossDeclaration declaration) {
+    return state.ledgers.stream()
+        .filter(ledger -> declaration.ledger() == null || declaration.ledger() == ledger.id)
+        .filter(
+            ledger -> {
+              EpochRecord epoch = ledger.getCurrentEpoch();
+              return !ledger.isForming()
+                  && (!Collections.disjoint(epoch.listParticipants(), declaration.operators())
+                      || (ledger.isFrozen()
+                          && epoch.stoppedAt() <= declaration.chainHeight()
+                          && !Collections.disjoint(
+                              epoch.listMembers(), declaration.recoveredOperators())));
+            })
+        .toList();
+  }
+
+  private static boolean changesRecovery(LedgerState ledger, LossDeclaration declaration) {
+    return !ledger.ignoredNodes.equals(declaration.ignoredNodes())
+        || !ledger.preferredUpdates.equals(listPreferredUpdates(ledger, declaration));
+  }
+
+  private static List<Hash> listPreferredUpdates(LedgerState ledger, LossDeclaration declaration) {
+    return declaration.preferredUpdates().stream()
+        .filter(update -> update.ledger() == ledger.id)
+        .map(UpdateId::hash)
+        .toList();
   }
 
   static void requireUnexpired(ChainState state, long signedAt) {
@@ -161,6 +205,7 @@ final class Declarations {
    */
   static List<String> listRisks(ChainState state, LossDeclaration declaration) {
     List<Integer> affected = listAffectedOperators(state, declaration);
+    List<LedgerState> searched = listSearchedLedgers(state, declaration);
     List<String> risks = new ArrayList<>();
     for (LedgerState ledger : state.ledgers) {
       for (EpochRecord epoch : ledger.listOpenEpochs()) {
@@ -178,10 +223,14 @@ final class Declarations {
         IntPredicate isConvicted =
             member ->
                 state.isConvicted(member) || (declaration.withheld() && affected.contains(member));
-        survivors.removeIf(
-            member ->
-                isConvicted.test(member)
-                    || (isDeclared.test(member) && !(isCurrent && ledger.hasIntactReport(member))));
+        IntPredicate isGivenUp =
+            member -> {
+              if (isCurrent && ledger.hasIntactReport(member)) {
+                return declaration.ignoredNodes().contains(member);
+              }
+              return isDeclared.test(member);
+            };
+        survivors.removeIf(isConvicted.or(isGivenUp)::test);
         List<Integer> convicted =
             epoch.listMembers().stream()
                 .filter(member -> isConvicted.test(member) && !isDeclared.test(member))
@@ -195,7 +244,11 @@ final class Declarations {
                 ? thresholds.majority()
                 : thresholds.memberCount() - thresholds.voteThreshold() + 1;
         if (!ledger.isForming()
-            && !Collections.disjoint(epoch.listMembers(), added)
+            && (!Collections.disjoint(epoch.listMembers(), added)
+                || (isCurrent
+                    && ledger.isFrozen()
+                    && searched.contains(ledger)
+                    && changesRecovery(ledger, declaration)))
             && survivors.size() < requiredCount) {
           risks.add(
               "ledger=%d epoch=%d keeps only members=%s, and needs %d to hold every commit%s"
@@ -220,10 +273,14 @@ final class Declarations {
         members.stream().anyMatch(state::isConvicted) || mayHaveUnacknowledgedCommit(ledger, epoch)
             ? thresholds.majority()
             : thresholds.memberCount() - thresholds.voteThreshold() + 1;
-    return members.stream()
-            .filter(member -> ledger.hasIntactReport(member) && !state.isConvicted(member))
-            .count()
-        >= requiredCount;
+    return ledger.preferredUpdates.isEmpty()
+        && members.stream()
+                .filter(member -> ledger.hasIntactReport(member) && !state.isConvicted(member))
+                .filter(
+                    member ->
+                        ledger.recovery == null || !ledger.recovery.ignoredNodes().contains(member))
+                .count()
+            >= requiredCount;
   }
 
   /**
@@ -283,9 +340,14 @@ final class Declarations {
     }
     if (ledger.isFrozen() && !lost.equals(ledger.lostMembers)) {
       ledger.lostMembers = lost;
-      state.blockLostMembers.removeIf(
-          earlier -> earlier.ledger() == ledger.id && earlier.epoch() == epoch.epoch());
-      state.blockLostMembers.add(new LostMembers(ledger.id, epoch.epoch(), lost));
+      publishLostMembers(state, ledger);
     }
+  }
+
+  static void publishLostMembers(ChainState state, LedgerState ledger) {
+    state.blockLostMembers.removeIf(
+        earlier -> earlier.ledger() == ledger.id && earlier.epoch() == ledger.currentEpoch);
+    state.blockLostMembers.add(
+        new LostMembers(ledger.id, ledger.currentEpoch, ledger.lostMembers, ledger.recovery));
   }
 }

@@ -9,6 +9,8 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.BaseDeclaration;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.RepairApproval;
+import org.tarnwell.protocol.chain.SelectedBase;
+import org.tarnwell.protocol.chain.SignedSelection;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
@@ -50,14 +52,43 @@ final class DeclaredBases {
     if (base.height() >= lostBase.height()) {
       throw new RefusedException("base=%s must be below lostBase=%s".formatted(base, lostBase));
     }
-    requireCommitted(ledger, base, transaction.proof());
+    if (!state.hasFormatFiveRules() || !isSelected(ledger, base, transaction.selections())) {
+      requireCommitted(ledger, base, transaction.proof());
+    }
     requirePaid(ledger, declaration);
     return Effect.createDeferring(
         Priority.EVIDENCE, ledger.id, () -> applyDeclaration(ledger, declaration));
   }
 
+  /**
+   * Returns whether the members have selected base, or false if they have selected a lower update.
+   * They vote for no update before this block, so the declaration voids none that it has not named.
+   */
+  private boolean isSelected(LedgerState ledger, UpdateId base, List<SignedSelection> selections) {
+    UpdateId selected =
+        Recoveries.requireMajority(signatures, selections, ledger.getCurrentEpoch());
+    long minHeight = state.getNextHeight() - SelectedBase.FENCE_BLOCKS;
+    if (selections.stream().anyMatch(signed -> signed.selection().chainHeight() < minHeight)) {
+      throw new RefusedException(
+          ProblemCode.CONFLICT,
+          "the members' selections predate height=" + minHeight + "; repeat the search");
+    }
+    if (selected.ledger() == ledger.id && selected.height() < base.height()) {
+      return false;
+    }
+    EpochRecord epoch = state.requireEpoch(ledger.id, Math.max(1, base.epoch()));
+    UpdateId end = base.epoch() == 0 ? epoch.start() : epoch.end();
+    if (!selected.equals(base)
+        || end == null
+        || !(base.equals(end) || (base.epoch() > 0 && base.height() < end.height()))) {
+      throw new RefusedException(
+          "base=%s must be in an ended epoch, and not below selected=%s".formatted(base, selected));
+    }
+    return true;
+  }
+
   /** Refuses base unless proof certifies it, or it is the start or end of an epoch. */
-  void requireCommitted(LedgerState ledger, UpdateId base, @Nullable HeaderProof proof) {
+  private void requireCommitted(LedgerState ledger, UpdateId base, @Nullable HeaderProof proof) {
     EpochRecord epoch = state.requireEpoch(ledger.id, Math.max(1, base.epoch()));
     if (base.equals(base.epoch() == 0 ? epoch.start() : epoch.end())) {
       return;

@@ -62,6 +62,9 @@ final class Deduplication {
           case Transaction.Reveal reveal -> List.of(reveal.ledger(), reveal.epoch());
           case Transaction.ProvePresence presence -> List.of(presence.presence().operator());
           case Transaction.DeclareLost loss -> List.of(loss.declaration());
+          case Transaction.SelectBase selection ->
+              describeFirst(
+                  selection.selections(), signed -> List.of(signed.selection().base().ledger()));
           case Transaction.DeclareBase base -> List.of(base.declaration());
           case Transaction.ApproveRepair repair -> List.of(repair.approval());
           case Transaction.SetCapacity capacity -> List.of(capacity.change());
@@ -179,6 +182,8 @@ final class Deduplication {
     return switch (transaction) {
       case Transaction.Anchor anchor -> anchor.certificate().header().height();
       case Transaction.AddCertificate addition -> addition.certificate().header().height();
+      case Transaction.SelectBase selection ->
+          selection.selections().getFirst().selection().base().height();
       case Transaction.SubmitOrder order -> order.order().expiry();
       case Transaction.TopUp topUp -> topUp.topUp().chainHeight();
       case Transaction.ProvePresence presence -> presence.presence().chainHeight();

@@ -31,7 +31,10 @@ final class Epochs {
             || !newest.getAccountKey().equals(state.getAccountKey(operator))
             || !newest.listMembers().equals(ledger.seats);
     ledger.isRenewalDue = false;
-    if (isChanged && ledger.getCurrentEpoch().state() == EpochRecord.State.ACTIVE) {
+    // The members that select the base of a recovery fetch the ledger as a pending epoch.
+    if (isChanged
+        && (ledger.getCurrentEpoch().state() == EpochRecord.State.ACTIVE
+            || ledger.recovery != null)) {
       ledger.pendingEpoch = registerEpoch(ledger).epoch();
     }
   }
@@ -142,6 +145,10 @@ final class Epochs {
     ledger.reports = List.of();
     ledger.endorsement = null;
     ledger.lostMembers = List.of();
+    ledger.ignoredNodes = List.of();
+    ledger.preferredUpdates = List.of();
+    ledger.recovery = null;
+    ledger.selectedBase = null;
     ledger.completedAt = 0;
     ledger.outcome = null;
     ledger.timerStartedAt = 0;

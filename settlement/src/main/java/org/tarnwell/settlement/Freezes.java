@@ -120,7 +120,13 @@ final class Freezes {
     }
     reports.stream()
         .filter(report -> !ledger.reports.contains(report))
-        .forEach(report -> ledger.removals.remove(report.member()));
+        .forEach(
+            report -> {
+              ledger.removals.remove(report.member());
+              // The member has returned since the administrator's search.
+              ledger.ignoredNodes =
+                  ledger.ignoredNodes.stream().filter(node -> node != report.member()).toList();
+            });
     ledger.reports = reports;
     if (endorsement != null) {
       ledger.endorsement = endorsement;
@@ -143,7 +149,8 @@ final class Freezes {
   void recordCompletion(LedgerState ledger) {
     if (ledger.isWindowOpen()
         && ledger.completedAt == 0
-        && Bases.listAwaitedMembers(ledger).isEmpty()) {
+        && (Bases.listAwaitedMembers(ledger).isEmpty()
+            || (state.hasFormatFiveRules() && Recoveries.startsWithoutDeclaration(ledger)))) {
       ledger.completedAt = state.getNextHeight();
       startTimer(ledger);
     }

@@ -21,10 +21,12 @@ import org.tarnwell.protocol.update.UpdateId;
  */
 public final class VoidPayouts {
   private final int ledger;
+  private final @Nullable Header proven;
+  private final List<Header> unprovenHeaders;
   private final @Nullable Header base;
   private final List<Result.Posting> laterEntries = new ArrayList<>();
 
-  /** The approved payouts, which name no update, with the chain height and time of base. */
+  /** The approved payouts, which name no update, with the chain height and time of a kept one. */
   private final List<Result.Posting> simultaneousEntries = new ArrayList<>();
 
   /** The amounts that earlier declarations list. The ledger books their events again. */
@@ -35,11 +37,30 @@ public final class VoidPayouts {
 
   private long nextHeight;
 
-  /** base is null if the ledger resumes before its first update. */
+  /** base is committed, or null if the ledger resumes before its first update. */
   public VoidPayouts(int ledger, @Nullable Header base) {
+    this(ledger, base, List.of());
+  }
+
+  /**
+   * unprovenHeaders lead from proven to the base. They may be on a branch that was never committed,
+   * so their heights and times do not tell which withdrawals precede the base.
+   */
+  VoidPayouts(int ledger, @Nullable Header proven, List<Header> unprovenHeaders) {
     this.ledger = ledger;
-    this.base = base;
-    this.nextHeight = base == null ? 1 : base.chainHeight() + 1;
+    this.proven = proven;
+    this.unprovenHeaders = unprovenHeaders;
+    this.base = unprovenHeaders.isEmpty() ? proven : unprovenHeaders.getLast();
+    this.nextHeight = proven == null ? 1 : proven.chainHeight() + 1;
+  }
+
+  UpdateId getBase() {
+    return base == null ? UpdateId.createOrigin(ledger) : base.computeId();
+  }
+
+  /** Returns the base's Unix time, or 0 if it has none. */
+  public long getBaseTimeMillis() {
+    return base == null ? 0 : base.timeMillis();
   }
 
   public long getNextHeight() {
@@ -52,14 +73,14 @@ public final class VoidPayouts {
       switch (transaction) {
         case Transaction.Withdrawal(var proof) -> {
           Header header = proof.header().getHeader();
-          if (header.ledger() == ledger && (base == null || header.height() > base.height())) {
+          if (header.ledger() == ledger && !precedesBase(header)) {
             laterEntries.add((Result.Posting) proof.result());
             certificates.add(proof.header().certificate());
           }
         }
         case Transaction.ApprovePayout payout when payout.ledger() == ledger ->
             addApprovedEntry((Result.Posting) payout.entry());
-        case Transaction.DeclareBase(var earlier, _, _) when earlier.base().ledger() == ledger ->
+        case Transaction.DeclareBase(var earlier, _, _, _) when earlier.base().ledger() == ledger ->
             earlier
                 .withdrawals()
                 .forEach(
@@ -71,16 +92,25 @@ public final class VoidPayouts {
     }
   }
 
+  private boolean precedesBase(Header header) {
+    return (proven != null && header.height() <= proven.height())
+        || unprovenHeaders.contains(header);
+  }
+
   private void addApprovedEntry(Result.Posting entry) {
-    int order =
-        base == null
-            ? 1
-            : entry.chainHeight() != base.chainHeight()
-                ? Long.compare(entry.chainHeight(), base.chainHeight())
-                : Long.compare(entry.timeMillis(), base.timeMillis());
-    if (order >= 0) {
-      (order > 0 ? laterEntries : simultaneousEntries).add(entry);
+    int order = proven == null ? 1 : compareTimes(entry, proven);
+    if (order == 0
+        || unprovenHeaders.stream().anyMatch(header -> compareTimes(entry, header) == 0)) {
+      simultaneousEntries.add(entry);
+    } else if (order > 0) {
+      laterEntries.add(entry);
     }
+  }
+
+  private static int compareTimes(Result.Posting entry, Header header) {
+    return entry.chainHeight() != header.chainHeight()
+        ? Long.compare(entry.chainHeight(), header.chainHeight())
+        : Long.compare(entry.timeMillis(), header.timeMillis());
   }
 
   /** Returns the redacted entries. withdrawn is the vault's counter after the last added block. */

@@ -28,6 +28,7 @@ import org.tarnwell.protocol.chain.LiquidityTopUp;
 import org.tarnwell.protocol.chain.Load;
 import org.tarnwell.protocol.chain.OperatorClass;
 import org.tarnwell.protocol.chain.OrderRequest;
+import org.tarnwell.protocol.chain.Recovery;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.Vacancy;
@@ -235,7 +236,10 @@ class ChainPropertyTest {
             ledger.vault().withdrawn(),
             network.getHeight());
     return new Transaction.DeclareBase(
-        declaration, null, network.chainSigner.signRecord(declaration));
+        declaration,
+        null,
+        network.chainSigner.signRecord(declaration),
+        network.selectBase(network.getCurrentEpoch(ledger.id()), base, network.getHeight()));
   }
 
   private static Transaction createTransaction(TestNetwork network, Random random) {
@@ -243,6 +247,10 @@ class ChainPropertyTest {
     int operator = random.nextInt(OPERATOR_COUNT);
     LedgerRecord current = network.getLedger(ledger);
     EpochRecord epoch = network.getCurrentEpoch(ledger);
+    Recovery recovery = network.findRecovery(ledger);
+    if (recovery != null && random.nextBoolean()) {
+      return network.createSelection(ledger, recovery.floor());
+    }
     long height = Objects.requireNonNull(epoch.start()).height() + 1 + random.nextInt(3);
     int member = epoch.members().get(random.nextInt(epoch.members().size())).operator();
     Vacancy vacancy = current.vacancy();

@@ -1,5 +1,6 @@
 package org.tarnwell.settlement;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -15,12 +16,15 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.LossDeclaration;
 import org.tarnwell.protocol.chain.LostMembers;
+import org.tarnwell.protocol.chain.Recovery;
 import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.chain.SignedSelection;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.TakeoverOutcome.BaseSource;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.chain.Verdict;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Attestation;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.UpdateId;
@@ -44,8 +48,27 @@ class DeclarationTest {
   private void runUntilResumed() {
     for (int count = 0; network.getLedger(0).takeover() != null; count++) {
       assertThat(count).isLessThan(10);
+      Recovery recovery = network.findRecovery(0);
+      if (recovery != null) {
+        network.submitValid(network.createSelection(0, recovery.floor()));
+      }
       network.commitPresences(0);
     }
+  }
+
+  private Recovery runUntilRecovery() {
+    for (int count = 0; network.findRecovery(0) == null; count++) {
+      assertThat(count).isLessThan(10);
+      network.commitPresences(0);
+    }
+    return requireNonNull(network.findRecovery(0));
+  }
+
+  private void resumeAt(Header base) {
+    runUntilRecovery();
+    network.submitValid(network.createSelection(0, base.computeId()));
+    network.commitPresences(0);
+    runUntilResumed();
   }
 
   @Test
@@ -67,40 +90,83 @@ class DeclarationTest {
   }
 
   @Test
-  void extendsTheProofByWhatEverySurvivorLists() {
+  void takesTheBaseOnlyFromAMajorityOfTheNextQuorum() {
+    Header forged = network.createHeader(0, 2);
     declareLost(1, 2, 3);
-    commitReports(createReport(4, first), createReport(5, first, network.createHeader(0, 2)));
-    runUntilResumed();
+    commitReports(createReport(4, first, forged), createReport(5, first, forged));
+    Recovery recovery = runUntilRecovery();
+    for (int count = 0; count < 20; count++) {
+      network.commitPresences(0);
+    }
+    assertThat(network.getLedger(0).takeover()).isNotNull();
+    assertThat(recovery.ignoredNodes()).containsExactly(1, 2, 3);
+
+    EpochRecord next = network.getNewestEpoch(0);
+    List<SignedSelection> valid = network.selectBase(next, first.computeId(), recovery.startedAt());
+    SignedSelection last = valid.getLast();
+    for (List<SignedSelection> selections :
+        List.of(
+            List.<SignedSelection>of(),
+            valid.subList(0, 2),
+            List.of(valid.get(0), valid.get(1), valid.get(1)),
+            List.of(
+                valid.get(0),
+                valid.get(1),
+                new SignedSelection(last.selection(), last.member(), valid.get(0).signature())),
+            List.of(
+                valid.get(0),
+                valid.get(1),
+                network.selectBase(next, forged.computeId(), recovery.startedAt()).getLast()),
+            network.selectBase(next, first.computeId(), recovery.startedAt() - 1),
+            network.selectBase(
+                network.getCurrentEpoch(0), first.computeId(), recovery.startedAt()))) {
+      network.submitInvalid(new Transaction.SelectBase(selections));
+    }
+    network.commitTransactions(new Transaction.SelectBase(valid));
 
     assertThat(network.getOutcome(0).base()).isEqualTo(first.computeId());
   }
 
   @Test
-  void letsNoTwoLiarsOfThreeSurvivorsForgeTheBase() {
-    declareLost(1, 2);
-    commitReports(createReport(3), createReport(4, first), createReport(5, first));
-    runUntilResumed();
+  void certificateOverrulesALowerSelection() {
+    declareLost(1, 2, 3);
+    commitReports(createReport(4), createReport(5));
+    runUntilRecovery();
+    Transaction selection = network.createSelection(0, UpdateId.createOrigin(0));
+    network.commitTransactions(
+        selection, new Transaction.AddCertificate(network.certifyHeader(first)));
 
-    assertThat(network.getOutcome(0).base()).isEqualTo(UpdateId.createOrigin(0));
-  }
-
-  @Test
-  void letsNoDeclaredWithholderShortenOrExtendTheBase() {
-    Header second = network.createHeader(0, 2);
-    network.commitTransactions(network.createDeclaration(List.of(1, 2), true, false));
-    declareLost(3);
-    commitReports(createReport(4, first, second), createReport(5, first));
-    commitReports(createReport(1));
+    network.submitInvalid(selection);
     runUntilResumed();
     assertThat(network.getOutcome(0).base()).isEqualTo(first.computeId());
+  }
 
-    // Ledger 10 has the members 11 to 15.
-    network.commitTransactions(network.createDeclaration(List.of(11), true, false));
-    network.commitTransactions(network.createDeclaration(List.of(12, 13, 14, 15), false, true));
-    commitReports(
-        network.beginReport(10, 11).withVotes(List.of(network.createHeader(10, 1))).signReport());
-    network.countBlocksUntilClose(10);
-    assertThat(network.getOutcome(10).base()).isEqualTo(UpdateId.createOrigin(10));
+  /** A survivor can list a handover that never committed, and whose sibling did. */
+  @Test
+  void holdsTheChannelsAtASelectedHandover() {
+    network.commitTransactions(network.createRequest(0, 4, EpochRequest.Kind.RENEW));
+    Header handover = network.createHeader(0, 1, first.totals(), Hash.ZERO, 2);
+    declareLost(1, 2, 3);
+    commitReports(createReport(4, handover), createReport(5, handover));
+    resumeAt(handover);
+
+    assertThat(network.getEpoch(0, 2).state()).isEqualTo(EpochRecord.State.CANCELLED);
+    assertThat(network.follower.listVaultEvents(0, 1, network.getHeight()))
+        .extracting(VaultEvent::kind)
+        .contains(VaultEvent.Kind.BASE_DECLARED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false", "2,true", "3,false"})
+  void recoversWithoutADeclarationOnlyIfAnIntactMajorityNeedsWitnesses(
+      int lostCount, boolean isExpected) {
+    network.commitTransactions(
+        new Transaction.Freeze(
+            network.createReports(
+                0, 5, report -> report.withRecovered(report.getMember() <= lostCount))));
+    network.createBlocks(10);
+
+    assertThat(network.findRecovery(0) != null).isEqualTo(isExpected);
   }
 
   /** Member 5 omits an update that its declared peers report, so the base may void a commit. */
@@ -138,10 +204,6 @@ class DeclarationTest {
     network.commitTransactions(network.createEquivocation(3, 1, 3, Attestation.Kind.PROPOSE));
     assertThat(network.submitInvalid(network.createDeclaration(List.of(1, 2), false, false)))
         .isEqualTo(ProblemCode.CONFLICT);
-
-    declareLost(1, 2, 3);
-    runUntilResumed();
-    assertThat(network.getOutcome(0).base()).isEqualTo(first.computeId());
   }
 
   @Test
@@ -177,7 +239,7 @@ class DeclarationTest {
     network.commitTransactions(new Transaction.Freeze(reports));
     Transaction declaration = network.createDeclaration(List.of(1, 2, 3), false, true);
     network.commitTransactions(declaration);
-    runUntilResumed();
+    resumeAt(first);
     assertThat(network.getOutcome(0).base()).isEqualTo(first.computeId());
     assertThat(network.listMembers(0)).containsExactly(1, 2, 3, 4, 5);
     assertThat(network.follower.blocks).allMatch(block -> block.stakeEvents().isEmpty());
@@ -264,7 +326,7 @@ class DeclarationTest {
 
     Block block =
         network.commitTransactions(network.chain.createLedgerDeclaration(0, List.of(2, 3), false));
-    runUntilResumed();
+    resumeAt(first);
 
     assertThat(block.lostMembers()).containsExactly(new LostMembers(0, 1, List.of(2, 3)));
     assertThat(network.getOutcome(0).base()).isEqualTo(first.computeId());

@@ -7,15 +7,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.api.HeldUpdate;
+import org.tarnwell.protocol.api.Offer;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.api.SelectionStatus;
+import org.tarnwell.protocol.api.UpdateLink;
 import org.tarnwell.protocol.chain.BaseDeclaration;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.PayoutApproval;
+import org.tarnwell.protocol.chain.SelectedBase;
 import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.chain.SignedSelection;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.chain.VoidHead;
@@ -40,13 +46,33 @@ class DeclaredBaseTest {
     network.commitTransactions(network.createHandover(0));
   }
 
+  /** The node has header as its certified head, and has selected it. */
   private HeldUpdate createAnswer(int operator, Header header) {
+    return createAnswer(operator, header, header.height(), List.of(), List.of());
+  }
+
+  private HeldUpdate createAnswer(
+      int operator,
+      Header header,
+      long storedHeight,
+      List<UpdateLink> links,
+      List<UpdateLink> rejectedLinks) {
+    SelectedBase selection = new SelectedBase(header.computeId(), network.getHeight());
     return new HeldUpdate(
         operator,
         header,
-        new HeaderProof(List.of(), network.certifyHeader(header)),
+        null,
         header.computeId(),
-        header.height());
+        storedHeight,
+        new Offer(List.of(), links, List.of()),
+        new SelectionStatus(
+            new SignedSelection(
+                selection, operator, network.getSigner(operator).signRecord(selection)),
+            header.height(),
+            List.of(header),
+            rejectedLinks,
+            List.of(),
+            false));
   }
 
   private VoidPayouts readPayouts(Header header) {
@@ -56,10 +82,16 @@ class DeclaredBaseTest {
   }
 
   private Transaction.DeclareBase createDeclaration(Header header) {
+    return createDeclaration(header, null, header);
+  }
+
+  private Transaction.DeclareBase createDeclaration(
+      Header header, @Nullable HeaderProof proof, Header selected) {
     return network.chain.createBaseDeclaration(
         requireNonNull(network.getCurrentEpoch(0).start()),
-        createAnswer(1, header),
-        readPayouts(header));
+        readPayouts(header),
+        proof,
+        network.selectBase(network.getCurrentEpoch(0), selected.computeId(), network.getHeight()));
   }
 
   private Transaction.DeclareBase replaceWithdrawals(
@@ -69,7 +101,10 @@ class DeclaredBaseTest {
         new BaseDeclaration(
             old.lostBase(), old.base(), withdrawals, old.withdrawn(), old.chainHeight());
     return new Transaction.DeclareBase(
-        declaration, valid.proof(), network.chainSigner.signRecord(declaration));
+        declaration,
+        valid.proof(),
+        network.chainSigner.signRecord(declaration),
+        valid.selections());
   }
 
   private static List<Long> listVoidAmounts(Block block) {
@@ -81,8 +116,8 @@ class DeclaredBaseTest {
 
   private BaseSearch searchBase(Map<Integer, HeldUpdate> answers, Integer... ignoredHolders) {
     BaseSearch search = network.chain.beginBaseSearch(0, List.of(ignoredHolders));
-    while (!search.listUnaskedNodes().isEmpty()) {
-      search.listUnaskedNodes().forEach(node -> search.addAnswer(node, answers.get(node)));
+    while (!search.listQueries().isEmpty()) {
+      search.listQueries().forEach(query -> search.addAnswer(query, answers.get(query.node())));
     }
     return search;
   }
@@ -166,6 +201,29 @@ class DeclaredBaseTest {
     assertThat(listVoidAmounts(second)).containsExactly(10L);
   }
 
+  /**
+   * A returning operator can extend an abandoned branch past the heights and times of paid
+   * withdrawals.
+   */
+  @Test
+  void listsThePaidWithdrawalsOfAnotherBranchThanTheUnprovenBase() {
+    Transaction.Withdrawal kept = network.createWithdrawal(0, 11, 7, 11);
+    network.commitTransactions(kept, network.createWithdrawal(0, 12, 7, 12));
+    VoidPayouts payouts =
+        new VoidPayouts(
+            0,
+            base,
+            List.of(
+                kept.proof().header().getHeader(),
+                createFirstEpochHeader(12),
+                createFirstEpochHeader(13)));
+    network.follower.blocks.stream().skip(payouts.getNextHeight() - 1).forEach(payouts::addBlock);
+
+    assertThat(payouts.listEntries(23))
+        .extracting(entry -> ((Result.Posting) entry).amount())
+        .containsExactly(12L);
+  }
+
   private Header createFirstEpochHeader(long height) {
     return new Header(
         0, 1, height, Hash.ZERO, 1, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, base.totals(), 0);
@@ -202,10 +260,10 @@ class DeclaredBaseTest {
     Transaction.DeclareBase whole = createDeclaration(base);
     assertThat(network.submitInvalid(whole)).isEqualTo(ProblemCode.TOO_LARGE);
 
-    HeldUpdate intermediate =
+    HeaderProof intermediate =
         requireNonNull(network.chain.findIntermediateBase(whole.declaration(), readPayouts(base)));
     Block first =
-        network.commitTransactions(createDeclaration(requireNonNull(intermediate.header())));
+        network.commitTransactions(createDeclaration(intermediate.getHeader(), intermediate, base));
     Transaction.DeclareBase rest = createDeclaration(base);
     assertThat(network.chain.findIntermediateBase(rest.declaration(), readPayouts(base))).isNull();
     Block second = network.commitTransactions(rest);
@@ -238,6 +296,18 @@ class DeclaredBaseTest {
         replaceWithdrawals(valid, List.of(network.createWithdrawal(0, 12, 7, 1).proof().result())));
     network.commitTransactions(valid);
     assertThat(network.submitInvalid(valid)).isEqualTo(ProblemCode.CONFLICT);
+  }
+
+  /** After their fence, the members may have obtained the lost base and voted again. */
+  @Test
+  void refusesExpiredSelectionsAndAnotherBase() {
+    endEpoch();
+    Transaction.DeclareBase expired = createDeclaration(base);
+    network.createBlocks(SelectedBase.FENCE_BLOCKS);
+
+    assertThat(network.submitInvalid(expired)).isEqualTo(ProblemCode.CONFLICT);
+    network.submitInvalid(createDeclaration(createFirstEpochHeader(5), null, base));
+    network.submitInvalid(createDeclaration(createFirstEpochHeader(20), null, base));
   }
 
   @Test
@@ -315,66 +385,50 @@ class DeclaredBaseTest {
   void searchWaitsForEveryHolder() {
     Header later = createFirstEpochHeader(20);
     endEpoch();
-    Map<Integer, HeldUpdate> answers =
-        new HashMap<>(
-            Map.of(1, createAnswer(1, base), 2, createAnswer(2, base), 3, createAnswer(3, later)));
-    assertThat(searchBase(answers, 0, 3).listObstacles())
+    assertThat(
+            searchBase(Map.of(1, createAnswer(1, base), 2, createAnswer(2, base)), 0, 3)
+                .listObstacles())
         .singleElement()
         .asString()
         .contains("may fetch");
     network.createBlocks(BaseSearch.MIN_WAIT_BLOCKS);
-
+    Map<Integer, HeldUpdate> answers =
+        new HashMap<>(
+            Map.of(1, createAnswer(1, base), 2, createAnswer(2, base), 3, createAnswer(3, later)));
     assertThat(searchBase(answers).listObstacles())
         .containsExactly(
             "operator=0 does not answer, and may hold the base",
             "operator=3 holds committed updates through height=20");
-    answers.put(0, new HeldUpdate(0, null, null, UpdateId.createOrigin(0), 100));
+    answers.put(0, createAnswer(0, base, base.height() + 1, List.of(), List.of()));
     assertThat(searchBase(answers, 3).listObstacles())
         .singleElement()
         .asString()
         .contains("replaced store");
+
     BaseSearch search = searchBase(answers, 0, 3);
     assertThat(search.listObstacles()).isEmpty();
-    assertThat(requireNonNull(search.findBase()).header()).isEqualTo(base);
+    assertThat(search.createVoidPayouts().getBase()).isEqualTo(base.computeId());
   }
 
   @Test
-  void baseIsTheMembersUncertifiedHeadOnlyIfANodeProvesIt() {
-    Header head = createFirstEpochHeader(20);
+  void offeredUpdateIsAnObstacleUnlessAMajorityRejectsIt() {
+    List<UpdateLink> links =
+        List.of(new UpdateLink(createFirstEpochHeader(11).computeId(), base.computeId().hash()));
     endEpoch();
-    HeaderProof proof = createAnswer(1, base).proof();
+    network.createBlocks(BaseSearch.MIN_WAIT_BLOCKS);
     Map<Integer, HeldUpdate> answers = new HashMap<>();
-    for (int member = 1; member <= 3; member++) {
-      answers.put(member, new HeldUpdate(member, base, proof, head.computeId(), 20));
-    }
+    answers.put(0, createAnswer(0, base, 10, links, List.of()));
+    answers.put(
+        1, createAnswer(1, base, 10, List.of(), List.of(links.getFirst(), links.getFirst())));
+    answers.put(2, createAnswer(2, base));
+    answers.put(3, createAnswer(3, base));
+    assertThat(searchBase(answers).listObstacles())
+        .singleElement()
+        .asString()
+        .startsWith("operator=0 stores updates through height=11");
 
-    answers.put(0, new HeldUpdate(0, head, proof, head.computeId(), 20));
-    assertThat(requireNonNull(searchBase(answers).findBase()).header()).isEqualTo(base);
-    answers.put(0, createAnswer(0, head));
-    assertThat(requireNonNull(searchBase(answers).findBase()).header()).isEqualTo(head);
-  }
-
-  @Test
-  void baseIsTheProvenHeadOfASingleHolderUnlessItIsGivenUp() {
-    Header head = createFirstEpochHeader(20);
-    Header unproven = createFirstEpochHeader(30);
-    endEpoch();
-    HeaderProof proof = createAnswer(1, base).proof();
-    Map<Integer, HeldUpdate> answers =
-        Map.of(
-            0,
-            createAnswer(0, head),
-            1,
-            createAnswer(1, base),
-            2,
-            new HeldUpdate(2, base, proof, unproven.computeId(), 30),
-            3,
-            new HeldUpdate(3, base, proof, head.computeId(), 20));
-
-    BaseSearch search = searchBase(answers, 0);
-    assertThat(requireNonNull(search.findBase()).header()).isEqualTo(head);
-    assertThat(search.listHolders(head.computeId())).containsExactly(0, 3);
-    assertThat(requireNonNull(searchBase(answers, 0, 3).findBase()).header()).isEqualTo(base);
+    answers.put(2, createAnswer(2, base, 11, links, links));
+    assertThat(searchBase(answers).listObstacles()).isEmpty();
   }
 
   @Test
@@ -384,7 +438,9 @@ class DeclaredBaseTest {
     Header start =
         new Header(
             0, 1, 100, Hash.ZERO, 1, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, base.totals(), 2);
-    HeldUpdate withoutProof = new HeldUpdate(1, base, null, base.computeId(), 10);
+    HeldUpdate lie = createAnswer(1, createFirstEpochHeader(5));
+    HeldUpdate impersonation =
+        new HeldUpdate(3, lie.header(), null, lie.head(), 5, Offer.EMPTY, lie.selection());
 
     assertThat(
             searchBase(
@@ -398,11 +454,12 @@ class DeclaredBaseTest {
                 .isBaseMissing())
         .isFalse();
     assertThat(
-            searchBase(
-                    Map.of(1, createAnswer(1, createFirstEpochHeader(5)), 2, createAnswer(2, base)))
-                .findBase())
-        .isNull();
-    assertThat(searchBase(Map.of(1, withoutProof, 2, createAnswer(2, base))).findBase())
-        .isEqualTo(createAnswer(2, base));
+            searchBase(Map.of(1, lie, 2, createAnswer(2, base), 3, impersonation)).listSelections())
+        .isEmpty();
+    assertThat(
+            searchBase(Map.of(1, lie, 2, createAnswer(2, base), 3, createAnswer(3, base)))
+                .createVoidPayouts()
+                .getBase())
+        .isEqualTo(base.computeId());
   }
 }

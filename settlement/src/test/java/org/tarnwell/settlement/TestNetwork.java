@@ -22,16 +22,20 @@ import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.FeeChange;
 import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.LostMembers;
 import org.tarnwell.protocol.chain.MemberPresence;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.PayoutApproval;
 import org.tarnwell.protocol.chain.Presence;
+import org.tarnwell.protocol.chain.Recovery;
 import org.tarnwell.protocol.chain.RevealedSecret;
 import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.chain.SelectedBase;
 import org.tarnwell.protocol.chain.SignedAccusation;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.chain.SignedSelection;
 import org.tarnwell.protocol.chain.StakeEvent;
 import org.tarnwell.protocol.chain.Succession;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
@@ -358,6 +362,31 @@ final class TestNetwork {
     Endorsement endorsement = Endorsement.createEndorsement(epoch, base);
     return new EndorsedBase(
         endorsement, signByMembers(epoch, epoch.getThresholds().majority(), endorsement));
+  }
+
+  /** Returns the selections of the first majority of quorum. */
+  List<SignedSelection> selectBase(EpochRecord quorum, UpdateId base, long chainHeight) {
+    SelectedBase selection = new SelectedBase(base, chainHeight);
+    return signByMembers(quorum, quorum.getThresholds().majority(), selection).stream()
+        .map(signed -> new SignedSelection(selection, signed.signer(), signed.signature()))
+        .toList();
+  }
+
+  /** Returns the last published recovery of the ledger's current epoch, if any. */
+  @Nullable Recovery findRecovery(int ledger) {
+    int epoch = getLedger(ledger).currentEpoch();
+    return follower.blocks.stream()
+        .flatMap(block -> block.lostMembers().stream())
+        .filter(lost -> lost.ledger() == ledger && lost.epoch() == epoch)
+        .reduce((_, later) -> later)
+        .map(LostMembers::recovery)
+        .orElse(null);
+  }
+
+  /** Returns the next quorum's selection of base in the ledger's recovery. */
+  Transaction.SelectBase createSelection(int ledger, UpdateId base) {
+    return new Transaction.SelectBase(
+        selectBase(getNewestEpoch(ledger), base, requireNonNull(findRecovery(ledger)).startedAt()));
   }
 
   Transaction.DeclareLost createDeclaration(

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.CapacityStatus;
 import org.tarnwell.protocol.chain.CapacitySettings;
 import org.tarnwell.protocol.chain.VoidHead;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.admin.AdminEndpoint;
 import org.tarnwell.server.admin.AdminListeners;
@@ -63,15 +64,26 @@ public final class AdminClient {
 
   /** Returns once a block has applied the declaration, or the chain has refused its risks. */
   public DeclarationResult declareLost(
-      List<Integer> operators, @Nullable Integer ledger, boolean isWithheld, boolean isForced)
+      List<Integer> operators,
+      @Nullable Integer ledger,
+      boolean isWithheld,
+      boolean isForced,
+      List<Integer> excludedNodes,
+      List<Hash> keptUpdates)
       throws IOException, InterruptedException {
     String path =
-        "/admin/v1/declare-lost?operators=%s&withheld=%b&force=%b%s"
+        "/admin/v1/declare-lost?operators=%s&withheld=%b&force=%b%s%s%s"
             .formatted(
                 joinIds(operators),
                 isWithheld,
                 isForced,
-                ledger == null ? "" : "&ledger=" + ledger);
+                ledger == null ? "" : "&ledger=" + ledger,
+                excludedNodes.isEmpty() ? "" : "&without=" + joinIds(excludedNodes),
+                keptUpdates.isEmpty()
+                    ? ""
+                    : keptUpdates.stream()
+                        .map(Hash::toString)
+                        .collect(Collectors.joining(",", "&keep=", "")));
     return Json.readValue(DeclarationResult.class, sendRequest("POST", path));
   }
 

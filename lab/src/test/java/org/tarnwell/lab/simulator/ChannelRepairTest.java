@@ -221,7 +221,7 @@ class ChannelRepairTest extends LostCommitFixture {
             Limits.MAX_EXPIRY_BLOCKS - 1);
     assertThat(scenario.awaitOutcome(scenario.wallets.submitRequest(request), 2))
         .isEqualTo(State.COMPLETED);
-    loseOperatorDuringPause(images);
+    loseOperatorWithoutCertificates(images);
     awaitRepair();
 
     assertThat(getState().checkRequest(request, scenario.world.getChain()))

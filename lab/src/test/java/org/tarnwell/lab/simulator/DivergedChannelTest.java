@@ -382,7 +382,7 @@ class DivergedChannelTest extends LostCommitFixture {
         "an anchor above backupHeight=" + backupHeight,
         30,
         () -> scenario.world.getChain().getLedger(0).vault().anchoredHeight() > backupHeight);
-    loseOperatorDuringPause(images);
+    loseOperatorWithoutCertificates(images);
     scenario.simulation.runBlocks(8);
     Runbook.declareBase(scenario, 0, 0);
     scenario.simulation.runBlocks(25);

@@ -192,8 +192,8 @@ class LedgerSalvageTest {
     assertThat(salvageInto(backup).salvagedHeight()).isLessThan(certifiedHeight);
 
     assertThat(
-            new BranchReader(backup, 0)
-                .readBranch(new PeerMessage.FetchBranch(0, last.computeId(), certifiedHeight))
+            BranchReader.readBranch(
+                    backup, new PeerMessage.FetchBranch(0, last.computeId(), certifiedHeight))
                 .updates())
         .extracting(Update::header)
         .containsExactly(last);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
 import org.tarnwell.lab.simulator.runtime.Interceptor;
@@ -78,23 +79,22 @@ abstract class LostCommitFixture {
     scenario.world.getChain().declareLost(false, true, 0, 1, 2, 3);
   }
 
-  /**
-   * Returns the base's height. Ledger 4 is paused during the report window, so it submits no
-   * certificate.
-   */
-  long loseOperatorDuringPause(List<DiskImage> images) {
-    List<Integer> paused = scenario.world.getChain().listParticipants(4);
-    paused.forEach(scenario.simulation.getModel()::markImpaired);
-    paused.forEach(node -> scenario.world.getNode(node).addPause(1));
+  /** Returns the base's height. The chain loses the certificates that ledger 4 submits for it. */
+  long loseOperatorWithoutCertificates(List<DiskImage> images) {
+    Predicate<Transaction> filter =
+        transaction ->
+            transaction instanceof Transaction.AddCertificate added
+                && added.certificate().header().ledger() == 0;
+    scenario.world.getChain().getDropFilters().add(filter);
     loseOperator(images);
     long baseHeight = scenario.awaitOutcome().base().height();
-    paused.forEach(node -> scenario.world.getNode(node).addPause(-1));
+    scenario.world.getChain().getDropFilters().remove(filter);
     return baseHeight;
   }
 
   void voidUpdatesAfter(List<DiskImage> images) {
     long committedHeight = scenario.getCommittedHead().height();
-    assertThat(loseOperatorDuringPause(images)).isLessThan(committedHeight);
+    assertThat(loseOperatorWithoutCertificates(images)).isLessThan(committedHeight);
     scenario.simulation.runBlocks(8);
     assertCredited(0, 3);
   }

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
+import org.tarnwell.lab.simulator.runtime.SimulatedChain;
 import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
@@ -114,6 +115,14 @@ class LoweredBaseTest {
     }
     scenario.simulation.runBlocks(5);
     Runbook.recoverLedgers(scenario);
+    scenario.simulation.runBlocks(6);
+    // Nobody can execute the unproven update that the operator offers after the damaged one.
+    assertThat(Runbook.searchBase(scenario, 0).listAwaitedNodes()).containsExactly(0);
+    SimulatedChain chain = scenario.world.getChain();
+    chain.declareLost(
+        chain.getState().createLedgerDeclaration(0, scenario.listMembers(), true),
+        List.of(0),
+        List.of());
     scenario.simulation.runBlocks(12);
     assertThat(Runbook.searchBase(scenario, 0).listObstacles())
         .singleElement()

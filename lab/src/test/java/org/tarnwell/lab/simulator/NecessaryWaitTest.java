@@ -2,8 +2,6 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.Set;
@@ -136,11 +134,7 @@ class NecessaryWaitTest {
 
     Runbook.declareAtOnce(scenario);
 
-    Throwable violation = catchThrowable(scenario::awaitOutcome);
-    if (violation != null) {
-      assertThat(violation).hasMessageStartingWith("Durability");
-    }
-
-    expectFailure("forced-declaration-voids-unproven-update", () -> assertThat(violation).isNull());
+    assertThat(scenario.awaitOutcome().base().height()).isGreaterThanOrEqualTo(committed.height());
+    completePayment(scenario, 8);
   }
 }

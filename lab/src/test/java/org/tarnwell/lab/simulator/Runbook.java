@@ -1,14 +1,11 @@
 package org.tarnwell.lab.simulator;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.runtime.SimulatedChain;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
-import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.replication.chain.ChainView;
 import org.tarnwell.replication.chain.ExtractLoader;
@@ -84,25 +81,21 @@ final class Runbook {
     declareAtOnce(scenario);
   }
 
-  /** Asks the nodes as `chain declare-base` does. */
+  /**
+   * Asks the nodes as `chain declare-base` does, which waits some blocks for the members'
+   * selection.
+   */
   static BaseSearch searchBase(Scenario scenario, int ledger, Integer... ignoredHolders) {
-    BaseSearch search =
-        scenario.world.getChain().getState().beginBaseSearch(ledger, List.of(ignoredHolders));
-    while (!search.listUnaskedNodes().isEmpty()) {
-      long height = search.getRequestedHeight();
-      List<Integer> nodes = search.listUnaskedNodes();
-      Map<Integer, @Nullable HeldUpdate> answers = new HashMap<>();
-      for (int node : nodes) {
-        scenario
-            .world
-            .getNode(node)
-            .postInput(
-                events -> answers.put(node, events.getQueries().findHeldUpdate(ledger, height)));
+    SimulatedChain chain = scenario.world.getChain();
+    long maxHeight = chain.getHeight() + BaseSearch.MAX_SELECTION_BLOCKS;
+    while (true) {
+      BaseSearch search = chain.getState().beginBaseSearch(ledger, List.of(ignoredHolders));
+      chain.runSearch(search);
+      if (!search.isSelecting() || chain.getHeight() >= maxHeight) {
+        return search;
       }
-      scenario.simulation.runBlocks(0.01);
-      nodes.forEach(node -> search.addAnswer(node, answers.get(node)));
+      scenario.simulation.runBlocks(0.1);
     }
-    return search;
   }
 
   /** Runs `chain declare-base --force`, and the block that applies it. */

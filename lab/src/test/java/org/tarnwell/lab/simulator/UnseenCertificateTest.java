@@ -104,7 +104,7 @@ class UnseenCertificateTest {
     if (isCertificateSubmitted) {
       fixture.lowerBase(images);
     } else {
-      fixture.loseOperatorDuringPause(images);
+      fixture.loseOperatorWithoutCertificates(images);
     }
     fixture.awaitRepair();
 

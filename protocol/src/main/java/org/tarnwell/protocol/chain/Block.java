@@ -19,7 +19,7 @@ import org.tarnwell.protocol.encoding.Since;
  * @param version the format whose rules executed the block; 0 in formats 1 and 2
  * @param witnessSets those of the epochs that this block registered or formed; in the first block
  *     of format 4, of all open epochs
- * @param lostMembers of the frozen epochs that gained a declared member in this block
+ * @param lostMembers of the frozen epochs whose declared members or recovery changed in this block
  * @param capacity non-null if a capacity record changes with this block
  */
 @Domain(18)

@@ -3,6 +3,8 @@ package org.tarnwell.protocol.chain;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Domain;
+import org.tarnwell.protocol.encoding.Since;
+import org.tarnwell.protocol.update.UpdateId;
 
 /**
  * The statement of the chain's administrator that no freeze may wait for these operators.
@@ -14,6 +16,8 @@ import org.tarnwell.protocol.crypto.Domain;
  * @param withheld whether they withhold their reports, which convicts them
  * @param forced whether it applies even if too few members remain to hold every commit
  * @param chainHeight the height at which it was signed
+ * @param ignoredNodes see {@link Recovery}
+ * @param preferredUpdates the same, for all ledgers that it concerns
  */
 @Domain(90)
 public record LossDeclaration(
@@ -22,4 +26,17 @@ public record LossDeclaration(
     @Nullable Integer ledger,
     boolean withheld,
     boolean forced,
-    long chainHeight) {}
+    long chainHeight,
+    @Since(5) List<Integer> ignoredNodes,
+    @Since(5) List<UpdateId> preferredUpdates) {
+  public LossDeclaration(
+      List<Integer> operators,
+      List<Integer> recoveredOperators,
+      @Nullable Integer ledger,
+      boolean withheld,
+      boolean forced,
+      long chainHeight) {
+    this(
+        operators, recoveredOperators, ledger, withheld, forced, chainHeight, List.of(), List.of());
+  }
+}

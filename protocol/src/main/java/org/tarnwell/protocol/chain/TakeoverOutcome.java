@@ -27,7 +27,7 @@ public record TakeoverOutcome(
     ENDORSEMENTS,
     /** The intact reports of all members. */
     ALL_REPORTS,
-    /** The reports of the members that are not declared lost, which may omit commits. */
+    /** A {@link Recovery} or a declaration, which may omit commits. */
     DECLARATION
   }
 

@@ -137,11 +137,22 @@ public sealed interface Transaction {
   /**
    * Resumes a ledger below its lost base. The signature is of the chain's key.
    *
-   * @param proof null if the chain records the new base as the start or end of an epoch
+   * @param proof null if selections name the new base, or the chain records it as the start or end
+   *     of an epoch
+   * @param selections those of a majority of the current members, in ascending order of member
    */
   @Tag(22)
-  record DeclareBase(BaseDeclaration declaration, @Nullable HeaderProof proof, Signature signature)
-      implements Transaction {}
+  record DeclareBase(
+      BaseDeclaration declaration,
+      @Nullable HeaderProof proof,
+      Signature signature,
+      @Since(5) List<SignedSelection> selections)
+      implements Transaction {
+    public DeclareBase(
+        BaseDeclaration declaration, @Nullable HeaderProof proof, Signature signature) {
+      this(declaration, proof, signature, List.of());
+    }
+  }
 
   /**
    * Lets a ledger repeat void messages without their proof. The signature is of the chain's key.
@@ -159,4 +170,8 @@ public sealed interface Transaction {
    */
   @Tag(25)
   record ReportLoad(List<SignedLoadReport> reports) implements Transaction {}
+
+  /** Fixes the base of a {@link Recovery}, on the selections of a majority of the next quorum. */
+  @Tag(30)
+  record SelectBase(List<SignedSelection> selections) implements Transaction {}
 }

@@ -21,6 +21,7 @@ import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.LostMembers;
 import org.tarnwell.protocol.chain.NetworkParameters;
 import org.tarnwell.protocol.chain.OperatorRecord;
+import org.tarnwell.protocol.chain.Recovery;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.SignedCheckpoint;
 import org.tarnwell.protocol.chain.SignedExtractPage;
@@ -385,15 +386,24 @@ public final class ChainView implements ChainReader {
     }
   }
 
+  /** Returns the recovery of the ledger's current epoch, if it has one. */
+  public @Nullable Recovery findRecovery(int ledger) {
+    LedgerRecord record = findLedger(ledger);
+    LostMembers lost =
+        record == null || record.takeover() == null
+            ? null
+            : rows.findRow(
+                LostMembers.class,
+                createEpochRowKey(LOST_MEMBER_ROWS, ledger, record.currentEpoch()));
+    return lost == null ? null : lost.recovery();
+  }
+
   /** Returns null until a block of format 4 has shown the epoch registered or active. */
   public @Nullable WitnessSet findWitnessSet(int ledger, int epoch) {
     return rows.findRow(WitnessSet.class, createEpochRowKey(WITNESS_SET_ROWS, ledger, epoch));
   }
 
-  /**
-   * Returns the members that were declared lost while epoch was frozen, also after its end. If
-   * there are none, its base contains every commit.
-   */
+  /** Returns the members that were declared lost while epoch was frozen, also after its end. */
   public List<Integer> listLostMembers(int ledger, int epoch) {
     LostMembers lost =
         rows.findRow(LostMembers.class, createEpochRowKey(LOST_MEMBER_ROWS, ledger, epoch));

@@ -38,11 +38,8 @@ public interface NodeQueries {
   /** Returns the height of another branch's block that a peer has recently relayed, or 0. */
   long getPeerForkHeight();
 
-  /**
-   * Height 0 selects the highest update. Returns null if ledger is unknown, or the node has yet to
-   * read the chain.
-   */
-  @Nullable HeldUpdate findHeldUpdate(int ledger, long height);
+  /** Returns null if ledger is unknown, or the node has yet to read the chain. */
+  @Nullable HeldUpdate findHeldUpdate(int ledger);
 
   /** Returns the credential of the transfer that the update of header refused, if it is stored. */
   Credential.@Nullable Payment findRefusedPayment(Header header, Result.Refusal refusal);

@@ -30,12 +30,34 @@ public final class Archive {
     this.context = context;
   }
 
+  /** A replaced store serves the certified updates that the live one lacks. */
   public PeerMessage.Updates findUpdates(PeerMessage.FetchUpdates fetch) {
+    LedgerEpochs epochs = new LedgerEpochs(context, fetch.ledger());
+    LedgerLog live = new LedgerLog(context.store().getTolerantView(), fetch.ledger());
+    PeerMessage.Updates page = readUpdates(live, fetch, live.getState().headHeight());
+    if (!page.updates().isEmpty() && fetch.fromHeight() <= live.getState().certifiedHeight()) {
+      return page;
+    }
+    return Stores.readReplacedStores(
+            context.store(),
+            store -> {
+              LedgerLog log = new LedgerLog(store, fetch.ledger());
+              return readUpdates(log, fetch, log.getState().certifiedHeight());
+            })
+        .filter(
+            replaced ->
+                !replaced.updates().isEmpty()
+                    && !epochs.isVoid(replaced.updates().getFirst().header().computeId()))
+        .findFirst()
+        .orElse(page);
+  }
+
+  private static PeerMessage.Updates readUpdates(
+      LedgerLog log, PeerMessage.FetchUpdates fetch, long throughHeight) {
     int ledger = fetch.ledger();
     long fromHeight = fetch.fromHeight();
-    LedgerLog log = new LedgerLog(context.store().getTolerantView(), ledger);
     LedgerLog.State state = log.getState();
-    List<Update> updates = listUpdates(log, fromHeight, state.headHeight(), LedgerHead.WINDOW);
+    List<Update> updates = listUpdates(log, fromHeight, throughHeight, LedgerHead.WINDOW);
     Certificate certificate = log.findCertificate(state.certifiedHeight());
     if (updates.isEmpty()) {
       return new PeerMessage.Updates(ledger, updates, certificate);

@@ -1,6 +1,7 @@
 package org.tarnwell.replication.log;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
@@ -24,13 +25,28 @@ public final class BranchReader {
   private final LedgerLog log;
   private final DroppedUpdates dropped;
 
-  public BranchReader(Store store, int ledger) {
-    log = new LedgerLog(store.getTolerantView(), ledger);
+  private BranchReader(Store store, int ledger) {
+    log = new LedgerLog(store, ledger);
     dropped = new DroppedUpdates(store, ledger);
   }
 
-  /** The response is empty unless this node holds every header of the requested range. */
-  public PeerMessage.Branch readBranch(PeerMessage.FetchBranch fetch) {
+  /**
+   * The response is empty unless one of the node's stores holds every header of the requested
+   * range.
+   */
+  public static PeerMessage.Branch readBranch(Store live, PeerMessage.FetchBranch fetch) {
+    PeerMessage.Branch best = new PeerMessage.Branch(fetch.ledger(), List.of(), List.of());
+    Iterator<PeerMessage.Branch> branches =
+        Stores.readStores(live, store -> new BranchReader(store, fetch.ledger()).readBranch(fetch))
+            .iterator();
+    while (best.updates().isEmpty() && branches.hasNext()) {
+      PeerMessage.Branch next = branches.next();
+      best = next.headers().isEmpty() ? best : next;
+    }
+    return best;
+  }
+
+  private PeerMessage.Branch readBranch(PeerMessage.FetchBranch fetch) {
     List<Header> headers = listHeaders(fetch);
     List<Update> updates = new ArrayList<>();
     long byteCount = 0;

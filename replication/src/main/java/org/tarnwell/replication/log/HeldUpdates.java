@@ -4,20 +4,27 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.HeldUpdate;
+import org.tarnwell.protocol.api.Offer;
+import org.tarnwell.protocol.api.SelectionStatus;
+import org.tarnwell.protocol.api.UpdateLink;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.message.SnapshotManifest;
+import org.tarnwell.replication.storage.DroppedUpdates;
 import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.SnapshotStore;
+import org.tarnwell.settlement.OfferTree;
 
 /** Reads how far a node's stores reach on a ledger, also on one that the node has left. */
 public final class HeldUpdates {
@@ -25,51 +32,78 @@ public final class HeldUpdates {
 
   private HeldUpdates() {}
 
-  /**
-   * Returns the highest committed update of ledger, which must exist. A positive height selects the
-   * update there instead, whose headers alone may remain, in any store.
-   */
-  public static HeldUpdate readHeldUpdate(NodeContext context, int ledger, long height) {
+  /** Returns what the node holds of ledger, which must exist. */
+  public static HeldUpdate readHeldUpdate(
+      NodeContext context, int ledger, @Nullable SelectionStatus selection) {
     Store store = context.store().getTolerantView();
     LedgerLog log = new LedgerLog(store, ledger);
     LedgerLog.SignedHeader head = log.findHeader(log.getState().headHeight());
-    long storedHeight = log.getState().headHeight();
-    for (Store replaced : context.store().listQuarantinedStores()) {
-      storedHeight = Math.max(storedHeight, readReplacedHeight(replaced, ledger));
-    }
-    Committed held =
-        height > 0
-            ? findProven(context, ledger, height)
-            : findHighest(store, log, ledger, new LedgerEpochs(context, ledger));
+    LedgerEpochs epochs = new LedgerEpochs(context, ledger);
+    Committed held = findHighest(store, log, ledger, epochs);
+    List<Offer> offers =
+        Stores.readStores(context.store(), each -> readOffer(each, ledger, epochs)).toList();
     return new HeldUpdate(
         context.self(),
         held == null ? null : held.header(),
         held == null ? null : held.proof(),
         head == null ? UpdateId.createOrigin(ledger) : head.header().computeId(),
-        storedHeight);
+        Stores.readStores(context.store(), each -> readStoredHeight(each, ledger, epochs))
+            .reduce(0L, Math::max),
+        new Offer(
+            offers.stream().flatMap(offer -> offer.proofs().stream()).distinct().toList(),
+            offers.stream().flatMap(offer -> offer.links().stream()).distinct().toList(),
+            offers.stream()
+                .flatMap(offer -> offer.confirmedUpdates().stream())
+                .distinct()
+                .toList()),
+        selection);
   }
 
-  private static @Nullable Committed findProven(NodeContext context, int ledger, long height) {
-    List<Store> stores = new ArrayList<>(List.of(context.store().getTolerantView()));
-    UpdateId start = Objects.requireNonNull(context.chain().findCurrentEpoch(ledger)).start();
-    // A ledger that commits needs no such proof, and its past totals are not public.
-    if (start == null
-        || height >= start.height()
-        || new LedgerLog(stores.getFirst(), ledger).getState().certifiedHeight() > start.height()) {
-      return null;
-    }
-    stores.addAll(context.store().listQuarantinedStores());
-    for (Store store : stores) {
-      try {
-        HeaderProof proof = new LedgerLog(store, ledger).findHeaderProof(height);
-        if (proof != null) {
-          return new Committed(proof.getHeader(), proof);
-        }
-      } catch (MalformedException _) {
-        // A row that cannot be decoded proves nothing, and must not stop the node.
-      }
-    }
-    return null;
+  /** Returns the height of the store's head, without the updates that the chain has voided. */
+  private static long readStoredHeight(Store store, int ledger, LedgerEpochs epochs) {
+    LedgerLog log = new LedgerLog(store, ledger);
+    long height = log.getState().headHeight();
+    LedgerLog.SignedHeader head = log.findHeader(height);
+    EpochRecord epoch = head == null ? null : epochs.findEpoch(head.header().epoch());
+    UpdateId end = epoch == null ? null : epoch.end();
+    return end == null ? height : Math.min(height, end.height());
+  }
+
+  private static Offer readOffer(Store store, int ledger, LedgerEpochs epochs) {
+    LedgerLog log = new LedgerLog(store, ledger);
+    LedgerLog.State state = log.getState();
+    SnapshotManifest manifest = new SnapshotStore(store, ledger).findManifest();
+    List<QuorumProof> proofs =
+        Stream.<@Nullable QuorumProof>of(
+                log.findCertificate(state.certifiedHeight()),
+                log.findHandover(),
+                manifest == null || manifest.proof() == null
+                    ? null
+                    : manifest.proof().certificate())
+            .flatMap(Stream::ofNullable)
+            .filter(proof -> !epochs.isVoid(proof.header().computeId()))
+            .toList();
+    long provenHeight =
+        Math.max(state.certifiedHeight(), state.headHeight() - BranchReader.MAX_BRANCH_LENGTH);
+    List<UpdateLink> links =
+        Stream.concat(
+                LongStream.rangeClosed(provenHeight + 1, state.headHeight())
+                    .boxed()
+                    .flatMap(height -> Stream.ofNullable(log.findHeader(height))),
+                new DroppedUpdates(store, ledger)
+                    .listHeaders(OfferTree.MAX_LINKS_PER_HOLDER).stream())
+            .map(signed -> new UpdateLink(signed.header().computeId(), signed.header().parent()))
+            .filter(link -> !epochs.isVoid(link.update()))
+            .toList();
+    ConfirmedUpdates confirmed = new ConfirmedUpdates(store, ledger);
+    return new Offer(
+        proofs,
+        links,
+        links.stream()
+            .map(UpdateLink::update)
+            .filter(confirmed::containsUpdate)
+            .map(UpdateId::hash)
+            .toList());
   }
 
   private static @Nullable Committed findHighest(

@@ -2,6 +2,7 @@ package org.tarnwell.replication.message;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.chain.Endorsement;
 import org.tarnwell.protocol.chain.FraudVerdict;
 import org.tarnwell.protocol.chain.SignedAccusation;
@@ -369,6 +370,27 @@ public sealed interface PeerMessage {
   /** All headers of the requested range in ascending order, or none; and the first updates. */
   @Tag(93)
   record Branch(int ledger, List<Header> headers, List<Update> updates) implements PeerMessage {}
+
+  /** Asks a possible holder for {@link Offered}, once it has read the block at chainHeight. */
+  @Tag(160)
+  record FetchOffer(int ledger, long chainHeight) implements PeerMessage {}
+
+  /**
+   * What the sender holds at chainHeight.
+   *
+   * @param lock the highest one that it has from a witness
+   */
+  @Tag(161)
+  record Offered(int ledger, long chainHeight, HeldUpdate held, @Nullable LockId lock)
+      implements PeerMessage {}
+
+  /** Asks a replica of ledger how far it has processed the messages of peerLedger. */
+  @Tag(162)
+  record FetchInboundHead(int ledger, int peerLedger) implements PeerMessage {}
+
+  /** Answers {@link FetchInboundHead}. ledger is the source of the messages. */
+  @Tag(163)
+  record InboundHead(int ledger, int peerLedger, long sequence, Hash head) implements PeerMessage {}
 
   /** Asks a replica of ledger to prove the header at height, which a delivery relies on. */
   @Tag(94)

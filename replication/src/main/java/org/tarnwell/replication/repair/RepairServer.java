@@ -73,7 +73,9 @@ public final class RepairServer {
   /** Queues the request of node, which is a participant of the request's peer ledger. */
   public void onFetchMessages(int node, PeerMessage.FetchMessages request) {
     LedgerRecord peer = context.chain().findLedger(request.peerLedger());
-    if (peer == null || !context.leaders().getFreezeHistory().getNewestFreeze(peer).isDeclared()) {
+    if (peer == null
+        || (peer.takeover() == null
+            && !context.leaders().getFreezeHistory().getNewestFreeze(peer).isDeclared())) {
       return;
     }
     scans.put(new Requester(node, peer.id()), request.scan());

@@ -29,7 +29,12 @@ record AppendPolicy(
   public Permission getPermission(Update update, SignedAttestation proposal) {
     Header header = update.header();
     EpochSession session = sessions.findSession(header.epoch());
-    if (session == null) {
+    if (isOffered(proposal.attestation().update())) {
+      return TimeBounds.isAhead(update, getHeadMillis(), context.clock().getEpochMillis())
+          ? Permission.HOLD
+          : Permission.APPEND;
+    }
+    if (session == null || sync.recovery.isFenced(header.epoch())) {
       return Permission.HOLD;
     }
     SigningRules rules = session.rules;
@@ -40,8 +45,7 @@ record AppendPolicy(
     if (sync.branchFetcher.isFetchingSelection() && !isSelected(proposal.attestation().update())) {
       return Permission.DROP;
     }
-    Header head = log.findHeader(log.getHeight());
-    long parentMillis = head == null ? 0 : head.timeMillis();
+    long parentMillis = getHeadMillis();
     long nowMillis = context.clock().getEpochMillis();
     if (!context.clock().isSynchronized() && hasMajoritySigned(session, header.timeMillis())) {
       nowMillis = Math.max(nowMillis, header.timeMillis());
@@ -67,6 +71,16 @@ record AppendPolicy(
             && !divergedChannels.isRefused(update)
         ? Permission.APPEND
         : Permission.HOLD;
+  }
+
+  private long getHeadMillis() {
+    Header head = log.findHeader(log.getHeight());
+    return head == null ? 0 : head.timeMillis();
+  }
+
+  @Override
+  public boolean isOffered(UpdateId update) {
+    return sync.branchFetcher.isOffered(update);
   }
 
   @Override

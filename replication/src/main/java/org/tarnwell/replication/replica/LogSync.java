@@ -10,6 +10,7 @@ import org.tarnwell.replication.sync.BranchFetcher;
 import org.tarnwell.replication.sync.SnapshotDownload;
 import org.tarnwell.replication.sync.Synchronizer;
 import org.tarnwell.replication.sync.UpdateIngest;
+import org.tarnwell.replication.takeover.BaseRecovery;
 
 /**
  * Takes a replica's updates, snapshots and history from its peers, and writes its own snapshots.
@@ -22,6 +23,7 @@ final class LogSync {
   final Synchronizer synchronizer;
   final UpdateIngest ingest;
   final BranchFetcher branchFetcher;
+  final BaseRecovery recovery;
   private final NodeContext context;
   private final SnapshotStore snapshots;
   private final EpochSessions sessions;
@@ -53,6 +55,7 @@ final class LogSync {
     synchronizer = new Synchronizer(context, log, writer, download, channels.inboundTags, policy);
     ingest = synchronizer.getIngest();
     branchFetcher = synchronizer.getBranchFetcher();
+    recovery = new BaseRecovery(context, log, writer, synchronizer, download::isTransferring);
   }
 
   private long getUnservedHeight(int peer) {
@@ -73,6 +76,7 @@ final class LogSync {
   void onTick(boolean isLeadDue) {
     rollback.onTick();
     synchronizer.onTick();
+    recovery.onTick();
     download.onTick(isLeadDue);
     backfill.onTick();
     snapshots.expireLeases(context.getTimeMicros());

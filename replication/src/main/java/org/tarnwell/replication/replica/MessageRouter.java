@@ -56,8 +56,10 @@ record MessageRouter(
       }
       case PeerMessage.MessagePage page -> {
         channels.repairs.onPage(peer, page);
-        return false;
+        return sync.recovery.onPage(peer, page);
       }
+      case PeerMessage.InboundHead head -> sync.recovery.onInboundHead(peer, head);
+      case PeerMessage.Offered offer -> sync.recovery.onOffer(peer, offer);
       case PeerMessage.ProposalTags tags -> {
         if (isParticipant) {
           channels.inboundTags.onProposalTags(peer, tags.tags());
@@ -112,11 +114,15 @@ record MessageRouter(
           routeFromWitness(
               written.epoch(),
               session -> session.rules.applyWitnessAcknowledgement(peer, written.height()));
-      case PeerMessage.WitnessLost lost ->
-          routeFromWitness(lost.epoch(), session -> session.lostWitnesses.onNotice(peer));
-      case PeerMessage.LockRead read ->
-          routeFromWitness(
-              read.epoch(), session -> session.witnessReader.onAnswer(peer, read.lock()));
+      case PeerMessage.WitnessLost lost -> {
+        routeFromWitness(lost.epoch(), session -> session.lostWitnesses.onNotice(peer));
+        sync.recovery.onWitnessLost(peer, lost.epoch());
+      }
+      case PeerMessage.LockRead read -> {
+        routeFromWitness(
+            read.epoch(), session -> session.witnessReader.onAnswer(peer, read.lock()));
+        sync.recovery.onLockRead(peer, read);
+      }
       case PeerMessage.Propose propose -> {
         if (isParticipant) {
           onPropose(peer, propose);
@@ -194,6 +200,8 @@ record MessageRouter(
       case PeerMessage.FetchUpdates _,
           PeerMessage.FetchSnapshot _,
           PeerMessage.FetchBranch _,
+          PeerMessage.FetchOffer _,
+          PeerMessage.FetchInboundHead _,
           PeerMessage.FetchHeaderProof _,
           PeerMessage.FetchHistory _,
           PeerMessage.FetchStatus _,

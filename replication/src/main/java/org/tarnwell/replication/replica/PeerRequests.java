@@ -5,13 +5,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.SignedBlock;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.Archive;
 import org.tarnwell.replication.log.BranchReader;
+import org.tarnwell.replication.log.HeldUpdates;
 import org.tarnwell.replication.log.HistoryPages;
 import org.tarnwell.replication.log.LedgerEpochs;
 import org.tarnwell.replication.log.LedgerHead;
@@ -72,8 +75,10 @@ public final class PeerRequests {
       case PeerMessage.FetchHistory fetch ->
           historyServer.onRequest(peer, fetch, page -> sendHistory(peer, fetch, page, replica));
       case PeerMessage.FetchBranch fetch ->
-          respondAfterSync(
-              peer, () -> new BranchReader(context.store(), fetch.ledger()).readBranch(fetch));
+          respondAfterSync(peer, () -> BranchReader.readBranch(context.store(), fetch));
+      case PeerMessage.FetchOffer fetch -> sendResponse(peer, () -> findOffer(fetch, replica));
+      case PeerMessage.FetchInboundHead fetch ->
+          sendResponse(peer, () -> findInboundHead(fetch, replica));
       case PeerMessage.FetchHeaderProof fetch -> sendResponse(peer, () -> findHeaderProof(fetch));
       case PeerMessage.FetchSnapshot fetch -> sendSnapshotChunk(peer, fetch, replica);
       case PeerMessage.FetchCertificate fetch ->
@@ -128,12 +133,14 @@ public final class PeerRequests {
       case PeerMessage.FetchStatus _ -> !isParticipant(peer, message.ledger());
       case PeerMessage.FetchUpdates _,
           PeerMessage.FetchBranch _,
+          PeerMessage.FetchOffer _,
           PeerMessage.FetchHistory _,
           PeerMessage.FetchSnapshot _ ->
           isParticipant(peer, message.ledger());
       case PeerMessage.FetchHeaderProof fetch -> isParticipant(peer, fetch.destination());
       case PeerMessage.ChannelPull pull -> isParticipant(peer, pull.destination());
       case PeerMessage.CompareChannel request -> isParticipant(peer, request.peerLedger());
+      case PeerMessage.FetchInboundHead fetch -> isParticipant(peer, fetch.peerLedger());
       case PeerMessage.FetchCursor fetch -> isParticipant(peer, fetch.peerLedger());
       case PeerMessage.FetchVoidHead fetch -> isParticipant(peer, fetch.peerLedger());
       case PeerMessage.FetchMessages fetch -> isParticipant(peer, fetch.peerLedger());
@@ -144,6 +151,34 @@ public final class PeerRequests {
   private boolean isParticipant(int peer, int ledger) {
     return context.chain().listOpenEpochs(ledger).stream()
         .anyMatch(epoch -> LedgerEpochs.isParticipant(epoch, peer));
+  }
+
+  private @Nullable PeerMessage findOffer(PeerMessage.FetchOffer fetch, @Nullable Replica replica) {
+    long chainHeight = context.chain().getHeight();
+    if (chainHeight < fetch.chainHeight()) {
+      return null;
+    }
+    return replica == null
+        ? new PeerMessage.Offered(
+            fetch.ledger(),
+            chainHeight,
+            HeldUpdates.readHeldUpdate(context, fetch.ledger(), null),
+            null)
+        : replica.sync.recovery.createOffer();
+  }
+
+  /** A node without the ledger's state has processed nothing. */
+  private static PeerMessage findInboundHead(
+      PeerMessage.FetchInboundHead fetch, @Nullable Replica replica) {
+    Ledger ledger = replica == null ? null : replica.log.findLedger();
+    int source = fetch.peerLedger();
+    return ledger == null
+        ? new PeerMessage.InboundHead(source, fetch.ledger(), 0, Hash.ZERO)
+        : new PeerMessage.InboundHead(
+            source,
+            fetch.ledger(),
+            ledger.getInboundSequence(source),
+            ledger.getInboundHead(source));
   }
 
   private @Nullable PeerMessage findHeaderProof(PeerMessage.FetchHeaderProof fetch) {

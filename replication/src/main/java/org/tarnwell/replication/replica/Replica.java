@@ -10,6 +10,7 @@ import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.api.SelectionStatus;
 import org.tarnwell.protocol.chain.Accusation;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.update.Header;
@@ -123,6 +124,9 @@ public final class Replica {
     sync.ingest.resumeUnconfirmed();
     sessions.listSessions().forEach(EpochSession::updateRole);
     sessions.listSessions().forEach(EpochSession::flushRules);
+    if (sync.recovery.advanceSelection()) {
+      log.getUncheckedSignatures().startChecks(writer::onChecked);
+    }
     int previousLeader = sessions.getLeader();
     if (!sessions.updateLeader() || log.isClosed()) {
       return;
@@ -158,6 +162,7 @@ public final class Replica {
   /** Applies the chain's current records of this ledger. Called at start and after blocks. */
   public void onChainAdvanced() {
     writer.applyChain();
+    sync.recovery.onChainAdvanced();
     finishEvent();
   }
 
@@ -348,6 +353,11 @@ public final class Replica {
     sessions.updateLeader();
     sync.stopSnapshots();
     calls.failAllCalls("the node left the ledger");
+  }
+
+  /** Returns null unless this replica is selecting a declared base. */
+  public @Nullable SelectionStatus findSelectionStatus() {
+    return sync.recovery.findStatus();
   }
 
   public boolean hasSession(int epoch) {

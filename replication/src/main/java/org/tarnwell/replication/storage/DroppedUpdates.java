@@ -57,17 +57,21 @@ public final class DroppedUpdates {
         : new Update(signed.header(), signed.signature(), body);
   }
 
+  /** Returns the first limit headers, in ascending order of height. */
+  public List<SignedHeader> listHeaders(int limit) {
+    return rows.scanRows(
+        SignedHeader.class,
+        Table.DROPPED_HEADER.createKey(ledger),
+        Table.DROPPED_HEADER.createKey(ledger + 1),
+        limit);
+  }
+
   /** Deletes the updates at the heights at which the log holds the committed ones. */
   public void discardThrough(long certifiedHeight) {
     if (!mayHaveRows) {
       return;
     }
-    List<SignedHeader> held =
-        rows.scanRows(
-            SignedHeader.class,
-            Table.DROPPED_HEADER.createKey(ledger),
-            Table.DROPPED_HEADER.createKey(ledger + 1),
-            Integer.MAX_VALUE);
+    List<SignedHeader> held = listHeaders(Integer.MAX_VALUE);
     mayHaveRows = false;
     for (SignedHeader signed : held) {
       Header header = signed.header();

@@ -36,6 +36,9 @@ public final class BranchFetcher {
     final UpdateId head;
     final boolean isSelection;
 
+    /** Whether it is a selection among holders' offers, which may lie in an ended epoch. */
+    boolean isOffer;
+
     /** Consecutive up to the head. Verified headers extend it downwards. */
     final NavigableMap<Long, Hash> hashes = new TreeMap<>();
 
@@ -84,6 +87,24 @@ public final class BranchFetcher {
     startRound(likelyHolders);
     requestFromNextPeer();
     context.host().scheduleTask(0, ingest::drainCandidates);
+  }
+
+  /** As {@link #fetchSelection}, for a branch that holders offer. It repeats no request. */
+  public void fetchOffer(ReportedChain offer, int epoch, List<Integer> holders) {
+    if (target == null || !target.isOffer || target.epoch != epoch || !target.chain.equals(offer)) {
+      fetchSelection(offer, epoch, holders);
+      Objects.requireNonNull(target).isOffer = true;
+    }
+  }
+
+  /** As {@link #isSelected}, for the branch of {@link #fetchOffer} only. */
+  public boolean isOffered(UpdateId update) {
+    return target != null && target.isOffer && isSelected(update);
+  }
+
+  /** Returns whether offer is the target, and one of its headers names another parent. */
+  public boolean isUnlinked(ReportedChain offer) {
+    return target != null && target.isUnlinked && target.chain.equals(offer);
   }
 
   /** Makes the newest base the target, unless the selection's epoch is still undecided. */

@@ -256,6 +256,9 @@ public final class UpdateIngest {
     if (candidate.stage == Stage.COMMITTED) {
       return UpdateValidator.Permission.APPEND;
     }
+    if (validator.isOffered(candidate.getId()) && !isInvalid(candidate.getId().hash())) {
+      return validator.getPermission(candidate.update, candidate.proposal);
+    }
     // A proposer's other updates may be committed, so its ban does not cover a freeze's selection.
     boolean isBanned =
         validator.isSelected(candidate.getId())
@@ -754,7 +757,7 @@ public final class UpdateIngest {
   }
 
   /** Returns whether the update with hash has a defect that no tag or proof of a source excuses. */
-  boolean isInvalid(Hash hash) {
+  public boolean isInvalid(Hash hash) {
     Rejection rejection = rejections.get(hash);
     return rejection != null && !rejection.isExcusable();
   }

@@ -23,6 +23,9 @@ public interface UpdateValidator {
   /** Returns whether this member has selected update for a freeze's base, and so must check it. */
   boolean isSelected(UpdateId update);
 
+  /** Returns whether a holder offers update for a declared base, and this member is checking it. */
+  boolean isOffered(UpdateId update);
+
   /**
    * Returns whether an update may be appended although this node's missing history may hold one of
    * its ids. branch is that update, followed by its waiting descendants.

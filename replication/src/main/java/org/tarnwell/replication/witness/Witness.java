@@ -181,6 +181,12 @@ public final class Witness {
   public void onRead(int peer, PeerMessage.ReadLock read) {
     EpochRecord epoch = admitRequest(peer, read.ledger(), read.epoch());
     if (epoch == null) {
+      EpochRecord frozen = context.chain().findEpoch(read.ledger(), read.epoch());
+      WitnessSet set =
+          frozen == null || !isSelectingMember(peer, frozen) ? null : findOwnSet(frozen);
+      if (set != null && set.assignedAt() <= getLostStateHeight()) {
+        context.sendMessage(peer, new PeerMessage.WitnessLost(read.ledger(), read.epoch()));
+      }
       return;
     }
     State state = getState(epoch);
@@ -224,10 +230,21 @@ public final class Witness {
         new State(epoch.ledger(), epoch.epoch(), null, false));
   }
 
+  /**
+   * Returns whether peer is in the next quorum of epoch, and a recovery makes that read its locks.
+   */
+  private boolean isSelectingMember(int peer, EpochRecord epoch) {
+    return epoch.state() == EpochRecord.State.FROZEN
+        && context.chain().findRecovery(epoch.ledger()) != null
+        && context.chain().listOpenEpochs(epoch.ledger()).getLast().findSeat(peer) != null;
+  }
+
   /** Returns the epoch if this node witnesses it and serves this request of peer, or null. */
   private @Nullable EpochRecord admitRequest(int peer, int ledger, int epochNumber) {
     EpochRecord epoch = context.chain().findEpoch(ledger, epochNumber);
-    if (epoch == null || !isOpen(epoch) || !LedgerEpochs.isParticipant(epoch, peer)) {
+    if (epoch == null
+        || !isOpen(epoch)
+        || !(LedgerEpochs.isParticipant(epoch, peer) || isSelectingMember(peer, epoch))) {
       return null;
     }
     WitnessSet set = findOwnSet(epoch);

@@ -1,24 +1,20 @@
 package org.tarnwell.server.chain;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.BaseDeclaration;
+import org.tarnwell.protocol.chain.SignedSelection;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VoidHead;
 import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.Exchange;
-import org.tarnwell.server.http.HttpClientConnection;
-import org.tarnwell.server.http.HttpConnector;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.Log;
 import org.tarnwell.settlement.BaseSearch;
@@ -27,20 +23,19 @@ import org.tarnwell.settlement.VoidPayouts;
 
 /** The admin routes for a ledger whose newest updates no node holds. Confined to the core loop. */
 final class BaseAdministration {
-  private static final int TIMEOUT_MS = 3000;
-  private static final int MAX_ANSWER_BYTES = 1 << 20;
+  private static final int RETRY_MS = 250;
   private static final int BLOCKS_PER_EVENT = 256;
 
   private final CoreLoop loop;
-  private final HttpConnector connector;
+  private final HolderClient holders;
   private final BlockLog log;
   private final Chain chain;
   private final AdminTransactions transactions;
 
   BaseAdministration(
-      CoreLoop loop, HttpConnector connector, BlockLog log, AdminTransactions transactions) {
+      CoreLoop loop, HolderClient holders, BlockLog log, AdminTransactions transactions) {
     this.loop = loop;
-    this.connector = connector;
+    this.holders = holders;
     this.log = log;
     this.chain = log.getChain();
     this.transactions = transactions;
@@ -51,61 +46,92 @@ final class BaseAdministration {
     int ledger = parseLedger(exchange, "ledger");
     List<Integer> ignored = FreezeAdministration.parseOperators(exchange, "without", chain);
     boolean isForced = exchange.parseQueryFlag("force");
-    BaseSearch search = chain.beginBaseSearch(ledger, ignored);
-    askHolders(
+    searchBase(new Request(exchange, ledger, ignored, isForced), log.getHeight(), null);
+  }
+
+  private record Request(
+      Exchange exchange, int ledger, List<Integer> ignoredHolders, boolean isForced) {}
+
+  /** firstResult describes the whole loss, if an earlier step has declared a part of it. */
+  private void searchBase(Request request, long startHeight, @Nullable BaseResult firstResult) {
+    BaseSearch search = chain.beginBaseSearch(request.ledger(), request.ignoredHolders());
+    holders.runSearch(
         search,
         () -> {
-          List<String> obstacles = search.listObstacles();
-          if (!obstacles.isEmpty()) {
-            exchange.sendResponse(
-                200, BaseResult.class, new BaseResult(false, obstacles, 0, 0, 0, 0, 0, List.of()));
+          Runnable refuse =
+              () -> {
+                if (search.isSelecting()
+                    && log.getHeight() < startHeight + BaseSearch.MAX_SELECTION_BLOCKS) {
+                  loop.runAfter(
+                      RETRY_MS,
+                      TimeUnit.MILLISECONDS,
+                      () -> searchBase(request, startHeight, firstResult));
+                } else {
+                  request
+                      .exchange()
+                      .sendResponse(
+                          200, BaseResult.class, BaseResult.createRefusal(search.listObstacles()));
+                }
+              };
+          if (!search.listObstacles().isEmpty()) {
+            refuse.run();
             return;
           }
-          UpdateId lostBase = search.getAwaitedBase();
-          HeldUpdate base = Objects.requireNonNull(search.findBase());
-          createDeclaration(
-              lostBase,
-              base,
-              (transaction, _) -> {
-                BaseResult result =
-                    createResult(search, transaction.declaration(), base.header(), isForced);
-                Runnable respond = () -> exchange.sendResponse(200, BaseResult.class, result);
-                if (isForced) {
-                  declareBase(exchange, lostBase, base, respond);
+          VoidPayouts payouts = search.createVoidPayouts();
+          readBlocks(
+              payouts,
+              () -> {
+                // The selections can expire during a long read.
+                if (search.listObstacles().isEmpty()) {
+                  declareBase(request, search, payouts, firstResult);
                 } else {
-                  respond.run();
+                  refuse.run();
                 }
               });
         });
   }
 
-  private void askHolders(BaseSearch search, Runnable done) {
-    if (search.listUnaskedNodes().isEmpty()) {
-      done.run();
+  /** Takes several steps if one declaration cannot list all paid withdrawals. */
+  private void declareBase(
+      Request request, BaseSearch search, VoidPayouts payouts, @Nullable BaseResult firstResult) {
+    UpdateId lostBase = search.getAwaitedBase();
+    List<SignedSelection> selections = search.listSelections();
+    Transaction.DeclareBase whole =
+        chain.createBaseDeclaration(lostBase, payouts, null, selections);
+    BaseResult result =
+        firstResult != null
+            ? firstResult
+            : createResult(search, payouts, whole.declaration(), request.isForced());
+    Runnable respond = () -> request.exchange().sendResponse(200, BaseResult.class, result);
+    HeaderProof intermediate = chain.findIntermediateBase(whole.declaration(), payouts);
+    if (!request.isForced()) {
+      respond.run();
+    } else if (intermediate == null) {
+      submitDeclaration(request, whole, respond);
     } else {
-      askNodes(search, () -> askHolders(search, done));
+      VoidPayouts laterPayouts = new VoidPayouts(request.ledger(), intermediate.getHeader());
+      readBlocks(
+          laterPayouts,
+          () ->
+              submitDeclaration(
+                  request,
+                  chain.createBaseDeclaration(lostBase, laterPayouts, intermediate, selections),
+                  () -> searchBase(request, log.getHeight(), result)));
     }
   }
 
-  /** Adds the answers of one round of {@link BaseSearch#listUnaskedNodes}, which is not empty. */
-  void askNodes(BaseSearch search, Runnable done) {
-    List<Integer> nodes = search.listUnaskedNodes();
-    long height = search.getRequestedHeight();
-    int[] unansweredCount = {nodes.size()};
-    for (int node : nodes) {
-      String url = Objects.requireNonNull(chain.getReader().findOperator(node)).apiUrl();
-      HttpClientConnection connection = connector.createConnection(url, MAX_ANSWER_BYTES);
-      connection.sendGet(
-          "/v1/ledgers/" + search.getAwaitedBase().ledger() + "/held-update?height=" + height,
-          TIMEOUT_MS,
-          response -> {
-            connection.close();
-            search.addAnswer(node, response.findValue(HeldUpdate.class));
-            if (--unansweredCount[0] == 0) {
-              done.run();
-            }
-          });
-    }
+  private void submitDeclaration(
+      Request request, Transaction.DeclareBase transaction, Runnable done) {
+    BaseDeclaration declaration = transaction.declaration();
+    transactions.submitTransaction(
+        request.exchange(),
+        transaction,
+        () -> {
+          Log.logInfo(
+              "base_declared",
+              "lost_base=%s base=%s".formatted(declaration.lostBase(), declaration.base()));
+          done.run();
+        });
   }
 
   /** Runs done in the event that reads the tip. */
@@ -120,56 +146,21 @@ final class BaseAdministration {
     done.run();
   }
 
-  private void createDeclaration(
-      UpdateId lostBase,
-      HeldUpdate base,
-      BiConsumer<Transaction.DeclareBase, VoidPayouts> consumer) {
-    VoidPayouts payouts = new VoidPayouts(lostBase.ledger(), base.header());
-    readBlocks(
-        payouts,
-        () -> consumer.accept(chain.createBaseDeclaration(lostBase, base, payouts), payouts));
-  }
-
-  /** Takes several blocks if one declaration cannot list all paid withdrawals. */
-  private void declareBase(Exchange exchange, UpdateId lostBase, HeldUpdate base, Runnable done) {
-    createDeclaration(
-        lostBase,
-        base,
-        (transaction, payouts) -> {
-          HeldUpdate intermediate = chain.findIntermediateBase(transaction.declaration(), payouts);
-          if (intermediate != null) {
-            declareBase(
-                exchange,
-                lostBase,
-                intermediate,
-                () -> declareBase(exchange, intermediate.head(), base, done));
-            return;
-          }
-          transactions.submitTransaction(
-              exchange,
-              transaction,
-              () -> {
-                Log.logInfo(
-                    "base_declared",
-                    "lost_base=%s base=%s".formatted(lostBase, transaction.declaration().base()));
-                done.run();
-              });
-        });
-  }
-
   private static BaseResult createResult(
-      BaseSearch search, BaseDeclaration declaration, @Nullable Header base, boolean isApplied) {
+      BaseSearch search, VoidPayouts payouts, BaseDeclaration declaration, boolean isApplied) {
     return new BaseResult(
         isApplied,
         List.of(),
         declaration.lostBase().height(),
         declaration.base().height(),
-        base == null ? 0 : base.timeMillis(),
+        payouts.getBaseTimeMillis(),
         declaration.withdrawals().size(),
         declaration.withdrawals().stream()
             .mapToLong(entry -> ((Result.Posting) entry).amount())
             .sum(),
-        search.listHolders(declaration.base()));
+        search.listSelections().stream().map(SignedSelection::member).toList(),
+        search.listSilentHolders(),
+        search.listForks());
   }
 
   /** Answers once a block has applied the approval. */

@@ -13,7 +13,9 @@ import java.util.List;
  * @param baseTimeMillis that update's Unix time, or 0 if it has none
  * @param withdrawalCount the later withdrawals that the vault has paid, which the ledger repeats
  * @param withdrawalAmount their sum
- * @param holders the operators that state that they hold the last remaining update
+ * @param holders the members that have selected the last remaining update
+ * @param silentHolders the possible holders of later updates that do not answer
+ * @param forks one sentence for each conflict among the updates that nodes hold
  */
 public record BaseResult(
     boolean applied,
@@ -23,4 +25,10 @@ public record BaseResult(
     long baseTimeMillis,
     int withdrawalCount,
     long withdrawalAmount,
-    List<Integer> holders) {}
+    List<Integer> holders,
+    List<Integer> silentHolders,
+    List<String> forks) {
+  static BaseResult createRefusal(List<String> obstacles) {
+    return new BaseResult(false, obstacles, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
+  }
+}

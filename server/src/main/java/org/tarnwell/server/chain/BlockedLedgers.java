@@ -22,6 +22,9 @@ public record BlockedLedgers(long chainHeight, List<Ledger> ledgers) {
    * @param witnessShortfall how many of these witnesses must answer before the members can read the
    *     witnesses
    * @param missingBaseHeight the height of the epoch's start if most members lack it, or else 0
+   * @param isRecovering whether its next quorum is selecting the base
+   * @param awaitedNodes those whose answers or updates that selection awaits
+   * @param hasFork whether it awaits the administrator's choice between valid updates
    */
   public record Ledger(
       int id,
@@ -37,5 +40,8 @@ public record BlockedLedgers(long chainHeight, List<Ledger> ledgers) {
       List<Integer> unreachableWitnesses,
       List<Integer> silentWitnesses,
       int witnessShortfall,
-      long missingBaseHeight) {}
+      long missingBaseHeight,
+      boolean isRecovering,
+      List<Integer> awaitedNodes,
+      boolean hasFork) {}
 }

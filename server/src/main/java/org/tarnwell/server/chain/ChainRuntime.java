@@ -137,9 +137,10 @@ public final class ChainRuntime {
     this.adminRouter = new AdminListeners(loop, store, dataDirectory).getRouter();
     adminRouter.addRoute("POST", "/admin/v1/skip-wait", this::handleSkipWait);
     this.adminTransactions = new AdminTransactions(log.getChain());
-    BaseAdministration bases = new BaseAdministration(loop, connector, log, adminTransactions);
+    HolderClient holders = new HolderClient(connector, log.getChain());
+    BaseAdministration bases = new BaseAdministration(loop, holders, log, adminTransactions);
     FreezeAdministration freezes =
-        new FreezeAdministration(log.getChain(), monitor, adminTransactions, bases);
+        new FreezeAdministration(log.getChain(), monitor, adminTransactions, holders);
     adminRouter.addRoute(
         "GET", "/admin/v1/blocked-ledgers", requireRecovered(freezes::handleStatus));
     adminRouter.addRoute(

@@ -6,12 +6,14 @@ import java.util.List;
  * The answer to a declaration that operators are lost.
  *
  * @param applied false if it has risks and was not forced; then nothing has changed
- * @param lossRisks one sentence for each epoch that can lose completed payments
+ * @param lossRisks one sentence for each way in which it can lose completed payments
+ * @param silentHolders one sentence for each ledger with possible holders that do not answer
  * @param runningOperators those whose nodes answer, although no freeze awaits them
  * @param blocked the state after the declaration
  */
 public record DeclarationResult(
     boolean applied,
     List<String> lossRisks,
+    List<String> silentHolders,
     List<Integer> runningOperators,
     BlockedLedgers blocked) {}

@@ -10,8 +10,10 @@ import java.util.stream.Stream;
 import org.tarnwell.protocol.api.Health;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LossDeclaration;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.WitnessSet;
+import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.Exchange;
@@ -19,30 +21,36 @@ import org.tarnwell.server.runtime.Log;
 import org.tarnwell.settlement.BaseSearch;
 import org.tarnwell.settlement.Chain;
 import org.tarnwell.settlement.FreezeStatus;
+import org.tarnwell.settlement.LossSearch;
 
 /** The admin routes that show what ledgers wait for, and declare operators lost. */
 final class FreezeAdministration {
   private static final FreezeStatus NOT_FROZEN =
-      new FreezeStatus(0, List.of(), List.of(), List.of(), false);
+      new FreezeStatus(0, List.of(), List.of(), List.of(), false, false);
 
   private final Chain chain;
   private final NodeMonitor monitor;
   private final AdminTransactions transactions;
-  private final BaseAdministration bases;
+  private final HolderClient holders;
 
   FreezeAdministration(
-      Chain chain, NodeMonitor monitor, AdminTransactions transactions, BaseAdministration bases) {
+      Chain chain, NodeMonitor monitor, AdminTransactions transactions, HolderClient holders) {
     this.chain = chain;
     this.monitor = monitor;
     this.transactions = transactions;
-    this.bases = bases;
+    this.holders = holders;
   }
 
-  /** Asks the members of each stalled ledger whether they hold its base. */
+  /**
+   * Asks the members of each stalled ledger whether they hold its base, and what a recovery awaits.
+   */
   void handleStatus(Exchange exchange) {
     List<BaseSearch> searches =
         IntStream.range(0, chain.getSummary().ledgerCount())
-            .filter(id -> monitor.getLedgerHealth(getEpoch(id), null).health() == Health.STALLED)
+            .filter(
+                id ->
+                    isRecovering(id)
+                        || monitor.getLedgerHealth(getEpoch(id), null).health() == Health.STALLED)
             .mapToObj(id -> chain.beginBaseSearch(id, List.of()))
             .toList();
     int[] unfinishedCount = {searches.size() + 1};
@@ -52,7 +60,7 @@ final class FreezeAdministration {
             exchange.sendResponse(200, BlockedLedgers.class, listBlockedLedgers(searches));
           }
         };
-    searches.forEach(search -> bases.askNodes(search, finishSearch));
+    searches.forEach(search -> holders.runRound(search, finishSearch));
     finishSearch.run();
   }
 
@@ -85,35 +93,59 @@ final class FreezeAdministration {
       throw new ApiException(ProblemCode.MALFORMED, "operators is required");
     }
     boolean isForced = exchange.parseQueryFlag("force");
-    BlockedLedgers blocked = listBlockedLedgers(List.of());
+    List<Integer> excludedNodes = parseOperators(exchange, "without", chain);
+    List<Hash> keptUpdates =
+        exchange
+            .parseQueryParameter(
+                "keep", text -> Stream.of(text.split(",", -1)).map(Hash::parseHex).toList())
+            .orElse(List.of());
     boolean isWithheld = exchange.parseQueryFlag("withheld");
     Transaction.DeclareLost transaction =
         exchange
             .parseQueryParameter("ledger", Integer::valueOf)
             .map(ledger -> createLedgerDeclaration(ledger, operators, isWithheld, isForced))
             .orElseGet(() -> chain.createDeclaration(operators, isWithheld, isForced));
-    List<String> lossRisks = chain.listLossRisks(transaction.declaration());
+    BlockedLedgers blocked = listBlockedLedgers(List.of());
     List<Integer> runningOperators =
         operators.stream()
             .filter(id -> monitor.isAnswering(id) && !isAwaited(id, blocked))
             .toList();
-    if (!isForced && !(lossRisks.isEmpty() && runningOperators.isEmpty())) {
-      exchange.sendResponse(
-          200,
-          DeclarationResult.class,
-          new DeclarationResult(false, lossRisks, runningOperators, blocked));
+    LossSearch search = chain.beginLossSearch(transaction.declaration());
+    holders.runSearch(
+        search,
+        () ->
+            submitDeclaration(
+                exchange,
+                search.completeDeclaration(monitor::isAnswering, excludedNodes, keptUpdates),
+                runningOperators));
+  }
+
+  private void submitDeclaration(
+      Exchange exchange, LossSearch.Outcome outcome, List<Integer> runningOperators) {
+    LossDeclaration declaration = outcome.transaction().declaration();
+    boolean isApplied =
+        declaration.forced() || (outcome.lossRisks().isEmpty() && runningOperators.isEmpty());
+    Runnable respond =
+        () ->
+            exchange.sendResponse(
+                200,
+                DeclarationResult.class,
+                new DeclarationResult(
+                    isApplied,
+                    outcome.lossRisks(),
+                    outcome.silentHolders(),
+                    runningOperators,
+                    listBlockedLedgers(List.of())));
+    if (!isApplied) {
+      respond.run();
       return;
     }
     transactions.submitTransaction(
         exchange,
-        transaction,
+        outcome.transaction(),
         () -> {
-          Log.logInfo("operators_declared_lost", transaction.declaration().toString());
-          exchange.sendResponse(
-              200,
-              DeclarationResult.class,
-              new DeclarationResult(
-                  true, lossRisks, runningOperators, listBlockedLedgers(List.of())));
+          Log.logInfo("operators_declared_lost", declaration.toString());
+          respond.run();
         });
   }
 
@@ -147,6 +179,11 @@ final class FreezeAdministration {
                     || (!ledger.isEndorsed()
                         && (ledger.missingMembers().contains(operator)
                             || ledger.recoveredMembers().contains(operator))));
+  }
+
+  private boolean isRecovering(int ledger) {
+    FreezeStatus freeze = chain.findFreezeStatus(ledger);
+    return freeze != null && freeze.isRecovering();
   }
 
   private EpochRecord getEpoch(int ledger) {
@@ -183,6 +220,12 @@ final class FreezeAdministration {
       int answerCount = witnesses.size() - unreachableWitnesses.size() - silentWitnesses.size();
       int readThreshold =
           witnessSet == null || witnesses.isEmpty() ? 0 : witnessSet.readThreshold();
+      int ledger = id;
+      BaseSearch recovery =
+          searches.stream()
+              .filter(search -> freeze.isRecovering() && search.getAwaitedBase().ledger() == ledger)
+              .findFirst()
+              .orElse(null);
       ledgers.add(
           new BlockedLedgers.Ledger(
               id,
@@ -198,7 +241,10 @@ final class FreezeAdministration {
               unreachableWitnesses,
               silentWitnesses,
               Math.max(0, readThreshold - answerCount),
-              missingHeights.getOrDefault(id, 0L)));
+              missingHeights.getOrDefault(id, 0L),
+              freeze.isRecovering(),
+              recovery == null ? List.of() : recovery.listAwaitedNodes(),
+              recovery != null && recovery.hasFork()));
     }
     return new BlockedLedgers(chain.getReader().getHeight(), ledgers);
   }

@@ -125,6 +125,7 @@ final class OverviewIndex {
             Transaction.Redeem _,
             Transaction.DeclareLost _,
             Transaction.DeclareBase _,
+            Transaction.SelectBase _,
             Transaction.ApproveRepair _,
             Transaction.SetCapacity _,
             Transaction.ReportLoad _,

@@ -81,12 +81,11 @@ final class NodeApi {
 
   private void handleHeldUpdate(Exchange exchange) {
     int ledger = WalletApi.parseLedger(exchange);
-    long height = exchange.parseQueryParameter("height", Long::parseLong).orElse(0L);
     answerQuery(
         exchange,
         HeldUpdate.class,
         () -> {
-          HeldUpdate held = node.getQueries().findHeldUpdate(ledger, height);
+          HeldUpdate held = node.getQueries().findHeldUpdate(ledger);
           if (held == null) {
             throw new ApiException(ProblemCode.UNAVAILABLE, "this node knows no ledger=" + ledger);
           }

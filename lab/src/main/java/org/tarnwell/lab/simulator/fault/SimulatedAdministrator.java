@@ -1,5 +1,6 @@
 package org.tarnwell.lab.simulator.fault;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.tarnwell.lab.simulator.runtime.SimulatedChain;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
@@ -16,6 +18,7 @@ import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.settlement.BaseSearch;
 
 /**
  * Declares members lost when the protocol must wait for them without end, as the runbook says. It
@@ -124,14 +127,29 @@ public final class SimulatedAdministrator implements SimulationObserver {
     boolean isForced =
         !hasMajority && intactCount > thresholds.memberCount() - thresholds.voteThreshold();
     SimulatedChain chain = world.getChain();
+    BaseSearch status = chain.getState().beginBaseSearch(epoch.ledger(), List.of());
+    chain.runSearch(status);
+    // Only a dishonest node may be given up, so that the deadlines catch an honest one's silence.
+    List<Integer> withholders =
+        IntStream.range(0, world.getNodes().size()).filter(model::isByzantine).boxed().toList();
+    boolean needsForce =
+        status.hasFork() || !Collections.disjoint(status.listAwaitedNodes(), withholders);
     boolean isDeclared =
         isSafe
-            && (tryDeclaration(
-                    "operators=" + faulty,
-                    () -> chain.declareLost(false, false, faulty.toArray(Integer[]::new)))
+            && ((!needsForce
+                    && tryDeclaration(
+                        "operators=" + faulty,
+                        () -> chain.declareLost(false, false, faulty.toArray(Integer[]::new))))
                 || tryDeclaration(
                     "ledger=%d operators=%s".formatted(epoch.ledger(), faulty),
-                    () -> chain.declareLostToLedger(epoch.ledger(), faulty, isForced)));
+                    () ->
+                        chain.declareLost(
+                            chain
+                                .getState()
+                                .createLedgerDeclaration(
+                                    epoch.ledger(), faulty, isForced || needsForce),
+                            needsForce ? withholders : List.of(),
+                            List.of())));
     if (!isDeclared && !hasMajority) {
       model.recordUnsafeDeclaration(epoch.ledger());
     }

@@ -198,12 +198,15 @@ public final class Durability implements SimulationObserver {
     if (updates == null
         || start == null
         || epoch.state() != EpochRecord.State.ACTIVE
-        || epoch.epoch() <= getCommittedHead(ledger).epoch()
-        || updates.size() <= start.height()) {
+        || epoch.epoch() <= getCommittedHead(ledger).epoch()) {
+      return;
+    }
+    long commonHeight = getCommonHeight(start);
+    if (updates.size() <= commonHeight) {
       return;
     }
     resumedEpochs.put(ledger, epoch.epoch());
-    while (updates.size() > start.height()) {
+    while (updates.size() > commonHeight) {
       ExecutedUpdate voided = updates.removeLast();
       histories.get(ledger).removeLast();
       listeners.forEach(listener -> listener.onVoided(voided.update(), voided.results()));
@@ -214,6 +217,22 @@ public final class Durability implements SimulationObserver {
         world.getChain().getReader(),
         _ -> {});
     ledgers.set(ledger, reference);
+  }
+
+  /**
+   * Returns the height of base, or of its last committed ancestor if it is on an abandoned branch.
+   */
+  private long getCommonHeight(UpdateId base) {
+    List<UpdateId> history = histories.get(base.ledger());
+    Hash hash = base.hash();
+    for (long height = base.height(); ; height--) {
+      Update proposal = proposals.get(hash);
+      if (proposal == null
+          || (height < history.size() && history.get((int) height).hash().equals(hash))) {
+        return height;
+      }
+      hash = proposal.header().parent();
+    }
   }
 
   /** Returns the state after the committed updates, which the caller must not change. */

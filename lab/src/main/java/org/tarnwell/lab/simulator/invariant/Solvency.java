@@ -35,6 +35,7 @@ public final class Solvency implements CommittedUpdateListener, SimulationObserv
     private long unbookedDeposits;
     private long unearnedFees;
     private long committedWithdrawals;
+    private boolean hasVoidHead;
 
     /** What wallets owe for repeated debits and withdrawals that exceeded their balances. */
     private long advancedAmount;
@@ -143,6 +144,12 @@ public final class Solvency implements CommittedUpdateListener, SimulationObserv
           totals,
           history.getBalanceSum(ledger));
     }
+    // A base on an abandoned branch precedes the update that books the void withdrawals.
+    if (flows.hasVoidHead
+        && world.getChain().getEpoch(ledger, update.header().epoch()).end() != null) {
+      return;
+    }
+    flows.hasVoidHead = false;
     totalsByLedger.put(ledger, totals);
     checkVault(ledger, totals);
   }
@@ -150,6 +157,7 @@ public final class Solvency implements CommittedUpdateListener, SimulationObserv
   @Override
   public void onVoided(Update update, List<Result> results) {
     getFlows(update.header().ledger()).addEntries(results, -1);
+    getFlows(update.header().ledger()).hasVoidHead = true;
     totalsByLedger.remove(update.header().ledger());
   }
 

@@ -3,11 +3,11 @@ package org.tarnwell.lab.simulator.runtime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
-import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.chain.ChainReader;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
@@ -22,6 +22,8 @@ import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.replication.chain.CheckpointIndex;
 import org.tarnwell.settlement.BaseSearch;
 import org.tarnwell.settlement.Chain;
+import org.tarnwell.settlement.HolderSearch;
+import org.tarnwell.settlement.LossSearch;
 import org.tarnwell.settlement.VoidPayouts;
 
 /** The chain process. Its blocks and snapshots are durable; its mempool is not. */
@@ -37,6 +39,7 @@ public final class SimulatedChain implements ChainReader {
   private final List<SignedBlock> blocks = new ArrayList<>();
   private final SimulatedDisk checkpointDisk = new SimulatedDisk();
   private CheckpointIndex.Schedule schedule = CheckpointIndex.Schedule.DEFAULT;
+  private final List<Predicate<Transaction>> dropFilters = new ArrayList<>();
   private CheckpointIndex checkpoints;
   private Chain chain;
   private byte[] snapshot = new byte[0];
@@ -63,6 +66,11 @@ public final class SimulatedChain implements ChainReader {
     for (SignedBlock block : blocks.subList((int) checkpoints.getHeight(), blocks.size())) {
       checkpoints.addBlock(block, this);
     }
+  }
+
+  /** Returns the modifiable filters of the nodes' transactions that the chain loses. */
+  public List<Predicate<Transaction>> getDropFilters() {
+    return dropFilters;
   }
 
   public CheckpointIndex getCheckpoints() {
@@ -180,6 +188,9 @@ public final class SimulatedChain implements ChainReader {
         sender,
         network.getChainEndpoint(),
         () -> {
+          if (dropFilters.stream().anyMatch(filter -> filter.test(transaction))) {
+            return;
+          }
           Answer.Problem problem = running ? chain.submitTransaction(transaction) : null;
           if (problem != null) {
             String detail = transaction.getClass().getSimpleName() + ": " + problem.detail();
@@ -190,14 +201,48 @@ public final class SimulatedChain implements ChainReader {
         });
   }
 
-  /** Queues the administrator's declaration for the next block; throws if the chain refuses it. */
-  public void declareLost(boolean isWithheld, boolean isForced, Integer... operators) {
-    submitAsAdministrator(chain.createDeclaration(List.of(operators), isWithheld, isForced));
+  /**
+   * Queues the administrator's declaration for the next block; throws if it needs force or is
+   * refused.
+   */
+  public LossSearch.Outcome declareLost(
+      boolean isWithheld, boolean isForced, Integer... operators) {
+    return declareLost(
+        chain.createDeclaration(List.of(operators), isWithheld, isForced), List.of(), List.of());
   }
 
-  /** As {@link #declareLost}, for the frozen epoch of ledger only. */
-  public void declareLostToLedger(int ledger, List<Integer> members, boolean isForced) {
-    submitAsAdministrator(chain.createLedgerDeclaration(ledger, members, isForced));
+  /** Completes draft as `chain declare-lost` does with --without and --keep, and queues it. */
+  public LossSearch.Outcome declareLost(
+      Transaction.DeclareLost draft, List<Integer> excludedNodes, List<Hash> keptUpdates) {
+    LossSearch search = chain.beginLossSearch(draft.declaration());
+    runSearch(search);
+    LossSearch.Outcome outcome =
+        search.completeDeclaration(this::isAnswering, excludedNodes, keptUpdates);
+    if (!draft.declaration().forced() && !outcome.lossRisks().isEmpty()) {
+      throw new IllegalArgumentException(
+          "the declaration can lose completed payments: " + String.join("; ", outcome.lossRisks()));
+    }
+    submitAsAdministrator(outcome.transaction());
+    return outcome;
+  }
+
+  private boolean isAnswering(int node) {
+    return node < world.getNodes().size()
+        && world.getNode(node).isRunning()
+        && world.getNode(node).canReachChain();
+  }
+
+  /** Asks the nodes as the chain's process does. */
+  public void runSearch(HolderSearch search) {
+    while (!search.listQueries().isEmpty()) {
+      for (HolderSearch.Query query : search.listQueries()) {
+        search.addAnswer(
+            query,
+            isAnswering(query.node())
+                ? world.getNode(query.node()).findHeldUpdate(query.ledger())
+                : null);
+      }
+    }
   }
 
   /** Queues the declaration of search's base; throws if it has an obstacle or is refused. */
@@ -206,12 +251,13 @@ public final class SimulatedChain implements ChainReader {
     if (!obstacles.isEmpty()) {
       throw new IllegalArgumentException(String.join("; ", obstacles));
     }
-    HeldUpdate base = Objects.requireNonNull(search.findBase());
-    VoidPayouts payouts = new VoidPayouts(search.getAwaitedBase().ledger(), base.header());
+    VoidPayouts payouts = search.createVoidPayouts();
     while (payouts.getNextHeight() <= getHeight()) {
       payouts.addBlock(blocks.get((int) payouts.getNextHeight() - 1).block());
     }
-    submitAsAdministrator(chain.createBaseDeclaration(search.getAwaitedBase(), base, payouts));
+    submitAsAdministrator(
+        chain.createBaseDeclaration(
+            search.getAwaitedBase(), payouts, null, search.listSelections()));
   }
 
   public void approveRepair(int ledger, VoidHead voidHead) {
@@ -237,6 +283,12 @@ public final class SimulatedChain implements ChainReader {
         Math.min(
             blocks.size(), fromIndex + Math.min(MAX_BLOCKS_PER_PAGE, schedule.intervalBlocks()));
     return new BlockPage(getHeight(), List.copyOf(blocks.subList(fromIndex, toIndex)));
+  }
+
+  /** Creates the next block only after blocks intervals, and keeps the mempool. */
+  public void delayNextBlock(double blocks) {
+    int expectedStartCount = ++startCount;
+    world.getLoop().scheduleAfterBlocks(blocks - 1, () -> scheduleBlock(expectedStartCount));
   }
 
   private void scheduleBlock(int expectedStartCount) {

@@ -22,6 +22,7 @@ import org.tarnwell.protocol.Workers;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.BlockPage;
 import org.tarnwell.protocol.api.ChainFact;
+import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -167,6 +168,11 @@ public final class SimulatedNode {
   /** Returns the node's status, or null while no process runs. */
   public @Nullable NodeStatus findStatus() {
     return process == null ? null : process.node.getStatus();
+  }
+
+  /** Answers as the node's API does. Returns null while no process runs. */
+  public @Nullable HeldUpdate findHeldUpdate(int ledger) {
+    return process == null ? null : process.node.getQueries().findHeldUpdate(ledger);
   }
 
   int getStartCount() {

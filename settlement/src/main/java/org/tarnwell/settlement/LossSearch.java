@@ -1,0 +1,192 @@
+package org.tarnwell.settlement;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.HeldUpdate;
+import org.tarnwell.protocol.api.UpdateLink;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LossDeclaration;
+import org.tarnwell.protocol.chain.Transaction;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.update.UpdateId;
+
+/**
+ * Completes a declaration with the holders that do not answer, and an order among conflicting
+ * updates.
+ */
+public final class LossSearch implements HolderSearch {
+  /**
+   * The completed declaration, and what the administrator must know of it.
+   *
+   * @param lossRisks one sentence for each way in which it can lose completed payments
+   * @param silentHolders one sentence for each ledger with holders that do not answer
+   */
+  public record Outcome(
+      Transaction.DeclareLost transaction, List<String> lossRisks, List<String> silentHolders) {}
+
+  private final ChainState state;
+  private final Signer chainSigner;
+  private final LossDeclaration declaration;
+  private final Set<Query> unanswered = new LinkedHashSet<>();
+  private final Map<Integer, OfferTree> trees = new TreeMap<>();
+  private final Map<Integer, NavigableSet<Integer>> silentHolders = new TreeMap<>();
+  private final Set<Query> answered = new LinkedHashSet<>();
+
+  LossSearch(ChainState state, Signer chainSigner, LossDeclaration declaration) {
+    this.state = state;
+    this.chainSigner = chainSigner;
+    this.declaration = declaration;
+    for (LedgerState ledger : Declarations.listSearchedLedgers(state, declaration)) {
+      EpochRecord epoch = ledger.getCurrentEpoch();
+      long remainingCount =
+          epoch.listMembers().stream()
+              .filter(
+                  member ->
+                      !declaration.operators().contains(member)
+                          && !state.lostOperators.contains(member))
+              .count();
+      // The other ledgers may still be committing.
+      if (ledger.isFrozen() || remainingCount < epoch.getThresholds().voteThreshold()) {
+        int firstEpoch = Objects.requireNonNull(epoch.start()).epoch();
+        OfferTree.listParticipants(state, ledger.id, firstEpoch, Long.MAX_VALUE)
+            .forEach(node -> unanswered.add(new Query(ledger.id, node)));
+      }
+    }
+  }
+
+  @Override
+  public List<Query> listQueries() {
+    return List.copyOf(unanswered);
+  }
+
+  @Override
+  public void addAnswer(Query query, @Nullable HeldUpdate answer) {
+    unanswered.remove(query);
+    if (answer == null || answer.operator() != query.node()) {
+      silentHolders.computeIfAbsent(query.ledger(), _ -> new TreeSet<>()).add(query.node());
+      return;
+    }
+    answered.add(query);
+    LedgerState ledger = state.requireLedger(query.ledger());
+    long floorHeight = ledger.getHighestProvenHeight();
+    trees
+        .computeIfAbsent(ledger.id, _ -> new OfferTree())
+        .addLinks(
+            query.node(),
+            answer.offer().links().stream()
+                .filter(
+                    link ->
+                        link.update().ledger() == ledger.id
+                            && link.update().epoch() == ledger.currentEpoch
+                            && link.update().height() > floorHeight)
+                .toList());
+  }
+
+  /**
+   * Signs the declaration for the current height.
+   *
+   * @param isAnswering tells whether a node runs that the search has not asked, such as a witness
+   * @param excludedNodes those that the administrator gives up, although they may answer
+   * @param keptUpdates the hashes of the updates whose branches precede all others
+   */
+  public Outcome completeDeclaration(
+      IntPredicate isAnswering, Collection<Integer> excludedNodes, Collection<Hash> keptUpdates) {
+    NavigableSet<Integer> ignoredNodes = new TreeSet<>(excludedNodes);
+    IntStream.range(0, state.operators.size())
+        .filter(isAnswering.negate())
+        .forEach(ignoredNodes::add);
+    answered.stream()
+        .map(Query::node)
+        .filter(node -> !excludedNodes.contains(node))
+        .forEach(ignoredNodes::remove);
+    silentHolders.values().forEach(ignoredNodes::addAll);
+    List<String> risks = new ArrayList<>();
+    answered.stream()
+        .filter(query -> excludedNodes.contains(query.node()))
+        .forEach(
+            query ->
+                risks.add(
+                    "ledger=%d keeps only those updates of operator=%d that its node serves within a block"
+                        .formatted(query.ledger(), query.node())));
+    List<UpdateId> preferredUpdates = new ArrayList<>();
+    for (OfferTree tree : trees.values()) {
+      for (List<UpdateLink> fork : tree.listForks()) {
+        List<UpdateLink> ranked = rankLinks(tree, fork, excludedNodes, keptUpdates);
+        ranked.forEach(link -> preferredUpdates.add(link.update()));
+        risks.add(
+            tree.describeFork(ranked)
+                + ". The first valid one remains, and the others become void");
+      }
+    }
+    LossDeclaration completed =
+        new LossDeclaration(
+            declaration.operators(),
+            declaration.recoveredOperators(),
+            declaration.ledger(),
+            declaration.withheld(),
+            declaration.forced(),
+            declaration.chainHeight(),
+            List.copyOf(ignoredNodes),
+            preferredUpdates);
+    risks.addAll(0, Declarations.listRisks(state, completed));
+    return new Outcome(
+        new Transaction.DeclareLost(completed, chainSigner.signRecord(completed)),
+        risks,
+        silentHolders.entrySet().stream()
+            .map(
+                entry ->
+                    "ledger=%d resumes without the copies of operators=%s, which do not answer"
+                        .formatted(entry.getKey(), entry.getValue()))
+            .toList());
+  }
+
+  /**
+   * Orders by the administrator's choice, then by the intact reports that list the update, then by
+   * its holders, then by length.
+   */
+  private List<UpdateLink> rankLinks(
+      OfferTree tree,
+      List<UpdateLink> fork,
+      Collection<Integer> excludedNodes,
+      Collection<Hash> keptUpdates) {
+    LedgerState ledger = state.requireLedger(fork.getFirst().update().ledger());
+    List<ReportedChain> reports =
+        ledger.reports.stream()
+            .filter(
+                report ->
+                    !report.recovered()
+                        && !excludedNodes.contains(report.member())
+                        && !state.isConvicted(report.member()))
+            .map(report -> ReportedChain.createChain(ledger.getCurrentEpoch(), report))
+            .toList();
+    Comparator<UpdateLink> ascending =
+        Comparator.comparing(
+                (UpdateLink link) ->
+                    tree.listSubtrees(List.of(link)).stream()
+                        .anyMatch(later -> keptUpdates.contains(later.update().hash())))
+            .thenComparingLong(
+                link ->
+                    reports.stream().filter(report -> report.containsUpdate(link.update())).count())
+            .thenComparingLong(
+                link ->
+                    tree.listHolders(link).stream()
+                        .filter(node -> !excludedNodes.contains(node))
+                        .count())
+            .thenComparingInt(link -> tree.listSubtrees(List.of(link)).size())
+            .thenComparing(link -> link.update().hash());
+    return fork.stream().sorted(ascending.reversed()).toList();
+  }
+}
