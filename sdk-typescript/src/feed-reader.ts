@@ -13,6 +13,7 @@ import { hashRecord, hashResult, isValidPath, ZERO_HASH } from "./hashing.js";
 import { HistoryReader } from "./history-reader.js";
 import { createReadNonce } from "./ids.js";
 import { getPublicKey, type WalletKey } from "./keys.js";
+import { mergeIterators } from "./merge-iterators.js";
 import type { NetworkClient } from "./network-client.js";
 import type { Answer_FeedPage, Credential, FeedState } from "./schema.generated.js";
 import { addAbortCallback, type CallOptions, runWithOptions } from "./timeouts.js";
@@ -260,36 +261,19 @@ export class FeedReader {
     const controller = new AbortController();
     const removeCallback = addAbortCallback(signal, () => controller.abort(signal?.reason));
     const options = { signal: controller.signal, timeoutMs };
-    type Pages = AsyncGenerator<PositionedEvent[]>;
-    /** By ledger. The one that has yielded last is at the end, so that a backlog delays no other. */
-    const nextPages = new Map<
-      number,
-      Promise<[number, Pages, IteratorResult<PositionedEvent[]>]>
-    >();
-    const requestPage = (ledger: number, pages: Pages) => {
-      nextPages.set(
-        ledger,
-        pages.next().then((page) => [ledger, pages, page]),
-      );
-      // The next race reports a failure.
-      nextPages.get(ledger)?.catch(() => {});
-    };
+    const passes = new Map<number, AsyncIterator<PositionedEvent[]>>();
     try {
       signal?.throwIfAborted();
       for (const [ledger, position] of positions) {
         const getCredential = createCredentialSource(client, this.#seed, ledger);
         const pass = new LedgerPass(client, ledger, publicKey, getCredential, position, options);
-        requestPage(ledger, pass.readPages(follows));
+        passes.set(ledger, pass.readPages(follows));
       }
-      while (nextPages.size > 0) {
-        const [ledger, pages, page] = await Promise.race(nextPages.values());
-        nextPages.delete(ledger);
-        if (page.done) continue;
-        for (const { position, ...event } of page.value) {
+      for await (const [ledger, events] of mergeIterators(passes)) {
+        for (const { position, ...event } of events) {
           signal?.throwIfAborted();
           yield { ...event, cursor: formatCursor(positions.set(ledger, position)) };
         }
-        requestPage(ledger, pages);
       }
     } catch (error) {
       if (!follows || !signal?.aborted) throw error;

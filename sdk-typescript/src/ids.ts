@@ -55,6 +55,17 @@ export function deriveId(parentId: string, label: string): string {
   return id.slice(0, 14) + hex.encode(digest.subarray(6, 16)).replace(/^(.{4})(.{4})/, "$1-$2-");
 }
 
+/** Returns the id under which a gateway sends the request with idempotencyKey (docs/gateway.md). */
+export function computeGatewayId(idempotencyKey: string): string {
+  if (UUID_PATTERN.test(idempotencyKey) && /^.{14}7.{4}[89ab]/i.test(idempotencyKey))
+    return idempotencyKey.toLowerCase();
+  const digest = sha256(utf8ToBytes(`key:${idempotencyKey}`));
+  const view = new DataView(digest.buffer, digest.byteOffset);
+  view.setBigUint64(0, (view.getBigUint64(0) & 0x7fff_ffff_ffff_0fffn) | 0x8000n);
+  view.setBigUint64(8, (view.getBigUint64(8) >> 2n) | 0x8000_0000_0000_0100n);
+  return hex.encode(digest.subarray(0, 16)).replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+}
+
 function formatCodePoint(character: string): string {
   return `U+${character.codePointAt(0)?.toString(16).toUpperCase().padStart(4, "0")}`;
 }

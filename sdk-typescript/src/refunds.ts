@@ -2,7 +2,7 @@
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { parseAddress } from "./address.js";
 import { escapeText, FormatError, ProblemError } from "./errors.js";
-import { computeRefundId, hasRecoveryPrefix } from "./ids.js";
+import { computeGatewayId, computeRefundId, hasRecoveryPrefix } from "./ids.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
 import { type SlotLookups, SlotReader, type UsedSlot } from "./slot-reader.js";
 import { isPosting, type Posting } from "./verification.js";
@@ -41,9 +41,20 @@ export function createRefundMemo(name: string): string {
   return `${name}${NONCE_SEPARATOR}${bytesToHex(randomBytes(NONCE_BYTES))}`;
 }
 
-/** Case does not distinguish refund ids. */
+/** Case does not distinguish refund ids, and a gateway's Idempotency-Key equals its id. */
 export function hasRefundName(memo: string, name: string | undefined): boolean {
-  return (memo.split(NONCE_SEPARATOR)[0] as string).toLowerCase() === name?.toLowerCase();
+  if (name === undefined) return false;
+  const savedName = memo.split(NONCE_SEPARATOR)[0] as string;
+  return [
+    [savedName, name],
+    [savedName, toGatewayName(name)],
+    [toGatewayName(savedName), name],
+  ].some(([left, right]) => left?.toLowerCase() === right?.toLowerCase());
+}
+
+/** Returns the name that a gateway gives a refund whose Idempotency-Key is name's refund id. */
+function toGatewayName(name: string): string {
+  return name.replace(/^(refund \S+ )(.+)$/, (_, prefix, key) => prefix + computeGatewayId(key));
 }
 
 /** Whether a memo has the form that createRefundMemo returns. */

@@ -2,6 +2,7 @@ package org.tarnwell.cli;
 
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -12,17 +13,23 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -38,9 +45,11 @@ import org.tarnwell.cli.cluster.PortReservations;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
 import org.tarnwell.client.NetworkClient;
+import org.tarnwell.client.RequestIds;
 import org.tarnwell.client.Wallet;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 
 /** The gateway as a process, and the Python examples. The last test kills a leader. */
@@ -62,6 +71,7 @@ class GatewayIT {
   private Path gatewayDirectory;
   private Process gateway;
   private String token;
+  private String scheme = "Bearer";
 
   private record Reply(int status, Map<?, ?> body) {
     String getField(String name) {
@@ -182,7 +192,7 @@ class GatewayIT {
       int targetPort, String path, String key, String body) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + targetPort + "/v1/" + path))
-            .header("Authorization", "Bearer " + token);
+            .header("Authorization", scheme + " " + token);
     if (key != null) {
       request.header("Idempotency-Key", key);
     }
@@ -271,8 +281,124 @@ class GatewayIT {
 
     String unopened = KeyFile.generateKey(2).getAddress().toString();
     Reply partial = sendPost(splits, "f", createSplit(payment, createPayment(unopened, 1)));
-    assertThat(partial.requireStatus(402).getField("payments"))
+    partial.requireProblem(409, "Do not send it again");
+    assertThat(partial.getField("payments"))
         .containsSubsequence("completed", "refunded", "unknown_recipient");
+    sendPost(splits, "g", createSplit(createPayment(unopened, 1))).requireStatus(402);
+  }
+
+  @Test
+  void commandLineAndGatewayApplyAKeyOnce() throws Exception {
+    String payer = openWallet(0, "payer").getField("address");
+    String payee = openWallet(1, "payee").getField("address");
+    fundWallet(payer, 1000);
+    Path payerKey = exportKey("0.payer");
+    String payments = "wallets/0.payer/payments";
+    String payment = createPayment(payee, 100);
+    String gatewayFirst = UUID.randomUUID().toString().toUpperCase(Locale.ROOT);
+    String id = sendPost(payments, gatewayFirst, payment).requireStatus(200).getField("id");
+    assertThat(cluster.runWallet("status", payerKey, "--id", gatewayFirst).getString("id"))
+        .isEqualTo(id);
+    String commandFirst = UUID.randomUUID().toString();
+    String derivedId =
+        CommandRun.runMain("gateway", "request-id", "--idempotency-key=order-17").output().strip();
+    for (String chosenId : List.of(gatewayFirst, commandFirst, derivedId)) {
+      cluster
+          .runWallet("pay", payerKey, "--to", payee, "--amount", 100, "--id", chosenId)
+          .requireSuccess();
+    }
+    assertThat(sendPost(payments, commandFirst, payment).getField("id")).isEqualTo(commandFirst);
+    assertThat(sendPost(payments, "order-17", payment).getField("id")).isEqualTo(derivedId);
+    assertThat(sendGet("wallets/1.payee").getField("balance")).isEqualTo("300");
+
+    Path payeeKey = exportKey("1.payee");
+    String refunds = "wallets/1.payee/payers/%s/payments/%s/refunds".formatted(payer, id);
+    sendPost(refunds, "f1", "{'amount': 10}").requireStatus(200);
+    for (String key : List.of("f1", "f2")) {
+      cluster
+          .runWallet(
+              "refund", payeeKey, "--id", id, "--from", payer, "--amount", 10, "--refund-id", key)
+          .requireSuccess();
+    }
+    sendPost(refunds, "f2", "{'amount': 10}").requireStatus(200);
+    sendPost(refunds, "f3", "{'amount': 101}").requireProblem(409, "exceeds the payment");
+    assertThat(sendGet("wallets/1.payee").getField("balance")).isEqualTo("278");
+  }
+
+  private Path exportKey(String wallet) {
+    Path file = directory.resolve(wallet + ".key");
+    CommandRun.runMain(
+            "gateway",
+            "export-key",
+            "--dir=" + gatewayDirectory,
+            "--wallet=" + wallet,
+            "--output=" + file)
+        .requireSuccess();
+    return file;
+  }
+
+  /** The gateway loses its index, as a restored copy does, and recognizes wallets by the ledger. */
+  @Test
+  void eventsAreOfOwnWalletsWhateverOthersDo() throws Exception {
+    KeyFile master = KeyFiles.readKeyFile(gatewayDirectory.resolve("master.key"));
+    String first = openWallet(2, "first").getField("address");
+    Map<?, ?> addition =
+        (Map<?, ?>) ((List<?>) sendGet("wallets/2.first/history").body().get("entries")).getLast();
+    PublicKey viewKey = PublicKey.parseHex("" + addition.get("counterparty"));
+    try (NetworkClient client = cluster.openClient()) {
+      Wallet revoking = cluster.openWallet(client, 2, 100);
+      revoking.addViewKey(viewKey).join();
+      revoking.revokeViewKey(viewKey).join();
+      // A leader learns a wallet's marker id from the lookup that follows its addition.
+      Wallet imitating = cluster.openWallet(client, 2, 100);
+      imitating.addViewKey(viewKey).join();
+      UUID leakedId = deriveMarkerId(master, imitating.getAddress());
+      imitating.submitOnce(leakedId, new Action.Cancel()).join();
+      imitating.sendPayment(Address.parseAddress(first), 5, "").join();
+
+      // The marker's request has expired, so the gateway adds the key under another id.
+      Wallet delayed = client.loadWallet(exportKey("2.delayed"));
+      delayed.openWallet().join();
+      delayed.submitOnce(deriveMarkerId(master, delayed.getAddress()), new Action.Cancel()).join();
+      String second = openWallet(2, "delayed").getField("address");
+      gateway.destroyForcibly().waitFor();
+      for (String address : List.of(first, second)) {
+        Files.delete(gatewayDirectory.resolve("wallets").resolve(address));
+      }
+      startGateway();
+      assertThat(listEvents("data"))
+          .extracting(data -> "" + ((Map<?, ?>) data).get("address"))
+          .containsExactly(first, first, second);
+    }
+  }
+
+  private static UUID deriveMarkerId(KeyFile master, Address wallet) throws Exception {
+    Mac mac = Mac.getInstance("HmacSHA256");
+    mac.init(new SecretKeySpec(master.seed().getArray(), mac.getAlgorithm()));
+    byte[] tag = mac.doFinal(("marker:" + wallet).getBytes(StandardCharsets.UTF_8));
+    return RequestIds.deriveLabelId("marker:" + HexFormat.of().formatHex(tag));
+  }
+
+  @Test
+  void unwritableCursorStopsNothing() throws Exception {
+    BlockingQueue<HttpExchange> deliveries = new LinkedBlockingQueue<>();
+    HttpServer receiver = HttpServer.create(new InetSocketAddress("127.0.0.1", webhookPort), 0);
+    receiver.createContext("/", deliveries::add);
+    receiver.start();
+    try {
+      Files.createDirectories(gatewayDirectory.resolve("cursor-0/obstacle"));
+      openWallet(0, "payer");
+      answerDelivery(takeDelivery(deliveries, listEvents("id").getFirst()), 204);
+      long deadlineNs = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
+      while (!Files.readString(directory.resolve("log")).contains("cursor_write_failed")) {
+        assertThat(gateway.isAlive() && System.nanoTime() - deadlineNs < 0).isTrue();
+        Thread.sleep(50);
+      }
+      scheme = "bearer";
+      sendGet("wallets/0.payer").requireStatus(200);
+    } finally {
+      receiver.stop(0);
+    }
   }
 
   private static String createTerms(Reply payee, long amount) {
@@ -319,6 +445,8 @@ class GatewayIT {
         .containsExactly(200, 200, 402, 402, 402, 402, 402, 402);
     sendToBoth(captures, "c", "{'amount': 50, 'is_final': true}").requireStatus(200);
     sendToBoth(captures, "b", "{'amount': 400}").requireStatus(200);
+    Reply changedFlag = sendPost(captures, "c", "{'amount': 50}");
+    expectFailure("gateway-capture-ignores-final-flag", () -> changedFlag.requireStatus(409));
 
     String refunds = received + "/payments/" + paymentId + "/refunds";
     sendToBoth(refunds, "d", "{'amount': 100}").requireStatus(200);

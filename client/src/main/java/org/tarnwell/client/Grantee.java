@@ -1,5 +1,6 @@
 package org.tarnwell.client;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +55,15 @@ public final class Grantee {
   /** Returns the id that both histories show for id. Every method accepts either. */
   public UUID deriveId(UUID id) {
     return GrantIds.deriveId(scope, id);
+  }
+
+  /** As {@link Wallet#resolveId}. Returns the form of {@link #deriveId}. */
+  public CompletableFuture<UUID> resolveId(UUID id, List<UUID> aliases) {
+    long deadlineNs = client.computeDeadlineNs();
+    List<UUID> derivedAliases = aliases.stream().map(this::deriveId).toList();
+    return client.runBlocking(
+        () ->
+            client.getRequestTracker().resolveId(reader, deriveId(id), derivedAliases, deadlineNs));
   }
 
   /** Beyond the grant's terms the result is REJECTED: LIMIT_EXCEEDED, NOT_PERMITTED or NO_GRANT. */

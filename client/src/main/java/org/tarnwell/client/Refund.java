@@ -49,9 +49,17 @@ record Refund(
     return "refund " + credit.id() + (refundId == null ? "" : " " + refundId);
   }
 
-  /** Case does not distinguish refund ids. */
+  /** Case does not distinguish refund ids, and a gateway's Idempotency-Key equals its id. */
   boolean matchesMemo(String memo) {
-    return memo.split(NONCE_SEPARATOR, -1)[0].equalsIgnoreCase(getName());
+    String name = memo.split(NONCE_SEPARATOR, -1)[0];
+    String prefix = "refund " + credit.id() + " ";
+    if (refundId == null || !name.startsWith(prefix)) {
+      return name.equalsIgnoreCase(getName());
+    }
+    String savedId = name.substring(prefix.length());
+    return savedId.equalsIgnoreCase(refundId)
+        || savedId.equalsIgnoreCase(RequestIds.deriveGatewayId(refundId).toString())
+        || refundId.equalsIgnoreCase(RequestIds.deriveGatewayId(savedId).toString());
   }
 
   /** The memo ends in a new nonce, so that the debit shows which of several calls has applied. */

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Address;
@@ -15,6 +16,9 @@ import org.tarnwell.protocol.wallet.WalletKeys;
 public final class RequestIds {
   static final int MAX_ATTEMPTS = 255;
 
+  private static final Pattern VERSION_7_UUID =
+      Pattern.compile(
+          "\\p{XDigit}{8}-\\p{XDigit}{4}-7\\p{XDigit}{3}-[89abAB]\\p{XDigit}{3}-\\p{XDigit}{12}");
   private static final UUID VIEW_KEY_NAMESPACE =
       UUID.fromString("00000000-0000-8000-8000-000000000000");
   private static final UUID RECOVERY_NAMESPACE = WalletKeys.createRecoveryId(VIEW_KEY_NAMESPACE);
@@ -39,6 +43,16 @@ public final class RequestIds {
     return new UUID(
         (words.getLong() & Long.MAX_VALUE & ~0xf000L) | 0x8000,
         (words.getLong() >>> 2) | Long.MIN_VALUE | 0x100);
+  }
+
+  /**
+   * Returns the id under which a gateway sends the request with idempotencyKey. A version 7 UUID is
+   * its own id. The mapping must never change, or a retry across an upgrade would pay again.
+   */
+  public static UUID deriveGatewayId(String idempotencyKey) {
+    return VERSION_7_UUID.matcher(idempotencyKey).matches()
+        ? UUID.fromString(idempotencyKey)
+        : deriveLabelId("key:" + idempotencyKey);
   }
 
   /** Returns true for every id of {@link #deriveLabelId}, and for 1 in 4 others of version 8. */

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -35,6 +36,8 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 /** Drives signed requests to a final, verified status. A timeout gives the status UNKNOWN. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class RequestTracker {
+  private static final long ALIAS_WAIT_MS = 1000;
+
   private static final long LOOKUP_DELAY_NS = 500_000_000;
 
   private final LedgerCaller caller;
@@ -245,6 +248,33 @@ final class RequestTracker {
                   : Scheduler.awaitResult(finishOutcome(wallet, id, outcome.get(), deadlineNs));
             })
         .exceptionally(failure -> createUnknown(id, null, failure));
+  }
+
+  /** Returns the first of aliases that has an outcome, unless id has one; otherwise id. */
+  UUID resolveId(WalletReader wallet, UUID id, List<UUID> aliases, long deadlineNs)
+      throws InterruptedException {
+    List<UUID> others = aliases.stream().filter(alias -> !alias.equals(id)).distinct().toList();
+    List<CompletableFuture<Optional<Answer.Outcome>>> lookups =
+        others.stream().map(alias -> wallet.outcomes().findOutcome(alias, 0, deadlineNs)).toList();
+    try {
+      Scheduler.awaitResult(
+          CompletableFuture.allOf(lookups.toArray(CompletableFuture[]::new))
+              .completeOnTimeout(null, ALIAS_WAIT_MS, TimeUnit.MILLISECONDS));
+      for (int index = 0; index < others.size(); index++) {
+        CompletableFuture<Optional<Answer.Outcome>> lookup = lookups.get(index);
+        // An absence needs a majority of the members, and the outcome of id only one node.
+        if ((!lookup.isDone() || Scheduler.awaitResult(lookup).isPresent())
+            && findCurrentOutcome(wallet, id, deadlineNs).isPresent()) {
+          return id;
+        }
+        if (Scheduler.awaitResult(lookup).isPresent()) {
+          return others.get(index);
+        }
+      }
+      return id;
+    } finally {
+      lookups.forEach(Scheduler::abandonFuture);
+    }
   }
 
   /** Returns the verified outcome, or nothing if neither the leader nor a majority knows one. */

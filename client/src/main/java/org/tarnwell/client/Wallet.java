@@ -234,6 +234,16 @@ public final class Wallet {
     return client.runBlocking(() -> sender.findRepeat(id, transfer, deadlineNs));
   }
 
+  /**
+   * Returns the id under which to send or look up a request that another client may have sent under
+   * one of aliases: the first with an outcome, unless id has one, and otherwise id.
+   */
+  public CompletableFuture<UUID> resolveId(UUID id, List<UUID> aliases) {
+    long deadlineNs = client.computeDeadlineNs();
+    return client.runBlocking(
+        () -> client.getRequestTracker().resolveId(reader, id, aliases, deadlineNs));
+  }
+
   /** Pays under a new id. */
   public CompletableFuture<RequestResult> sendPayment(Address recipient, long amount, String memo) {
     UUID id = RequestIds.createId();

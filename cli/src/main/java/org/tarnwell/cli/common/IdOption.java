@@ -1,8 +1,13 @@
 package org.tarnwell.cli.common;
 
+import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestIds;
+import org.tarnwell.client.Wallet;
 import picocli.CommandLine.Option;
 
 /** The id that makes a repeat of a command safe. */
@@ -18,6 +23,28 @@ public final class IdOption {
   /** Returns whether the user chose the id, so that it may have been used before. */
   public boolean isChosen() {
     return chosenId != null;
+  }
+
+  /** {@link Wallet#resolveId}, or that of a grantee. */
+  @FunctionalInterface
+  public interface Resolver {
+    CompletableFuture<UUID> resolveId(UUID id, List<UUID> aliases);
+  }
+
+  /** If the chosen id was a gateway's Idempotency-Key, replaces it with that request's id. */
+  public void adoptGatewayId(Resolver resolver) {
+    if (chosenId != null) {
+      chosenId = resolveGatewayId(resolver, chosenId);
+    }
+  }
+
+  /** Returns id, or the id of the request that a gateway has sent with id as its key. */
+  public static UUID resolveGatewayId(Resolver resolver, UUID id) {
+    List<UUID> aliases =
+        Stream.of(id.toString(), id.toString().toUpperCase(Locale.ROOT))
+            .map(RequestIds::deriveGatewayId)
+            .toList();
+    return resolver.resolveId(id, aliases).join();
   }
 
   public UUID getId() {

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.function.Function;
 import org.tarnwell.cli.common.Errors;
 import org.tarnwell.cli.gateway.Messages.FinalStatus;
@@ -12,9 +13,11 @@ import org.tarnwell.cli.gateway.Operation.Input;
 import org.tarnwell.client.ClientException;
 import org.tarnwell.client.UnusualFeeException;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.http.ApiException;
 import org.tarnwell.server.http.BearerToken;
 import org.tarnwell.server.http.Exchange;
+import org.tarnwell.server.http.ProblemDocument;
 import org.tarnwell.server.http.Router;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.Log;
@@ -62,6 +65,11 @@ final class GatewayApi {
                 response instanceof Outcome outcome && outcome.status() != FinalStatus.COMPLETED;
             loop.postEvent(
                 () -> exchange.respondJson(hasFailed ? NOT_COMPLETED_STATUS : 200, response));
+          } catch (PartialSplitException partial) {
+            Messages.Problem problem = partial.getProblem();
+            byte[] body = Json.writeString(problem).getBytes(StandardCharsets.UTF_8);
+            loop.postEvent(
+                () -> exchange.respondBytes(problem.status(), ProblemDocument.MEDIA_TYPE, body));
           } catch (RuntimeException failure) {
             ApiException problem = describeFailure(Errors.unwrapCause(failure), operation, input);
             loop.postEvent(() -> exchange.respondProblem(problem));
@@ -117,6 +125,8 @@ final class GatewayApi {
           new ApiException(refusal.getCode(), "" + refusal.getMessage());
       case IllegalArgumentException invalid ->
           new ApiException(ProblemCode.MALFORMED, "" + invalid.getMessage());
+      case CancellationException _ ->
+          new ApiException(ProblemCode.UNAVAILABLE, "the gateway is stopping");
       default -> {
         Log.logError("request_failed", failure);
         yield new ApiException(ProblemCode.UNAVAILABLE, "the request failed: " + failure);

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.CommandException;
@@ -25,7 +26,11 @@ import picocli.CommandLine.Option;
     name = "gateway",
     description =
         "Serve wallets to a backend as plain JSON on a loopback port, with webhooks, until SIGTERM.")
-@Subcommands({GatewayCommand.InitCommand.class, GatewayCommand.ExportCommand.class})
+@Subcommands({
+  GatewayCommand.InitCommand.class,
+  GatewayCommand.ExportCommand.class,
+  GatewayCommand.RequestIdCommand.class
+})
 public final class GatewayCommand extends BaseCommand {
   private static final String DIRECTORY_DESCRIPTION = "The gateway's directory.";
 
@@ -112,6 +117,31 @@ public final class GatewayCommand extends BaseCommand {
           new Created(directory.toString(), recoveryFile.toString()),
           "Created %s. Back it up now: its master.key is the key of all future wallets.\nMove %s to offline storage: it can replace their keys after a theft."
               .formatted(directory, recoveryFile));
+    }
+  }
+
+  @Command(
+      name = "request-id",
+      description =
+          "Print the id of the request with an Idempotency-Key, for --id and --refund-id. Contacts nobody.")
+  static final class RequestIdCommand extends BaseCommand {
+    @Option(
+        names = "--idempotency-key",
+        required = true,
+        paramLabel = "KEY",
+        description = "The value of the header.")
+    private String idempotencyKey;
+
+    record RequestId(UUID id) {}
+
+    @Override
+    public Integer call() {
+      try {
+        UUID id = IdempotencyKeys.parseKey(idempotencyKey.strip());
+        return printResult(new RequestId(id), id.toString());
+      } catch (IllegalArgumentException invalid) {
+        throw createUsageError("--idempotency-key: " + invalid.getMessage());
+      }
     }
   }
 

@@ -1,11 +1,11 @@
 package org.tarnwell.cli.gateway;
 
-import java.net.URI;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.server.outbound.HttpUrl;
 
 /**
  * The content of gateway.json (docs/gateway.md).
@@ -30,10 +30,12 @@ record GatewayConfig(
       throw new IllegalArgumentException("ledgers=" + ledgers + " must be distinct ledger ids");
     }
     Ed25519.requireValidKey(recoveryKey);
-    if (webhookUrl != null
-        && (!webhookUrl.matches("https?://[^@]*") || URI.create(webhookUrl).getHost() == null)) {
-      throw new IllegalArgumentException(
-          "webhook_url must be an http or https URL with a host and without a password");
+    if (webhookUrl != null) {
+      try {
+        var _ = HttpUrl.parseUrl(webhookUrl);
+      } catch (IllegalArgumentException invalid) {
+        throw new IllegalArgumentException("webhook_url: " + invalid.getMessage(), invalid);
+      }
     }
     if (maxFee != null && maxFee < 0) {
       throw new IllegalArgumentException("max_fee=" + maxFee + " must not be negative");

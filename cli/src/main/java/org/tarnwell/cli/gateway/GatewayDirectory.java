@@ -19,7 +19,7 @@ import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.server.runtime.ConfigFiles;
 import org.tarnwell.server.storage.DurableFiles;
 
-/** The files of a gateway. Only the webhooks' cursors change after its creation. */
+/** The files of a gateway. Only the cursors, routes and wallet index change after its creation. */
 record GatewayDirectory(Path path) {
   private static final String CONFIG_FILE = "gateway.json";
   private static final String NETWORK_FILE = "network.json";
@@ -58,6 +58,10 @@ record GatewayDirectory(Path path) {
     return path.resolve("routes");
   }
 
+  WalletIndex openWalletIndex() {
+    return new WalletIndex(path.resolve("wallets"));
+  }
+
   GatewayKeys readKeys() throws IOException {
     return new GatewayKeys(Passphrases.readKeyFile(path.resolve(MASTER_KEY_FILE)));
   }
@@ -93,7 +97,8 @@ record GatewayDirectory(Path path) {
   }
 
   private String readLine(String name, String pattern, String expected) throws IOException {
-    String line = Files.readString(path.resolve(name), StandardCharsets.ISO_8859_1).strip();
+    String text = new String(Files.readAllBytes(path.resolve(name)), StandardCharsets.UTF_8);
+    String line = text.replaceFirst("^\\uFEFF", "").strip();
     if (line.length() > 1024 || !line.matches(pattern)) {
       throw new CommandException(path.resolve(name) + " must hold " + expected);
     }

@@ -42,7 +42,7 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
     return awaitOutcome(
         wallets
             .getWallet(input)
-            .sendPayment(input.getRequestId(), body.to(), body.amount(), getMemo(body.memo())));
+            .sendPayment(resolveId(input), body.to(), body.amount(), getMemo(body.memo())));
   }
 
   Outcome sendSplit(Input input) {
@@ -71,23 +71,31 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
               rows.get(rowIndex).amount(),
               Objects.requireNonNullElse(row.fee(), 0L)));
     }
+    if (decisive.status() != FinalStatus.COMPLETED
+        && payments.stream().anyMatch(row -> row.status() == FinalStatus.COMPLETED)) {
+      throw new PartialSplitException(id, payments);
+    }
     return new Outcome(id, decisive.status(), decisive.reason(), null, null, payments);
   }
 
   Outcome sendWithdrawal(Input input) {
     NewWithdrawal body = input.getBody(NewWithdrawal.class);
     return awaitOutcome(
-        wallets
-            .getWallet(input)
-            .withdrawFunds(input.getRequestId(), body.account(), body.amount()));
+        wallets.getWallet(input).withdrawFunds(resolveId(input), body.account(), body.amount()));
   }
 
   Outcome refundPayment(Input input) {
     Wallet wallet = wallets.getWallet(input);
     String refundId = input.getRequestId().toString();
     Result.Posting credit = wallet.findCredit(parseId(input), parsePayer(input)).join();
-    return awaitOutcome(
-        wallet.refundOnce(credit, input.getBody(NewRefund.class).amount(), refundId));
+    long amount = input.getBody(NewRefund.class).amount();
+    if (amount > credit.amount()) {
+      throw new ApiException(
+          ProblemCode.CONFLICT,
+          "amount=%d exceeds the payment's amount=%d; nothing was sent"
+              .formatted(amount, credit.amount()));
+    }
+    return awaitOutcome(wallet.refundOnce(credit, amount, refundId));
   }
 
   Outcome createGrant(Input input) {
@@ -146,7 +154,7 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
     return awaitOutcome(
         getGrantee(input)
             .sendPayment(
-                input.getRequestId(),
+                resolveGranteeId(input),
                 getPayee(input, body.to()),
                 body.amount(),
                 getMemo(body.memo())));
@@ -159,7 +167,7 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
     Outcome outcome =
         awaitOutcome(
             hold.captureHold(
-                input.getRequestId(),
+                resolveGranteeId(input),
                 getPayee(input, body.to()),
                 body.amount(),
                 getMemo(body.memo()),
@@ -167,13 +175,22 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
     // A debit does not record is_final, so only the hold shows that a repeat has changed it.
     if (isFinal && outcome.amount() != null && hold.readGrant().join().isPresent()) {
       throw new ApiException(
-          ProblemCode.CONFLICT, "this Idempotency-Key was used for a capture that is not final");
+          ProblemCode.CONFLICT,
+          "the capture with this Idempotency-Key has applied, and its hold is open: it was not final, or a declared base has voided the hold's end. Do not capture again; release the hold to end it");
     }
     return outcome;
   }
 
   Outcome releaseHold(Input input) {
     return awaitOutcome(getGrantee(input).releaseGrant(input.getRequestId()));
+  }
+
+  private UUID resolveId(Input input) {
+    return wallets.getWallet(input).resolveId(input.getRequestId(), input.listIdAliases()).join();
+  }
+
+  private UUID resolveGranteeId(Input input) {
+    return getGrantee(input).resolveId(input.getRequestId(), input.listIdAliases()).join();
   }
 
   private Grantee getGrantee(Input input) {

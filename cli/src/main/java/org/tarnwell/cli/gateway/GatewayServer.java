@@ -1,8 +1,6 @@
 package org.tarnwell.cli.gateway;
 
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,10 +9,10 @@ import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.Errors;
 import org.tarnwell.client.ClientOptions;
 import org.tarnwell.client.NetworkClient;
-import org.tarnwell.client.transport.JdkTransport;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.http.HttpListener;
+import org.tarnwell.server.outbound.HttpUrl;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.DescriptorBudget;
 import org.tarnwell.server.runtime.ProcessLifecycle;
@@ -47,9 +45,10 @@ final class GatewayServer {
               CoreLoop loop = new CoreLoop()) {
             Signer viewKey = keys.deriveViewKey().createSigner(client.getNetwork().networkId());
             client.setDefaultViewKey(viewKey);
-            EventFilter filter = new EventFilter(client, keys);
+            WalletIndex index = directory.openWalletIndex();
+            EventFilter filter = new EventFilter(client, keys, index);
             List<WebhookSender> senders = createSenders(directory, config, filter);
-            GatewayWallets wallets = new GatewayWallets(client, config, keys);
+            GatewayWallets wallets = new GatewayWallets(client, config, keys, index);
             List<Operation> operations =
                 Operations.listOperations(
                     wallets,
@@ -66,9 +65,7 @@ final class GatewayServer {
             Thread.ofVirtual().start(() -> storeCursorsPeriodically(senders, loop));
             onListening.accept("http://" + address);
             Throwable failure = runLoop.apply(loop);
-            for (WebhookSender sender : senders) {
-              sender.storeCursor();
-            }
+            senders.forEach(WebhookSender::storeCursor);
             if (failure != null) {
               throw new CommandException(
                   "the gateway stopped: " + Errors.describeError(failure), failure);
@@ -91,10 +88,9 @@ final class GatewayServer {
       GatewayDirectory directory, GatewayConfig config, EventFilter filter) throws IOException {
     List<WebhookSender> senders = new ArrayList<>();
     if (config.webhookUrl() != null) {
-      HttpClient http = JdkTransport.createClient(null);
       for (int ledger : config.ledgers()) {
         senders.add(
-            new WebhookSender(http, URI.create(config.webhookUrl()), directory, filter, ledger));
+            new WebhookSender(HttpUrl.parseUrl(config.webhookUrl()), directory, filter, ledger));
       }
     }
     return senders;
@@ -103,12 +99,10 @@ final class GatewayServer {
   private static void storeCursorsPeriodically(List<WebhookSender> senders, CoreLoop loop) {
     try {
       while (loop.isRunning()) {
-        for (WebhookSender sender : senders) {
-          sender.storeCursor();
-        }
+        senders.forEach(WebhookSender::storeCursor);
         Thread.sleep(CURSOR_INTERVAL);
       }
-    } catch (IOException | InterruptedException failure) {
+    } catch (InterruptedException failure) {
       loop.reportFailure(failure);
     }
   }

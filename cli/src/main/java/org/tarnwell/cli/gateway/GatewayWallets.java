@@ -38,10 +38,12 @@ final class GatewayWallets {
   private final NetworkClient client;
   private final GatewayConfig config;
   private final GatewayKeys keys;
+  private final WalletIndex index;
   private final PublicKey viewKey;
   private final SequencedMap<WalletId, Wallet> cache = new LinkedHashMap<>();
 
-  GatewayWallets(NetworkClient client, GatewayConfig config, GatewayKeys keys) {
+  GatewayWallets(NetworkClient client, GatewayConfig config, GatewayKeys keys, WalletIndex index) {
+    this.index = index;
     this.client = client;
     this.config = config;
     this.keys = keys;
@@ -77,6 +79,7 @@ final class GatewayWallets {
     NewWallet body = input.getBody(NewWallet.class);
     WalletId id = new WalletId(body.ledger(), body.name());
     Wallet wallet = getWallet(id);
+    index.addWallet(wallet.getAddress());
     WalletKeys current =
         client.isWalletOpen(wallet.getAddress()).join()
             ? wallet.getBalance().join().state().getKeys()

@@ -99,7 +99,7 @@ final class Messages {
   /**
    * The final result of a request.
    *
-   * @param payments those of a split that was debited. Its status is that of the first failed one
+   * @param payments those of a split that was debited, which have all completed or all failed
    */
   record Outcome(
       UUID id,
@@ -144,7 +144,14 @@ final class Messages {
   /** failure describes the last attempt, while an event is unacknowledged. */
   record WebhookStatus(int ledger, String cursor, @Nullable String failure) {}
 
-  /** The part of a problem document that the gateway uses. */
+  /** The part of a problem document that the gateway uses. A partial split adds its outcome. */
   record Problem(
-      String type, String title, int status, String detail, ProblemCode code, boolean retryable) {}
+      String type,
+      String title,
+      int status,
+      String detail,
+      ProblemCode code,
+      boolean retryable,
+      @Nullable UUID id,
+      @Nullable List<PaymentOutcome> payments) {}
 }

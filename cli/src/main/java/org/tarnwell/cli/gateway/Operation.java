@@ -45,6 +45,10 @@ record Operation(
       return parseParameter(KEY_HEADER, IdempotencyKeys::parseKey);
     }
 
+    List<UUID> listIdAliases() {
+      return parseParameter(KEY_HEADER, IdempotencyKeys::listAliases);
+    }
+
     <T> T getBody(Class<T> type) {
       return type.cast(Objects.requireNonNull(body));
     }

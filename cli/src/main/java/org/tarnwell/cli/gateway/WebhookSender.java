@@ -1,19 +1,16 @@
 package org.tarnwell.cli.gateway;
 
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.net.ProxySelector;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import org.apache.hc.core5.ssl.SSLContexts;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.gateway.Messages.Event;
 import org.tarnwell.cli.gateway.Messages.WebhookStatus;
@@ -22,6 +19,8 @@ import org.tarnwell.client.FeedEvent;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Json;
+import org.tarnwell.server.outbound.HttpUrl;
+import org.tarnwell.server.outbound.OriginClient;
 import org.tarnwell.server.runtime.Log;
 
 /**
@@ -30,23 +29,30 @@ import org.tarnwell.server.runtime.Log;
  */
 final class WebhookSender {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final long MIN_RETRY_DELAY_MS = 100;
   private static final long MAX_RETRY_DELAY_MS = 30_000;
 
-  private final HttpClient http;
-  private final URI url;
+  private final OriginClient http;
+  private final HttpUrl url;
   private final byte[] secret;
   private final GatewayDirectory directory;
   private final EventFilter filter;
   private final int ledger;
   private FeedCursor storedCursor;
+  private boolean hasStoreFailed;
   private volatile FeedCursor acknowledgedCursor;
   private volatile @Nullable String failure;
 
-  WebhookSender(
-      HttpClient http, URI url, GatewayDirectory directory, EventFilter filter, int ledger)
+  WebhookSender(HttpUrl url, GatewayDirectory directory, EventFilter filter, int ledger)
       throws IOException {
-    this.http = http;
+    http =
+        new OriginClient(
+            url,
+            SSLContexts.createSystemDefault(),
+            ProxySelector.getDefault(),
+            CONNECT_TIMEOUT,
+            ATTEMPT_TIMEOUT);
     this.url = url;
     this.directory = directory;
     this.filter = filter;
@@ -61,11 +67,21 @@ final class WebhookSender {
     return client.followFeed(viewKey, acknowledgedCursor, this::deliverEvent);
   }
 
-  synchronized void storeCursor() throws IOException {
+  /** A failure, as on a full disk, is only logged: an old cursor repeats deliveries. */
+  synchronized void storeCursor() {
     FeedCursor cursor = acknowledgedCursor;
-    if (!cursor.equals(storedCursor)) {
+    if (cursor.equals(storedCursor)) {
+      return;
+    }
+    try {
       directory.writeCursor(ledger, cursor);
       storedCursor = cursor;
+      hasStoreFailed = false;
+    } catch (IOException exception) {
+      if (!hasStoreFailed) {
+        Log.logWarning("cursor_write_failed", "cursor=%s %s".formatted(cursor, exception));
+      }
+      hasStoreFailed = true;
     }
   }
 
@@ -94,39 +110,29 @@ final class WebhookSender {
   }
 
   /** Returns why the attempt failed, or null if the event needs no further one. */
-  private @Nullable String attemptDelivery(FeedEvent feedEvent) throws InterruptedException {
-    Event event;
+  private @Nullable String attemptDelivery(FeedEvent event) {
     try {
-      event = filter.filterEvent(feedEvent);
+      return filter.isOwnEvent(event) ? postEvent(Event.createEvent(event)) : null;
     } catch (CompletionException exception) {
       return "the lookup of the event's wallet failed: " + exception.getCause();
     }
-    return event == null ? null : postEvent(event);
   }
 
   /** Returns why the request failed, or null if the receiver has acknowledged the event. */
-  private @Nullable String postEvent(Event event) throws InterruptedException {
+  private @Nullable String postEvent(Event event) {
     String body = Json.writeString(event);
     long timestamp = Instant.now().getEpochSecond();
-    CompletableFuture<HttpResponse<Void>> response =
-        http.sendAsync(
-            HttpRequest.newBuilder(url)
-                .header("content-type", "application/json")
-                .header("webhook-id", event.id())
-                .header("webhook-timestamp", Long.toString(timestamp))
-                .header("webhook-signature", signPayload(secret, event.id(), timestamp, body))
-                .POST(HttpRequest.BodyPublishers.ofString(body))
-                .build(),
-            HttpResponse.BodyHandlers.discarding());
+    Map<String, String> headers =
+        Map.of(
+            "webhook-id", event.id(),
+            "webhook-timestamp", Long.toString(timestamp),
+            "webhook-signature", signPayload(secret, event.id(), timestamp, body));
     try {
-      int status = response.get(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).statusCode();
-      return status / 100 == 2 ? null : "the receiver answered status=" + status;
-    } catch (ExecutionException exception) {
-      return "the request failed: " + exception.getCause();
-    } catch (TimeoutException _) {
-      return "the receiver did not answer within " + ATTEMPT_TIMEOUT.toSeconds() + " s";
-    } finally {
-      response.cancel(true);
+      OriginClient.Response response =
+          http.postJson(url.target(), headers, body.getBytes(StandardCharsets.UTF_8), false);
+      return response.isSuccess() ? null : "the receiver answered status=" + response.status();
+    } catch (IOException exception) {
+      return "the request failed: " + exception.getMessage();
     }
   }
 

@@ -120,6 +120,10 @@ final class HoldCommand {
           () -> {
             var _ = new Action.Transfer(grantee.getPayer(), amount.getAmount(), 0, fullMemo);
           });
+      return runWithResolvedId(id, grantee::resolveId, () -> sendCapture(grantee, fullMemo));
+    }
+
+    private int sendCapture(Grantee grantee, String fullMemo) throws IOException {
       UUID captureId = grantee.deriveId(id.getId());
       receipt.checkPath(debit -> debit.id().equals(captureId));
       return reportTimeoutAsUnknown(

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.Arguments;
 import org.tarnwell.cli.common.CommandException;
@@ -126,9 +127,13 @@ final class PaymentCommands {
     @Override
     int runCommand(NetworkClient client, Wallet unlimited) throws IOException {
       Grantee grantee = granteeOptions.findGrantee(client, unlimited, key.getFile());
-      if (grantee != null) {
-        return payUnderGrant(feeLimit.applyLimit(grantee));
-      }
+      return grantee != null
+          ? runWithResolvedId(
+              id, grantee::resolveId, () -> payUnderGrant(feeLimit.applyLimit(grantee)))
+          : runWithResolvedId(id, unlimited::resolveId, () -> payFromWallet(client, unlimited));
+    }
+
+    private int payFromWallet(NetworkClient client, Wallet unlimited) throws IOException {
       UUID paymentId = request != null ? request.id() : id.getId();
       // The id of an attempt differs from that of its request only in the last byte.
       receipt.checkPath(
@@ -275,16 +280,36 @@ final class PaymentCommands {
                       : ""));
     }
 
+    /** Returns the status of id, or else of a gateway's request with id as its Idempotency-Key. */
+    private static CompletableFuture<RequestResult> getOwnStatus(
+        UUID id,
+        IdOption.Resolver resolver,
+        Function<UUID, CompletableFuture<RequestResult>> lookup) {
+      CompletableFuture<UUID> resolvedId =
+          CompletableFuture.supplyAsync(
+              () -> IdOption.resolveGatewayId(resolver, id), Thread::startVirtualThread);
+      RequestResult result = lookup.apply(id).join();
+      UUID usedId =
+          result.status() == RequestResult.Status.UNKNOWN
+              ? resolvedId.exceptionally(_ -> id).join()
+              : id;
+      return usedId.equals(id) || usedId.equals(result.id())
+          ? CompletableFuture.completedFuture(result)
+          : lookup.apply(usedId);
+    }
+
     private CompletableFuture<RequestResult> getStatus(Grantee grantee) {
       if (id == null || request != null || payer != null) {
         throw createUsageError("with a grant's key, give --id without --request and --from");
       }
-      return grantee.getStatus(id);
+      return getOwnStatus(id, grantee::resolveId, grantee::getStatus);
     }
 
     private CompletableFuture<RequestResult> getStatus(Wallet wallet) {
       if (id != null && request == null) {
-        return payer == null ? wallet.getStatus(id) : wallet.getIncomingStatus(id, payer);
+        return payer == null
+            ? getOwnStatus(id, wallet::resolveId, wallet::getStatus)
+            : wallet.getIncomingStatus(id, payer);
       }
       if (request != null && id == null && payer == null) {
         return wallet.getStatus(request);

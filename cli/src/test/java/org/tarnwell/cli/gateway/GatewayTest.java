@@ -62,7 +62,7 @@ class GatewayTest {
   @Test
   @SuppressWarnings("NullAway") // The document runs no operation, so it needs no client.
   void openApiDocumentIsCurrent() throws IOException {
-    GatewayWallets wallets = new GatewayWallets(null, null, KEYS);
+    GatewayWallets wallets = new GatewayWallets(null, null, KEYS, null);
     String expected =
         OpenApiWriter.writeDocument(
             Operations.listOperations(

@@ -1,9 +1,9 @@
 package org.tarnwell.server.config;
 
-import java.net.URI;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.server.outbound.HttpUrl;
 
 /**
  * The etcd cluster that holds the chain's journal. Paths are relative to the configuration file.
@@ -25,14 +25,20 @@ public record EtcdConfig(
             ? Set.of("http", "https")
             : Set.of("https");
     for (String endpoint : endpoints) {
-      URI uri = URI.create(endpoint);
-      if (uri.getHost() == null
-          || !schemes.contains(String.valueOf(uri.getScheme()))
-          || !uri.getPath().matches("/?")) {
+      if (!isOrigin(endpoint, schemes)) {
         throw new IllegalArgumentException(
             "endpoint=%s of journal_etcd must be https://HOST:PORT, or http://HOST:PORT without TLS files"
                 .formatted(endpoint));
       }
+    }
+  }
+
+  private static boolean isOrigin(String endpoint, Set<String> schemes) {
+    try {
+      HttpUrl url = HttpUrl.parseUrl(endpoint);
+      return schemes.contains(url.scheme()) && url.target().equals("/");
+    } catch (IllegalArgumentException _) {
+      return false;
     }
   }
 }

@@ -5,10 +5,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.net.ProxySelector;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,15 +14,13 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.server.config.EtcdConfig;
+import org.tarnwell.server.outbound.HttpUrl;
+import org.tarnwell.server.outbound.OriginClient;
 import org.tarnwell.server.runtime.Log;
 
 /**
@@ -36,21 +31,25 @@ final class EtcdGateway implements AutoCloseable {
   /** Exceeds an election, which takes 1 to 2 s with etcd's defaults. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   private final List<String> endpoints;
-  private final HttpClient client;
+  private final List<OriginClient> clients;
   private int endpointIndex;
 
   EtcdGateway(Path configFile, EtcdConfig config) throws IOException {
     endpoints = config.endpoints();
-    client =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .sslContext(loadTls(configFile, config))
-            .build();
+    SSLContext tls = loadTls(configFile, config);
+    clients =
+        endpoints.stream()
+            .map(HttpUrl::parseUrl)
+            .map(
+                url ->
+                    new OriginClient(
+                        url, tls, ProxySelector.of(null), CONNECT_TIMEOUT, ATTEMPT_TIMEOUT))
+            .toList();
   }
 
   private static SSLContext loadTls(Path configFile, EtcdConfig config) throws IOException {
@@ -126,7 +125,7 @@ final class EtcdGateway implements AutoCloseable {
       do {
         String endpoint = endpoints.get(endpointIndex);
         try {
-          return sendAttempt(URI.create(endpoint).resolve("/v3/kv/" + operation), body);
+          return sendAttempt(clients.get(endpointIndex), "/v3/kv/" + operation, body);
         } catch (IOException | MalformedException exception) {
           if (failures.put(endpoint, exception.getMessage()) == null) {
             Log.logWarning(
@@ -144,33 +143,18 @@ final class EtcdGateway implements AutoCloseable {
         "no member has answered within timeout_s=" + REQUEST_TIMEOUT.toSeconds() + ": " + failures);
   }
 
-  private Map<?, ?> sendAttempt(URI uri, byte[] body) throws IOException, InterruptedException {
-    // The timeout of an HttpRequest does not cover the response's body.
-    Future<HttpResponse<String>> pending =
-        client.sendAsync(
-            HttpRequest.newBuilder(uri)
-                // A member without a leader then refuses at once.
-                .header("Grpc-Metadata-Hasleader", "true")
-                .POST(HttpRequest.BodyPublishers.ofByteArray(body))
-                .build(),
-            HttpResponse.BodyHandlers.ofString());
-    HttpResponse<String> response;
-    try {
-      response = pending.get(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (ExecutionException exception) {
-      throw new IOException(String.valueOf(exception.getCause()), exception);
-    } catch (TimeoutException exception) {
-      pending.cancel(true);
-      throw new IOException(
-          "no response within timeout_s=" + ATTEMPT_TIMEOUT.toSeconds(), exception);
-    }
-    if (response.statusCode() == 200
+  private static Map<?, ?> sendAttempt(OriginClient client, String target, byte[] body)
+      throws IOException {
+    // With this header, a member without a leader refuses at once.
+    OriginClient.Response response =
+        client.postJson(target, Map.of("Grpc-Metadata-Hasleader", "true"), body, true);
+    if (response.status() == 200
         && Json.readValue(Object.class, response.body()) instanceof Map<?, ?> object
         && object.containsKey("header")) {
       return object;
     }
     throw new IOException(
-        "status=%d body=%.200s".formatted(response.statusCode(), response.body().strip()));
+        "status=%d body=%.200s".formatted(response.status(), response.body().strip()));
   }
 
   private static String encodeKey(String key) {
@@ -188,6 +172,6 @@ final class EtcdGateway implements AutoCloseable {
 
   @Override
   public void close() {
-    client.shutdownNow();
+    clients.forEach(OriginClient::close);
   }
 }
