@@ -56,6 +56,7 @@ import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.Table;
 import org.tarnwell.replication.sync.FetchPacer;
 import org.tarnwell.replication.takeover.RedemptionRelay;
+import org.tarnwell.replication.witness.Witness;
 
 /** One operator's state machine: follows the chain, and routes events to its replicas. */
 public final class Node implements NodeEvents {
@@ -521,6 +522,7 @@ public final class Node implements NodeEvents {
         chain.getHeight(),
         current,
         former,
-        lostStateHeight == UNKNOWN_HEIGHT);
+        lostStateHeight == UNKNOWN_HEIGHT,
+        context == null ? List.of() : Witness.listRemainingLedgers(context));
   }
 }

@@ -190,7 +190,8 @@ final class StubNode implements NodeEvents, NodeQueries {
                 null,
                 null)),
         formerReplicas,
-        isReadingChain);
+        isReadingChain,
+        List.of());
   }
 
   @Override

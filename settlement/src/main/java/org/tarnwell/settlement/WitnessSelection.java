@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.WitnessSet;
@@ -24,17 +24,20 @@ final class WitnessSelection {
     return epoch.getThresholds().voteThreshold() < epoch.members().size();
   }
 
-  /** Takes whole quorums, in order, until they hold MIN_WITNESS_COUNT operators or none is left. */
+  /**
+   * Takes quorums, in order and without excluded, until they hold MIN_WITNESS_COUNT operators or
+   * none is left.
+   */
   static WitnessSet selectWitnesses(
-      EpochRecord epoch, long assignedAt, List<List<Integer>> quorums) {
-    SortedSet<Integer> witnesses = new TreeSet<>();
+      EpochRecord epoch, long assignedAt, List<List<Integer>> quorums, Set<Integer> excluded) {
+    NavigableSet<Integer> witnesses = new TreeSet<>();
     // The epoch's own honest majority is assumed in any case, and can only lower maxFaultyCount.
     Set<List<Integer>> honestMajorities = new LinkedHashSet<>(List.of(epoch.listMembers()));
     for (List<Integer> quorum : quorums) {
       if (witnesses.size() >= MIN_WITNESS_COUNT) {
         break;
       }
-      witnesses.addAll(quorum);
+      quorum.stream().filter(member -> !excluded.contains(member)).forEach(witnesses::add);
       honestMajorities.add(quorum);
     }
     int witnessCount = witnesses.size();

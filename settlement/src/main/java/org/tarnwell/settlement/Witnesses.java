@@ -2,7 +2,9 @@ package org.tarnwell.settlement;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Report;
@@ -70,20 +72,24 @@ final class Witnesses {
 
   /** Marks the ledgers whose witness sets are outdated for renewal; runs at a block's end. */
   void requestRenewals() {
+    Set<Integer> departing = listDepartingOperators();
     for (LedgerState ledger : state.ledgers) {
-      if (isOutdated(ledger) && requests.hasRenewalSlot()) {
+      if (isOutdated(ledger, departing) && requests.hasRenewalSlot()) {
         ledger.isRenewalDue = true;
       }
     }
   }
 
-  private boolean isOutdated(LedgerState ledger) {
+  private boolean isOutdated(LedgerState ledger, Set<Integer> departing) {
     WitnessSet current = ledger.witnessSets.get(ledger.currentEpoch);
     if (current == null
         || !WitnessSelection.needsWitnesses(ledger.getCurrentEpoch())
         || ledger.isFrozen()
         || ledger.pendingEpoch != 0) {
       return false;
+    }
+    if (!Collections.disjoint(current.witnesses(), departing)) {
+      return true;
     }
     long ageBlocks = state.getNextHeight() - current.assignedAt();
     if (ageBlocks < MIN_AGE_BLOCKS) {
@@ -110,7 +116,31 @@ final class Witnesses {
     return WitnessSelection.selectWitnesses(
         epoch,
         state.getNextHeight(),
-        WitnessSelection.needsWitnesses(epoch) ? rankQuorums(epoch) : List.of());
+        WitnessSelection.needsWitnesses(epoch) ? rankQuorums(epoch) : List.of(),
+        listDepartingOperators());
+  }
+
+  /**
+   * Returns the operators that have neither a stake nor a seat in any next epoch, and so may stop
+   * their nodes. An absent one is left to the slower renewal, so that a cascade causes no second
+   * one.
+   */
+  private Set<Integer> listDepartingOperators() {
+    Set<Integer> departing = new HashSet<>();
+    for (OperatorRecord operator : state.operators) {
+      if (state.hasFormatFiveRules()
+          && operator.stakedLedgerCount() == 0
+          && !operator.absent()
+          && !operator.convicted()) {
+        departing.add(operator.id());
+      }
+    }
+    for (int index = 0; index < state.ledgers.size() && !departing.isEmpty(); index++) {
+      LedgerState ledger = state.ledgers.get(index);
+      ledger.seats.forEach(departing::remove);
+      departing.remove(ledger.getNextOperator());
+    }
+    return departing;
   }
 
   /**

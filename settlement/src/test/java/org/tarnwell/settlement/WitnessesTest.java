@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tarnwell.protocol.chain.AccountOrder;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.EpochRequest;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.update.Attestation;
 
@@ -36,7 +38,7 @@ class WitnessesTest {
             .mapToObj(start -> IntStream.range(start, start + quorumSize).boxed().toList())
             .toList();
 
-    WitnessSet selected = WitnessSelection.selectWitnesses(epoch, 1, quorums);
+    WitnessSet selected = WitnessSelection.selectWitnesses(epoch, 1, quorums, Set.of());
 
     assertThat(selected.witnesses()).hasSize(witnessCount).allMatch(id -> id < 400);
     assertThat(
@@ -222,5 +224,27 @@ class WitnessesTest {
 
     assertThat(IntStream.range(0, 4).map(_ -> network.createBlock().witnessSets().size()))
         .containsExactly(4, 4, 4, 0);
+  }
+
+  @Test
+  void replacesAResignedWitnessAtOnce() {
+    TestNetwork network = new TestNetwork(9, 5, 50, 1);
+    assertThat(getNewestSet(network, 0).witnesses()).contains(8);
+    network.commitTransactions(network.createRequest(8, 8, EpochRequest.Kind.RESIGN));
+    network.reassignLedger(8);
+    for (int block = 0; block < 6; block++) {
+      network.commitTransactions(
+          IntStream.range(0, 9)
+              .filter(ledger -> network.getLedger(ledger).pendingEpoch() != 0)
+              .mapToObj(network::createHandover)
+              .toArray(Transaction[]::new));
+    }
+
+    assertThat(IntStream.range(0, 9))
+        .allSatisfy(
+            ledger -> {
+              assertThat(getNewestSet(network, ledger).witnesses()).hasSize(8).doesNotContain(8);
+              assertThat(network.getLedger(ledger).pendingEpoch()).isZero();
+            });
   }
 }

@@ -53,7 +53,7 @@ final class ResignCommand extends NetworkSubcommand {
     }
     return printResult(
         new Resigned(ledger, epoch.epoch(), epoch.operator(), epoch.listMembers()),
-        "Operator %d now runs ledger %d, in epoch %d. Stop the node only once operator status lists no replica."
+        "Operator %d now runs ledger %d, in epoch %d. Stop the node only once operator status lists no replica and exits with 0."
             .formatted(epoch.operator(), ledger, epoch.epoch()));
   }
 

@@ -145,10 +145,15 @@ class WitnessScenariosTest {
   @Test
   void smallNetworkRenewsAnEpochWhoseWitnessLostItsDisk() {
     Scenario scenario = new Scenario(Topology.createTopology(8, 5).withEncoding(false), 1);
-    assertThat(scenario.faults.wipeDisk(listOutsideWitnesses(scenario).getFirst(), 0.1)).isTrue();
-    scenario.simulation.runBlocks(LostWitnesses.MIN_RENEWAL_AGE_BLOCKS - 5);
-    assertThat(scenario.getEpoch().epoch()).isOne();
-    scenario.simulation.runUntil("a renewal", 15, () -> scenario.getEpoch().epoch() > 1);
+    int witness = listOutsideWitnesses(scenario).getFirst();
+    assertThat(scenario.faults.wipeDisk(witness, 0.1)).isTrue();
+    scenario.simulation.runUntil("a renewal", 8, () -> scenario.getEpoch().epoch() > 1);
+    scenario.simulation.runBlocks(5);
+    // A notice proves nothing, so the same witness causes no second renewal soon.
+    assertThat(scenario.faults.wipeDisk(witness, 0.1)).isTrue();
+    scenario.simulation.runBlocks(LostWitnesses.MIN_RENEWAL_AGE_BLOCKS - 15);
+    assertThat(scenario.getEpoch().epoch()).isEqualTo(2);
+    scenario.simulation.runUntil("a renewal", 20, () -> scenario.getEpoch().epoch() > 2);
     scenario.faults.killNode(scenario.listMembers().getFirst(), 3);
     assertPaymentsAreFast(scenario);
   }

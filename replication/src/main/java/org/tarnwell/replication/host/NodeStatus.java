@@ -11,13 +11,16 @@ import org.tarnwell.protocol.update.Totals;
  * @param operator the node's registry id, or -1 before it is registered
  * @param formerReplicas the replicas with role FORMER or phase PAUSED, which replicas omits
  * @param isReadingChain whether the node runs no ledger until the chain has shown it its tip
+ * @param witnessedLedgers those that it still witnesses, if its operator has neither a stake nor a
+ *     seat
  */
 public record NodeStatus(
     int operator,
     long chainHeight,
     List<ReplicaStatus> replicas,
     List<ReplicaStatus> formerReplicas,
-    boolean isReadingChain) {
+    boolean isReadingChain,
+    List<Integer> witnessedLedgers) {
   /** The node's part in a ledger. */
   public enum Role {
     OPERATOR,

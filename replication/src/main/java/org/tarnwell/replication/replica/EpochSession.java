@@ -118,7 +118,7 @@ final class EpochSession {
             timers.progress,
             new Deadline(timers.clock, startupMicros));
     witnessReader = new WitnessReader(context, record);
-    lostWitnesses = new LostWitnesses(context.chain(), record);
+    lostWitnesses = new LostWitnesses(context.chain(), record, timers.witnessNoticeHeights);
     witnessWriter = new WitnessWriter(context, rules, witnessReader);
     collector = new SignatureCollector(record.getThresholds(), context::verifyAttestation);
     takeover =

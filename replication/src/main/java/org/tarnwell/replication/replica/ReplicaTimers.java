@@ -1,5 +1,7 @@
 package org.tarnwell.replication.replica;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,10 @@ final class ReplicaTimers {
   final ProgressTimer progress;
   final SilenceTimer silence;
   final CensorshipCheck censorship;
+
+  /** See {@link org.tarnwell.replication.witness.LostWitnesses}. */
+  final Map<Integer, Long> witnessNoticeHeights = new HashMap<>();
+
   private final NodeContext context;
   private final LedgerHead log;
   private final Escalations escalations;

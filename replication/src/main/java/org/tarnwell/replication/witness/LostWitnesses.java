@@ -1,6 +1,8 @@
 package org.tarnwell.replication.witness;
 
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
@@ -14,10 +16,15 @@ public final class LostWitnesses {
 
   private final ChainView chain;
   private final EpochRecord epoch;
+  private final Map<Integer, Long> noticeHeights;
   private final Set<Integer> witnesses = new HashSet<>();
   private @Nullable WitnessSet set;
 
-  public LostWitnesses(ChainView chain, EpochRecord epoch) {
+  private boolean isEarlyRenewalDue;
+
+  /** noticeHeights outlasts the epoch, and has the height of each witness's last early renewal. */
+  public LostWitnesses(ChainView chain, EpochRecord epoch, Map<Integer, Long> noticeHeights) {
+    this.noticeHeights = noticeHeights;
     this.chain = chain;
     this.epoch = epoch;
   }
@@ -26,13 +33,24 @@ public final class LostWitnesses {
     set = chain.findWitnessSet(epoch.ledger(), epoch.epoch());
     if (set != null && set.witnesses().contains(peer)) {
       witnesses.add(peer);
+      Long lastHeight = noticeHeights.get(peer);
+      // If members are witnesses too, a failed minority already uses most of a read's tolerance.
+      if (!Collections.disjoint(set.witnesses(), epoch.listMembers())
+          && (lastHeight == null || chain.getHeight() >= lastHeight + MIN_RENEWAL_AGE_BLOCKS)) {
+        noticeHeights.put(peer, chain.getHeight());
+        isEarlyRenewalDue = true;
+      }
     }
   }
 
-  /** Returns whether they are over half of the failures that a write tolerates. */
+  /**
+   * Returns whether a notice has made it due, or they are over half of the failures that a write
+   * tolerates.
+   */
   public boolean isRenewalDue() {
-    return set != null
-        && chain.getHeight() >= set.assignedAt() + MIN_RENEWAL_AGE_BLOCKS
-        && 2 * witnesses.size() > set.witnesses().size() - set.writeThreshold();
+    return isEarlyRenewalDue
+        || (set != null
+            && chain.getHeight() >= set.assignedAt() + MIN_RENEWAL_AGE_BLOCKS
+            && 2 * witnesses.size() > set.witnesses().size() - set.writeThreshold());
   }
 }

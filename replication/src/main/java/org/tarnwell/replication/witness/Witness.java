@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.update.NodeSignature;
@@ -69,6 +71,26 @@ public final class Witness {
   public static void recordRollback(NodeContext context) {
     long height = context.chain().isTipConfirmed() ? context.chain().getHeight() : UNKNOWN_HEIGHT;
     new Rows(context.store()).putRow(Rollback.class, createRollbackKey(), new Rollback(height));
+  }
+
+  /**
+   * Returns the ledgers whose open epochs this node witnesses, once its operator has left the
+   * network.
+   */
+  public static List<Integer> listRemainingLedgers(NodeContext context) {
+    OperatorRecord self = Objects.requireNonNull(context.chain().findOperator(context.self()));
+    if (self.stakedLedgerCount() > 0 || self.seatCount() > 0 || self.convicted()) {
+      return List.of();
+    }
+    return context.chain().listLedgers().stream()
+        .flatMap(ledger -> context.chain().listOpenEpochs(ledger.id()).stream())
+        .flatMap(
+            epoch ->
+                Stream.ofNullable(context.chain().findWitnessSet(epoch.ledger(), epoch.epoch())))
+        .filter(set -> set.witnesses().contains(context.self()))
+        .map(WitnessSet::ledger)
+        .distinct()
+        .toList();
   }
 
   private long getRollbackHeight() {

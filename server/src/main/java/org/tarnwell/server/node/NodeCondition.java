@@ -189,11 +189,17 @@ final class NodeCondition {
 
   AdminStatus createAdminStatus() {
     NodeStatus status = node.getStatus();
+    List<String> problems = new ArrayList<>(listProblems().values());
+    if (!status.witnessedLedgers().isEmpty()) {
+      problems.add(
+          "this node still witnesses ledgers=%s, which need it in a freeze; keep it running until the chain has renewed their epochs"
+              .formatted(status.witnessedLedgers()));
+    }
     return new AdminStatus(
         status.operator(),
         status.chainHeight(),
         Stream.concat(status.replicas().stream(), status.formerReplicas().stream()).toList(),
-        List.copyOf(listProblems().values()),
+        problems,
         store.measureUsage());
   }
 
