@@ -18,7 +18,8 @@ import org.tarnwell.replication.storage.Table;
  * ended.
  */
 public final class GenesisImport {
-  private static final byte[] UNFINISHED_KEY = Table.NODE_STATE.createKey(1);
+  /** No earlier format has a key with a column in this table. Format 1 has one with the id 1. */
+  private static final byte[] UNFINISHED_KEY = Table.NODE_STATE.createKey(0, 0);
 
   private final Store store;
   private final int ledgerId;
@@ -32,8 +33,10 @@ public final class GenesisImport {
     log = new LedgerLog(store, ledgerId);
   }
 
+  /** It is false for any store with which a node has run, because that has the node's row. */
   public static boolean isUnfinished(Store store) {
-    return store.getValue(UNFINISHED_KEY) != null;
+    return store.getValue(UNFINISHED_KEY) != null
+        && store.getValue(Table.NODE_STATE.createKey(0)) == null;
   }
 
   /** Each ledger's updates must be consecutive. Returns whether there was any. */
