@@ -77,7 +77,7 @@ That check was possible, and was given up because it stopped intended payments. 
 ## Second attempt
 
 Both SDKs again read the new entries before each part, and review each debit outside the batch as the first review would. That stops no intended payment that the first review allows: `--allow-similar`, `allowsSimilarRows` and `checkReview` decide.
-The window shrinks from the whole run to one part in flight. It costs one linearizable read per part, and the verification of the run's own entries.
+The window shrinks from the whole run to one part in flight. It costs one linearizable read per part, and the verification of the run's own entries: in four alternating runs, a TypeScript batch of 3,000 rows went from 1.3-1.7 s to 1.5-2.0 s.
 
 Two batches whose parts are in flight together still both pay. A row with an id that derives from the wallet's newest batch debit would order all parts of a wallet.
 It was not built: it serializes a wallet's batches as the row log did, whose four bugs came from that, and an atomic part cannot hold such a row.
