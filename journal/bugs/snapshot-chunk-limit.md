@@ -16,10 +16,15 @@ Three more causes kept a large ledger from being copied over a slow link:
 | A peer got at most 256 ticks, and was dropped only when they had passed. Every tick also repeated the request, so duplicates filled the link. | The time follows the size, and the decision is made after 3 ticks from the rate. A request is repeated after twice the last response time. |
 | After a download of over 4,096 updates' time, the replica was again far enough behind for the next one. | It executes what was committed during the download. |
 
+At the limits (`MaximumSnapshotBenchmark`: 4,194,304 wallets with keys, feeds and grants, and 67 million ids), starting a snapshot copied all grants in one event of 8.5 s. A cursor like that of the wallets now takes 29 ms.
+That state has 3,691 chunks, and took 33 s to write and 88 s to restore on contended cores. It was not run on real processes.
+
+On real processes, with every peer link limited to 3 MB/s and 2,500 transfers a second, a wiped member of 5 installed 900,000 wallets with recovery keys after 68 s, and had caught up after 131 s (one run).
+
 **Rejected.** A certified size needs a new field in the header or the state root, which ledgers of format 4 lack. The size that `f + 1` holders name lets a dishonest operator and `f` members choose it.
 
 **Cost.** Up to a tick while a holder is dead. A holder keeps one more snapshot on its disk for each peer that downloads. A participant that names a false small size costs one round of the peers for each doubling.
 
 **Still possible.** A dishonest holder can make a replica restore 128 MiB plus twice the true size before the state root refuses it.
 
-**Tests.** `LargeSnapshotTest`, `SnapshotStoreTest.replacedSnapshotStaysUntilItsLastLeaseEnds` and `restartDeletesDraftsAndLeasedSnapshots`, `CatchUpPolicyTest.executesTheUpdatesThatWereCommittedDuringALongDownload`.
+**Tests.** `LargeSnapshotTest`, `DataStructureTest.streamOfGrantsIgnoresChangesDuringItsIteration`, `SnapshotStoreTest.replacedSnapshotStaysUntilItsLastLeaseEnds` and `restartDeletesDraftsAndLeasedSnapshots`, `CatchUpPolicyTest.executesTheUpdatesThatWereCommittedDuringALongDownload`.

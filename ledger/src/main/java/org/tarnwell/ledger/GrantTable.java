@@ -1,7 +1,9 @@
 package org.tarnwell.ledger;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -51,6 +54,30 @@ final class GrantTable {
       return rowHash;
     }
   }
+
+  /** Keeps the old rows of each wallet that changes before it is read. */
+  private final class Cursor {
+    final BitSet wallets = (BitSet) grantors.clone();
+    private final Map<Integer, List<GrantRow>> oldRows = new HashMap<>();
+    private int nextIndex;
+
+    List<GrantRow> takeRows(int walletIndex) {
+      nextIndex = walletIndex + 1;
+      if (nextIndex == wallets.length()) {
+        cursors.remove(this);
+      }
+      List<GrantRow> old = oldRows.remove(walletIndex);
+      return old == null ? listRows(walletIndex) : old;
+    }
+
+    void preserveRows(int walletIndex) {
+      if (walletIndex >= nextIndex && wallets.get(walletIndex)) {
+        oldRows.computeIfAbsent(walletIndex, GrantTable.this::listRows);
+      }
+    }
+  }
+
+  private final List<Cursor> cursors = new ArrayList<>(0);
 
   /** A wallet's rows are in order of creation. */
   private final Map<Integer, Map<Long, HashedRow>> rowsByWallet = new TreeMap<>();
@@ -95,8 +122,13 @@ final class GrantTable {
     return getRows(walletIndex).values().stream().map(hashed -> hashed.row).toList();
   }
 
-  List<GrantRow> listAllRows() {
-    return rowsByWallet.keySet().stream().map(this::listRows).flatMap(List::stream).toList();
+  /** Returns the current rows by wallet index. The stream is lazy, and ignores later changes. */
+  Stream<GrantRow> streamAllRows() {
+    Cursor cursor = new Cursor();
+    if (!grantors.isEmpty()) {
+      cursors.add(cursor);
+    }
+    return cursor.wallets.stream().mapToObj(cursor::takeRows).flatMap(List::stream);
   }
 
   long getHeldAmount(int walletIndex, long timeMillis) {
@@ -112,6 +144,7 @@ final class GrantTable {
 
   /** Adds row, or replaces the row of its scope. */
   void putRow(int walletIndex, GrantRow row) {
+    cursors.forEach(cursor -> cursor.preserveRows(walletIndex));
     long scope = row.grant().computeScope();
     Map<Long, HashedRow> rows =
         rowsByWallet.computeIfAbsent(walletIndex, _ -> LinkedHashMap.newLinkedHashMap(1));
@@ -125,6 +158,7 @@ final class GrantTable {
   }
 
   void removeRow(int walletIndex, long scope) {
+    cursors.forEach(cursor -> cursor.preserveRows(walletIndex));
     Map<Long, HashedRow> rows = getRows(walletIndex);
     Grant grant = Objects.requireNonNull(rows.remove(scope)).row.grant();
     rowCount--;

@@ -60,7 +60,7 @@ public final class SnapshotWriter {
       addSource(
           Stream.ofNullable(state.feeds.findLedgerViewKeys())
               .map(SnapshotChunk.LedgerViewKeys::new));
-      addSource(state.grants.listAllRows().stream().map(SnapshotChunk.StoredGrant::new));
+      addSource(state.grants.streamAllRows().map(SnapshotChunk.StoredGrant::new));
       addSource(state.lostScopes.listMarks().stream().map(SnapshotChunk.LostScope::new));
       if (state.advances.getDeficit() != 0) {
         addSource(Stream.of(new SnapshotChunk.Deficit(state.advances.getDeficit())));

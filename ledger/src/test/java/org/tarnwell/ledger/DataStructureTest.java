@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -19,6 +20,8 @@ import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.ReadNonce;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Grant;
+import org.tarnwell.protocol.wallet.GrantTerms;
 
 final class DataStructureTest {
   private final SplittableRandom random = new SplittableRandom(1);
@@ -126,5 +129,35 @@ final class DataStructureTest {
     Ledger restored = Ledger.restoreLedger(ledger.getHead(), chunks);
     assertThat(restored.findWallet(wallets.getLast().key()).getKeys().recoveryKey())
         .isEqualTo(recoveryKey);
+  }
+
+  @Test
+  void streamOfGrantsIgnoresChangesDuringItsIteration() {
+    SplittableRandom random = new SplittableRandom(1);
+    GrantTable table = new GrantTable();
+    Runnable changeRow =
+        () -> {
+          int walletIndex = random.nextInt(200);
+          List<GrantRow> rows = table.listRows(walletIndex);
+          if (!rows.isEmpty() && random.nextBoolean()) {
+            table.removeRow(walletIndex, rows.getFirst().grant().computeScope());
+            return;
+          }
+          PublicKey key = PublicKey.wrapArray(new byte[PublicKey.LENGTH]);
+          UUID id = new UUID(random.nextLong(), 0);
+          Grant grant = new Grant(key, id, GrantTerms.createGrant(key, 1), 0, 0, 0, 0, 0, 0);
+          table.putRow(walletIndex, new GrantRow(grant, 0, false, List.of()));
+        };
+    IntStream.range(0, 500).forEach(_ -> changeRow.run());
+    List<GrantRow> expected =
+        IntStream.range(0, 200).mapToObj(table::listRows).flatMap(List::stream).toList();
+
+    List<GrantRow> actual = new ArrayList<>();
+    for (Iterator<GrantRow> rows = table.streamAllRows().iterator(); rows.hasNext(); ) {
+      IntStream.range(0, 5).forEach(_ -> changeRow.run());
+      actual.add(rows.next());
+    }
+
+    assertThat(actual).hasSizeGreaterThan(100).isEqualTo(expected);
   }
 }
