@@ -266,20 +266,20 @@ export class ChainClient {
     }
   }
 
-  /** Waits until the chain signs that a verified withdrawal is paid. The ledger's nodes submit it. */
-  async waitForPayout(proof: ResultProof, signal: AbortSignal): Promise<void> {
+  /** Waits until the chain signs that a verified withdrawal is paid. Returns its slot fee. */
+  async waitForPayout(proof: ResultProof, signal: AbortSignal): Promise<bigint> {
     const { ledger } = getProvenHeader(proof.header);
     const entryHash = hashResult(proof.result);
     let lastFailure: unknown;
     while (!signal.aborted) {
       try {
-        const path = `/v1/ledgers/${ledger}/payouts/${entryHash}`;
-        const payout = await this.#fetchFact(path, "payout", signal);
+        const path = `/v1/ledgers/${ledger}/payouts/${entryHash}/status`;
+        const payout = await this.#fetchFact(path, "payout_status", signal);
         requireProof(
           payout.ledger === ledger && payout.entryHash === entryHash,
           `fact at path=${path} is for another payout`,
         );
-        if (payout.paid) return;
+        if (payout.paid) return payout.slotFee;
       } catch (error) {
         if (!signal.aborted) lastFailure = error;
       }

@@ -42,6 +42,8 @@ export type RequestResult = {
       status: "completed";
       /** Present for a payment. */
       receipt?: Receipt;
+      /** The part of a withdrawal's amount that the chain has kept, if any. */
+      slotFee?: bigint;
       /** The wallet did not send this payment but received it. Its sender chose the id. */
       isIncoming?: true;
       /** Present with isIncoming. It names the payment for Wallet.refundPayment. */
@@ -344,7 +346,10 @@ export class OutcomeReader {
     }
     const { type, memo } = result as Posting;
     // A withdrawal with a memo repeats one that the vault has paid, or repays an advance.
-    if (type === "withdrawal" && memo === "") await this.client.chain.waitForPayout(proof, signal);
+    if (type === "withdrawal" && memo === "") {
+      const slotFee = await this.client.chain.waitForPayout(proof, signal);
+      return { id, status: "completed", ...(slotFee > 0n && { slotFee }) };
+    }
     if (type !== "debit") return { id, status: "completed" };
     const credit = await this.#fetchCredit(this.#ledger, outcome, signal);
     if (credit.result.kind !== "refusal")

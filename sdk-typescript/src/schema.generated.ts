@@ -193,7 +193,8 @@ export type ChainFact =
   | ({ kind: "epoch" } & ChainFact_Epoch)
   | ({ kind: "account" } & ChainFact_Account)
   | ({ kind: "payout" } & ChainFact_Payout)
-  | ({ kind: "order_status" } & ChainFact_OrderStatus);
+  | ({ kind: "order_status" } & ChainFact_OrderStatus)
+  | ({ kind: "payout_status" } & ChainFact_PayoutStatus);
 export interface ChainFact_Account {
   chainHeight: bigint;
   key: string;
@@ -218,6 +219,13 @@ export interface ChainFact_Payout {
   ledger: number;
   entryHash: string;
   paid: boolean;
+}
+export interface ChainFact_PayoutStatus {
+  chainHeight: bigint;
+  ledger: number;
+  entryHash: string;
+  paid: boolean;
+  slotFee: bigint;
 }
 export interface ChainFact_Route {
   chainHeight: bigint;
@@ -1461,6 +1469,7 @@ export interface Schema {
   "ChainFact.Epoch": ChainFact_Epoch;
   "ChainFact.OrderStatus": ChainFact_OrderStatus;
   "ChainFact.Payout": ChainFact_Payout;
+  "ChainFact.PayoutStatus": ChainFact_PayoutStatus;
   "ChainFact.Route": ChainFact_Route;
   "ChainFact.Summary": ChainFact_Summary;
   "Credential": Credential;
@@ -1691,7 +1700,7 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "SelectedBase" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.GrantOutcome" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestNonce" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "RunningTotals" | "UpdateBody" | "UpdateEvidence" | "Grant" | "GrantIds.ScopeInput" | "GrantIds.SuffixInput" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.PayoutStatus" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "SelectedBase" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.GrantOutcome" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestNonce" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "RunningTotals" | "UpdateBody" | "UpdateEvidence" | "Grant" | "GrantIds.ScopeInput" | "GrantIds.SuffixInput" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
 
 export type Definition =
   | {
@@ -1743,11 +1752,12 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "CapacityStatus": {"fields":[["chainHeight","chain_height","long"],["policy","policy","CapacityPolicy?"],["operators","operators","CapacityStatus.OperatorUsage[]"],["ledgers","ledgers","CapacityStatus.LedgerDemand[]"]]},
   "CapacityStatus.LedgerDemand": {"fields":[["id","id","int"],["peakLoad","peak_load","Load"],["requiredClass","required_class","int"],["availableClass","available_class","int"],["relocating","relocating","boolean"],["operator","operator","int"],["undersizedParticipants","undersized_participants","int[]"]]},
   "CapacityStatus.OperatorUsage": {"fields":[["id","id","int"],["key","key","public_key"],["capacityClass","capacity_class","int"],["eligible","eligible","boolean"],["load","load","Load"]]},
-  "ChainFact": {"variants":[[1,"summary","ChainFact.Summary"],[2,"route","ChainFact.Route"],[3,"epoch","ChainFact.Epoch"],[4,"account","ChainFact.Account"],[5,"payout","ChainFact.Payout"],[6,"order_status","ChainFact.OrderStatus"]]},
+  "ChainFact": {"variants":[[1,"summary","ChainFact.Summary"],[2,"route","ChainFact.Route"],[3,"epoch","ChainFact.Epoch"],[4,"account","ChainFact.Account"],[5,"payout","ChainFact.Payout"],[6,"order_status","ChainFact.OrderStatus"],[7,"payout_status","ChainFact.PayoutStatus"]]},
   "ChainFact.Account": {"domain":22,"fields":[["chainHeight","chain_height","long"],["key","key","public_key"],["balance","balance","long"],["nonce","nonce","long"],["operator","operator","OperatorRecord?"],["stakes","stakes","StakeRecord[]"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2]},
   "ChainFact.Epoch": {"domain":21,"fields":[["chainHeight","chain_height","long"],["epoch","epoch","EpochRecord"]]},
   "ChainFact.OrderStatus": {"domain":88,"fields":[["chainHeight","chain_height","long"],["account","account","public_key"],["id","id","uuid"],["appliedAt","applied_at","long"],["instruction","instruction","AccountOrder.Instruction?"]]},
   "ChainFact.Payout": {"domain":23,"fields":[["chainHeight","chain_height","long"],["ledger","ledger","int"],["entryHash","entry_hash","hash"],["paid","paid","boolean"]]},
+  "ChainFact.PayoutStatus": {"domain":199,"fields":[["chainHeight","chain_height","long"],["ledger","ledger","int"],["entryHash","entry_hash","hash"],["paid","paid","boolean"],["slotFee","slot_fee","long"]]},
   "ChainFact.Route": {"domain":20,"fields":[["chainHeight","chain_height","long"],["ledger","ledger","LedgerRecord"],["epochs","epochs","EpochRecord[]"],["operators","operators","OperatorRecord[]"]]},
   "ChainFact.Summary": {"domain":19,"fields":[["chainHeight","chain_height","long"],["blockCapacity","block_capacity","int"],["stakeAmount","stake_amount","long"],["ledgerCount","ledger_count","int"],["operatorCount","operator_count","int"],["mempoolSize","mempool_size","int"],["poolBalance","pool_balance","long"],["totalSupply","total_supply","long"],["accountBalances","account_balances","long"],["stakeBalances","stake_balances","long"],["burned","burned","long"],["parameters","parameters","NetworkParameters?"]],"plainFieldCount":10,"formats":[1,1,1,1,1,1,1,1,1,1,2,2]},
   "Credential": {"variants":[[1,"reader","Credential.Reader"],[2,"payment","Credential.Payment"]]},

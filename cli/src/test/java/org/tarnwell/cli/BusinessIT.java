@@ -370,6 +370,8 @@ class BusinessIT {
                 .getString("id"))
         .isEqualTo(id);
     assertThat(cluster.verifyReceipt(receipt).getString("memo")).isEqualTo("17 café");
+    assertThat(cluster.verifyReceipt(receipt).getString("request")).isEqualTo(id);
+    assertThat(cluster.runWallet("history", viewKey).output()).containsOnlyOnce(id);
 
     cluster.runWallet("refund", viewKey, "--id", id).requireFailure("view key");
     cluster.runWallet("refund", payee, "--id", id, "--amount", 451).requireFailure("451");

@@ -372,6 +372,28 @@ class GatewayIT {
     }
   }
 
+  @Test
+  void ledgerViewKeyHidesNoWallet() throws Exception {
+    openWallet(0, "first");
+    Map<?, ?> addition =
+        (Map<?, ?>) ((List<?>) sendGet("wallets/0.first/history").body().get("entries")).getLast();
+    startCopy(100);
+    try (NetworkClient client = cluster.openClient()) {
+      client
+          .loadWallet(cluster.processes.getNode(0).getFiles().getKeyFile())
+          .addLedgerViewKey(PublicKey.parseHex("" + addition.get("counterparty")))
+          .join();
+      client.loadWallet(exportKey("0.second")).openWallet().join();
+    }
+    // The gateway sees the opening before its copy adds the view key.
+    assertThat(listEvents("type")).containsExactly("wallet.view_key_added");
+    Reply second = sendRequest(copyPort, "wallets", null, "{'ledger': 0, 'name': 'second'}").join();
+    fundWallet(second.getField("address"), 10);
+    assertThat(listEvents("type"))
+        .endsWith("wallet.view_key_added", "wallet.credit")
+        .containsOnlyOnce("wallet.credit");
+  }
+
   private static UUID deriveMarkerId(KeyFile master, Address wallet) throws Exception {
     Mac mac = Mac.getInstance("HmacSHA256");
     mac.init(new SecretKeySpec(master.seed().getArray(), mac.getAlgorithm()));

@@ -188,6 +188,13 @@ public final class ChainClient {
         fact -> fact.ledger() == ledger && fact.entryHash().equals(entryHash));
   }
 
+  public CompletableFuture<ChainFact.PayoutStatus> getPayoutStatus(int ledger, Hash entryHash) {
+    return getFact(
+        "/v1/ledgers/" + ledger + "/payouts/" + entryHash + "/status",
+        ChainFact.PayoutStatus.class,
+        fact -> fact.ledger() == ledger && fact.entryHash().equals(entryHash));
+  }
+
   /**
    * Returns consecutive blocks from fromHeight. The page's tipHeight is not signed.
    *

@@ -459,6 +459,14 @@ public final class NetworkClient implements AutoCloseable {
         .thenApply(outcome -> outcome.map(found -> found.proof().result()));
   }
 
+  /**
+   * Returns the id of the payment request that credit, a verified entry of ledger, has paid, as
+   * that ledger proves. It needs no key, and asks nobody unless the id has the form of an attempt.
+   */
+  public CompletableFuture<Optional<UUID>> findPaidRequest(int ledger, Result.Posting credit) {
+    return requests.findPaidRequest(ledger, credit, computeDeadlineNs());
+  }
+
   /** Reads linearizably. Fails with NOT_FOUND if the wallet is not open. */
   public CompletableFuture<WalletView> getBalance(Address wallet) {
     return readBalance(getReader(wallet));

@@ -22,7 +22,7 @@ final class PayoutCollector {
     this.caller = caller;
   }
 
-  CompletableFuture<ChainFact.Payout> collectPayout(
+  CompletableFuture<ChainFact.PayoutStatus> collectPayout(
       WalletReader wallet, UUID id, ResultProof withdrawal, long deadlineNs) {
     CompletableFuture<ResultProof> payable =
         isPayable(withdrawal)
@@ -40,15 +40,15 @@ final class PayoutCollector {
         .whenComplete((_, _) -> Scheduler.abandonFuture(payable));
   }
 
-  private ChainFact.Payout pollPayout(
+  private ChainFact.PayoutStatus pollPayout(
       int ledger, Hash entryHash, CompletableFuture<ResultProof> payable, long deadlineNs)
       throws InterruptedException {
     ChainClient chain = caller.getChain();
     String state = "the withdrawal is saved, and its payout is pending";
     long submittedAtHeight = -1;
     while (true) {
-      ChainFact.Payout payout =
-          chain.retryQuery(() -> chain.getPayout(ledger, entryHash), deadlineNs);
+      ChainFact.PayoutStatus payout =
+          chain.retryQuery(() -> chain.getPayoutStatus(ledger, entryHash), deadlineNs);
       if (payout.paid()) {
         return payout;
       }

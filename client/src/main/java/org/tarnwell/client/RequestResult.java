@@ -17,6 +17,8 @@ import org.tarnwell.protocol.wallet.Reason;
  * @param isRepeat whether this refund, batch row or payment of a payment request was already saved,
  *     so that this call sent nothing. Except for a refund, concurrent calls send one payment
  *     together and may all have false.
+ * @param slotFee the part of a completed withdrawal's amount that the chain has kept, so that the
+ *     account has not received it
  */
 public record RequestResult(
     UUID id,
@@ -25,7 +27,8 @@ public record RequestResult(
     @Nullable ResultProof decision,
     String detail,
     boolean incoming,
-    boolean isRepeat) {
+    boolean isRepeat,
+    long slotFee) {
   /** Every status but UNKNOWN is final. */
   public enum Status {
     /**
@@ -51,12 +54,28 @@ public record RequestResult(
     this(id, status, outcome, decision, detail, false, false);
   }
 
+  /** Creates a result without a slot fee. */
+  public RequestResult(
+      UUID id,
+      Status status,
+      @Nullable ResultProof outcome,
+      @Nullable ResultProof decision,
+      String detail,
+      boolean incoming,
+      boolean isRepeat) {
+    this(id, status, outcome, decision, detail, incoming, isRepeat, 0);
+  }
+
+  RequestResult withSlotFee(long fee) {
+    return new RequestResult(id, status, outcome, decision, detail, incoming, isRepeat, fee);
+  }
+
   static RequestResult createUnknown(UUID id, String detail) {
     return new RequestResult(id, Status.UNKNOWN, null, null, detail);
   }
 
   RequestResult withId(UUID newId) {
-    return new RequestResult(newId, status, outcome, decision, detail, incoming, isRepeat);
+    return new RequestResult(newId, status, outcome, decision, detail, incoming, isRepeat, slotFee);
   }
 
   boolean hasFailed() {
@@ -64,7 +83,7 @@ public record RequestResult(
   }
 
   RequestResult markAsRepeat() {
-    return new RequestResult(id, status, outcome, decision, detail, incoming, true);
+    return new RequestResult(id, status, outcome, decision, detail, incoming, true, slotFee);
   }
 
   /** Returns the receipt of a completed transfer. */

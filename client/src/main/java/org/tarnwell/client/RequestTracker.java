@@ -386,7 +386,7 @@ final class RequestTracker {
     if (entry.isPayableWithdrawal()) {
       return payouts
           .collectPayout(wallet, id, proof, deadlineNs)
-          .thenApply(_ -> completed)
+          .thenApply(payout -> completed.withSlotFee(payout.slotFee()))
           .exceptionally(failure -> createUnknown(id, proof, failure));
     }
     if (entry.type() != EntryType.DEBIT || outcome.credit() != null) {
@@ -458,14 +458,40 @@ final class RequestTracker {
   /** Returns whether the recipient's ledger has committed debit as the payment of requestId. */
   CompletableFuture<Boolean> isRequestPayment(
       Address payer, UUID requestId, Result.Posting debit, long deadlineNs) {
-    Address recipient = OutcomeChecks.getRecipient(debit);
     Credential token = Credential.Payment.findCredential(payer.ledger(), debit);
+    return isRequestPayment(
+        payer, OutcomeChecks.getRecipient(debit), requestId, debit.id(), token, deadlineNs);
+  }
+
+  /** Implements {@link NetworkClient#findPaidRequest}. */
+  CompletableFuture<Optional<UUID>> findPaidRequest(
+      int ledger, Result.Posting credit, long deadlineNs) {
+    Address payer = credit.counterparty();
+    if (credit.type() != EntryType.CREDIT
+        || payer == null
+        || RequestIds.getAttemptNumber(credit.id()) < 1) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    UUID requestId = RequestIds.removeAttemptNumber(credit.id());
+    Credential token = Credential.Payment.findCredential(ledger, credit);
+    return isRequestPayment(
+            payer, new Address(ledger, credit.wallet()), requestId, credit.id(), token, deadlineNs)
+        .thenApply(isPayment -> isPayment ? Optional.of(requestId) : Optional.empty());
+  }
+
+  private CompletableFuture<Boolean> isRequestPayment(
+      Address payer,
+      Address recipient,
+      UUID requestId,
+      UUID paymentId,
+      @Nullable Credential token,
+      long deadlineNs) {
     AnswerHandler<ResultProof> handler =
         answer -> {
           ResultProof proof = AnswerHandler.requireType(Answer.Outcome.class, answer).proof();
           VerificationException.requireEqual(
               "result",
-              new Result.RequestPayment(recipient.key(), requestId, payer, debit.id()),
+              new Result.RequestPayment(recipient.key(), requestId, payer, paymentId),
               proof.result());
           caller.getProofs().verifyResult(recipient.ledger(), proof);
           return proof;

@@ -78,6 +78,8 @@ final class FakeNetwork implements AutoCloseable {
   volatile boolean chainDown;
 
   /** Whether the chain states that every withdrawal is paid; a submitted proof sets it. */
+  volatile long slotFee;
+
   volatile boolean isPaid;
 
   volatile boolean ignoresWithdrawals;
@@ -363,7 +365,7 @@ final class FakeNetwork implements AutoCloseable {
     }
     FakeLedger ledger = ledgers.get(Integer.parseInt(path[3]));
     if (path.length > 4 && path[4].equals("payouts")) {
-      return new ChainFact.Payout(height, ledger.id, Hash.parseHex(path[5]), isPaid);
+      return new ChainFact.PayoutStatus(height, ledger.id, Hash.parseHex(path[5]), isPaid, slotFee);
     }
     if (path.length > 4) {
       EpochRecord epoch = ledger.epochs.get(Integer.parseInt(path[5]));

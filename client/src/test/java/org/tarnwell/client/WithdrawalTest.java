@@ -28,7 +28,9 @@ class WithdrawalTest extends NetworkFixture {
 
   @Test
   void submitsItsProofAndResumes() {
+    network.slotFee = 1;
     RequestResult result = wallet.withdrawFunds(ID, ACCOUNT, 9).join();
+    assertThat(result.slotFee()).isEqualTo(1);
     assertThat(result.status()).isEqualTo(Status.COMPLETED);
     assertThat(wallet.resumeWithdrawal(ID).join()).isEqualTo(result);
     assertThat(network.receivedTransactions)

@@ -28,6 +28,9 @@ final class ArchivedRecords {
     @Tag(5)
     record Epoch(int ledger, int epoch) implements RowKey {}
 
+    @Tag(10)
+    record PayoutFee(PayoutFees.Key key) implements RowKey {}
+
     @Tag(20)
     record Account(PublicKey key) implements RowKey {}
 
@@ -96,6 +99,14 @@ final class ArchivedRecords {
 
   void putPayout(int ledger, Hash entryHash) {
     archive.putValue(encodeKey(new RowKey.Payout(ledger, entryHash)), new byte[] {1});
+  }
+
+  PayoutFees.@Nullable Row findPayoutFee(PayoutFees.Key key) {
+    return findRow(PayoutFees.Row.class, new RowKey.PayoutFee(key));
+  }
+
+  void putPayoutFee(PayoutFees.Row row) {
+    putRow(PayoutFees.Row.class, new RowKey.PayoutFee(row.key()), row);
   }
 
   EpochRecord getEpoch(int ledger, int epoch) {

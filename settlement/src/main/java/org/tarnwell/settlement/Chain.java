@@ -424,4 +424,10 @@ public final class Chain {
     boolean isPaid = state.hasLedger(ledger) && state.ledgers.get(ledger).isPaid(entryHash);
     return new ChainFact.Payout(state.getHeight(), ledger, entryHash, isPaid);
   }
+
+  public ChainFact.PayoutStatus getPayoutStatus(int ledger, Hash entryHash) {
+    long slotFee = state.payoutFees.getFee(new PayoutFees.Key(ledger, entryHash));
+    return new ChainFact.PayoutStatus(
+        state.getHeight(), ledger, entryHash, getPayout(ledger, entryHash).paid(), slotFee);
+  }
 }

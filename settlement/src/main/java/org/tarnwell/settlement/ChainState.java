@@ -61,7 +61,8 @@ final class ChainState implements ChainRecords {
       @Since(3) List<Integer> accountBackedOperators,
       @Since(4) List<Integer> lostOperators,
       @Since(4) long archivedHeight,
-      @Since(4) CapacityState.@Nullable Snapshot capacity) {}
+      @Since(4) CapacityState.@Nullable Snapshot capacity,
+      @Since(5) List<PayoutFees.Row> payoutFees) {}
 
   private record EpochKey(int ledger, int epoch) {}
 
@@ -74,6 +75,7 @@ final class ChainState implements ChainRecords {
   final List<LostMembers> blockLostMembers = new ArrayList<>();
   final ArchivedRecords archive;
   final AppliedOrders appliedOrders;
+  final PayoutFees payoutFees;
 
   /** The height at which each operator last proved its presence. */
   final SortedMap<Integer, Long> presences = new TreeMap<>();
@@ -119,6 +121,7 @@ final class ChainState implements ChainRecords {
   ChainState(Parameters parameters, ChainArchive archive) {
     this.archive = new ArchivedRecords(archive);
     this.appliedOrders = new AppliedOrders(this.archive);
+    this.payoutFees = new PayoutFees(this.archive);
     this.accounts = new Accounts(this.archive);
     this.parameters = parameters;
   }
@@ -144,6 +147,7 @@ final class ChainState implements ChainRecords {
     state.lostOperators.addAll(snapshot.lostOperators());
     state.publishedParameters = snapshot.networkParameters();
     state.capacity.restoreSnapshot(snapshot.capacity());
+    snapshot.payoutFees().forEach(state.payoutFees::addRow);
     snapshot.appliedOrders().forEach(state.appliedOrders::addOrder);
     OperatorHeight.restoreEntries(snapshot.presences(), state.presences);
     OperatorHeight.restoreEntries(snapshot.absences(), state.absences);
@@ -183,7 +187,8 @@ final class ChainState implements ChainRecords {
         List.copyOf(accountBackedOperators),
         List.copyOf(lostOperators),
         archive.getHeight(),
-        capacity.createSnapshot());
+        capacity.createSnapshot(),
+        payoutFees.listRecentRows());
   }
 
   /** The import of format 1 reads past epochs from memory, so they stay there until it ends. */
@@ -191,6 +196,7 @@ final class ChainState implements ChainRecords {
     if (publishedParameters != null) {
       accounts.archiveAccounts();
       appliedOrders.archiveOrders();
+      payoutFees.archiveRows();
       ledgers.forEach(LedgerState::archiveRecords);
       archive.putHeight(height);
     }

@@ -109,6 +109,9 @@ final class Payouts {
       long fee = SlotFees.getPayoutFee(state, ledger, entry.amount());
       ledger.payoutMeter.countTransaction();
       state.burned += fee;
+      if (fee > 0 && state.hasFormatFiveRules()) {
+        state.payoutFees.addRow(new PayoutFees.Row(new PayoutFees.Key(ledger.id, entryHash), fee));
+      }
       stakes.payIncome(account, entry.amount() - fee);
     };
   }

@@ -202,11 +202,14 @@ class BlockSpaceTest {
   void paysALargerWithdrawalInTheNextBlockAndChargesTheFloodOfItsLedger() {
     TestNetwork network = TestNetwork.createNetwork(5);
     long height = 1;
+    List<Hash> entryHashes = new ArrayList<>();
     for (int blockCount = 0; blockCount < 5; blockCount++) {
       while (network.chain.getSummary().mempoolSize() < Mempool.MAX_ENTRIES_PER_PRIORITY) {
         network.submitValid(network.createWithdrawal(0, ++height, 50, 1));
       }
-      network.submitValid(network.createWithdrawal(0, ++height, 51, 7000));
+      Transaction.Withdrawal withdrawal = network.createWithdrawal(0, ++height, 51, 7000);
+      entryHashes.add(withdrawal.proof().result().computeHash());
+      network.submitValid(withdrawal);
       network.submitValid(network.createWithdrawal(1, ++height, 52, 7000));
       network.createBlock();
     }
@@ -215,6 +218,9 @@ class BlockSpaceTest {
     assertThat(network.getBalance(50)).isEqualTo(3 * 48);
     assertThat(network.getBalance(51)).isEqualTo(5 * 7000 - 2);
     assertThat(network.getBalance(52)).isEqualTo(5 * 7000);
+    assertThat(entryHashes)
+        .extracting(hash -> network.chain.getPayoutStatus(0, hash).slotFee())
+        .containsExactly(0L, 0L, 0L, 1L, 1L);
   }
 
   /** Two slots per block are the share of a busy chain, and stay within the free allowance. */

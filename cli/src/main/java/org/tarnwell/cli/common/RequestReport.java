@@ -12,6 +12,7 @@ import org.tarnwell.protocol.wallet.Reason;
  * What a command prints about a request.
  *
  * @param id null for a refund without an outcome, whose id is not decided yet
+ * @param slotFee the part of a withdrawal's amount that the chain has kept, if any
  * @param from the payer, if the wallet received this payment
  * @param memo of a received payment
  * @param reason why it was rejected or refunded
@@ -23,6 +24,7 @@ public record RequestReport(
     RequestResult.Status status,
     @Nullable Long amount,
     @Nullable Long fee,
+    @Nullable Long slotFee,
     @Nullable Address from,
     @Nullable String memo,
     @Nullable Reason reason,
@@ -40,6 +42,7 @@ public record RequestReport(
         result.status(),
         entry == null ? null : entry.amount(),
         entry == null ? null : entry.fee(),
+        result.slotFee() == 0 ? null : result.slotFee(),
         credit == null ? null : credit.counterparty(),
         credit == null ? null : credit.memo(),
         result.getReason(),
@@ -67,6 +70,9 @@ public record RequestReport(
             + amount
             + ", fee "
             + fee
+            + (slotFee == null
+                ? ""
+                : ", slot fee %d, so the account received %d".formatted(slotFee, amount - slotFee))
             + (repeat == null ? "" : " (paid earlier; nothing was paid now)");
   }
 

@@ -75,7 +75,7 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
         && payments.stream().anyMatch(row -> row.status() == FinalStatus.COMPLETED)) {
       throw new PartialSplitException(id, payments);
     }
-    return new Outcome(id, decisive.status(), decisive.reason(), null, null, payments);
+    return new Outcome(id, decisive.status(), decisive.reason(), null, null, null, payments);
   }
 
   Outcome sendWithdrawal(Input input) {
@@ -234,6 +234,7 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
         result.getReason(),
         entry == null ? null : entry.amount(),
         entry == null ? null : entry.fee(),
+        result.slotFee() == 0 ? null : result.slotFee(),
         null);
   }
 }

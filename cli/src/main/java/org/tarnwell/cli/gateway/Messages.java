@@ -99,6 +99,7 @@ final class Messages {
   /**
    * The final result of a request.
    *
+   * @param slotFee the part of a withdrawal's amount that the chain has kept, if any
    * @param payments those of a split that was debited, which have all completed or all failed
    */
   record Outcome(
@@ -107,6 +108,7 @@ final class Messages {
       @Nullable Reason reason,
       @Nullable Long amount,
       @Nullable Long fee,
+      @Nullable Long slotFee,
       @Nullable List<PaymentOutcome> payments) {}
 
   record PaymentOutcome(

@@ -37,7 +37,7 @@ final class BatchCommand extends WalletSubcommand {
   private static final int MAX_REPORTED_FAILURES = 20;
   private static final RequestReport UNKNOWN_REPORT =
       new RequestReport(
-          null, RequestResult.Status.UNKNOWN, null, null, null, null, null, null, null);
+          null, RequestResult.Status.UNKNOWN, null, null, null, null, null, null, null, null);
 
   @Parameters(
       paramLabel = "FILE.csv",

@@ -1,7 +1,9 @@
 package org.tarnwell.cli.wallet;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -16,6 +18,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "history", description = "Print the verified history, oldest entry first.")
 final class HistoryCommand extends ReadSubcommand {
+  private static final int MAX_PENDING_ROWS = 256;
+
   @Option(
       names = "--after",
       paramLabel = "SEQUENCE",
@@ -38,6 +42,11 @@ final class HistoryCommand extends ReadSubcommand {
   @Option(names = "--csv", description = "Print CSV.")
   private boolean csv;
 
+  @FunctionalInterface
+  private interface RowFactory {
+    CompletableFuture<HistoryRow> createRow(Result.WalletEntry entry);
+  }
+
   record History(List<HistoryRow> entries) {}
 
   @Override
@@ -53,9 +62,18 @@ final class HistoryCommand extends ReadSubcommand {
       throw createUsageError("--follow excludes --from and --to. Use --after.");
     }
     WalletView firstPage = readPage(wallet, after, period.isChosen() ? 0 : limit);
+    PaidRequests requests =
+        new PaidRequests(client, wallet.getAddress().ledger(), this::printDiagnostic);
+    RowFactory factory =
+        entry ->
+            csv
+                ? CompletableFuture.completedFuture(HistoryRow.createRow(entry))
+                : requests
+                    .findRequest(entry)
+                    .thenApply(id -> HistoryRow.createRow(entry, id.orElse(null)));
     if (isJson() && !follow) {
       List<HistoryRow> rows = new ArrayList<>();
-      visitSelection(wallet, firstPage, entry -> rows.add(HistoryRow.createRow(entry)));
+      visitRows(wallet, firstPage, factory, rows::add);
       return printResult(new History(rows), "");
     }
     if (!isJson()) {
@@ -63,14 +81,33 @@ final class HistoryCommand extends ReadSubcommand {
     }
     long entryCount;
     try {
-      entryCount = visitSelection(wallet, firstPage, this::printEntry);
+      entryCount = visitRows(wallet, firstPage, factory, this::printRow);
     } finally {
       flushOutput();
     }
     if (follow && entryCount < limit) {
-      followEntries(wallet, after + entryCount);
+      followEntries(wallet, factory, after + entryCount);
     }
     return EXIT_SUCCESS;
+  }
+
+  /** Creates rows concurrently, and visits them in order. Returns their number. */
+  private long visitRows(
+      Wallet wallet, WalletView firstPage, RowFactory factory, Consumer<HistoryRow> visitor) {
+    Queue<CompletableFuture<HistoryRow>> pendingRows = new ArrayDeque<>();
+    try {
+      return visitSelection(
+          wallet,
+          firstPage,
+          entry -> {
+            pendingRows.add(factory.createRow(entry));
+            if (pendingRows.size() > MAX_PENDING_ROWS) {
+              visitor.accept(pendingRows.remove().join());
+            }
+          });
+    } finally {
+      pendingRows.forEach(row -> visitor.accept(row.join()));
+    }
   }
 
   /** Returns the number of entries visited. */
@@ -110,14 +147,14 @@ final class HistoryCommand extends ReadSubcommand {
     }
   }
 
-  private void followEntries(Wallet wallet, long cursor) {
+  private void followEntries(Wallet wallet, RowFactory factory, long cursor) {
     CompletableFuture<Object> finished = new CompletableFuture<>();
     CompletableFuture<?> following =
         wallet.followHistory(
             cursor,
             entry -> {
               if (!finished.isDone()) {
-                printEntry(entry);
+                printRow(factory.createRow(entry).join());
                 flushOutput();
               }
               if (entry.sequence() - after >= limit) {
@@ -133,8 +170,7 @@ final class HistoryCommand extends ReadSubcommand {
         .join();
   }
 
-  private void printEntry(Result.WalletEntry entry) {
-    HistoryRow row = HistoryRow.createRow(entry);
+  private void printRow(HistoryRow row) {
     getOutput()
         .println(
             isJson()

@@ -20,6 +20,7 @@ import org.tarnwell.protocol.wallet.EntryType;
  * One history entry, as the command line shows it.
  *
  * @param time ISO 8601 in UTC; null for an entry of the genesis or of format 1
+ * @param request the payment request that a credit has paid; only {@code wallet history} has it
  */
 public record HistoryRow(
     JsonNumber sequence,
@@ -31,7 +32,8 @@ public record HistoryRow(
     @Nullable String counterparty,
     String memo,
     JsonNumber chainHeight,
-    @Nullable String time) {
+    @Nullable String time,
+    @Nullable UUID request) {
   static final String CSV_HEADER =
       "sequence,chain_height,type,amount,fee,balance,id,counterparty,memo,time";
   static final String TEXT_FORMAT = "%8s  %-24s  %-17s  %15s  %6s  %15s  %-36s  %s";
@@ -45,6 +47,10 @@ public record HistoryRow(
       CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.NON_NUMERIC).get();
 
   public static HistoryRow createRow(Result.WalletEntry entry) {
+    return createRow(entry, null);
+  }
+
+  static HistoryRow createRow(Result.WalletEntry entry, @Nullable UUID request) {
     return new HistoryRow(
         new JsonNumber(entry.sequence()),
         entry.type(),
@@ -55,7 +61,8 @@ public record HistoryRow(
         formatCounterparty(entry),
         entry.memo(),
         new JsonNumber(entry.chainHeight()),
-        entry.timeMillis() == 0 ? null : formatTime(Instant.ofEpochMilli(entry.timeMillis())));
+        entry.timeMillis() == 0 ? null : formatTime(Instant.ofEpochMilli(entry.timeMillis())),
+        request);
   }
 
   static String formatTime(Instant time) {
@@ -86,7 +93,10 @@ public record HistoryRow(
             fee,
             balance,
             id,
-            Objects.toString(counterparty, "-") + "  " + Texts.escapeMemo(memo))
+            Objects.toString(counterparty, "-")
+                + (request == null ? "" : " for request " + request)
+                + "  "
+                + Texts.escapeMemo(memo))
         .stripTrailing();
   }
 

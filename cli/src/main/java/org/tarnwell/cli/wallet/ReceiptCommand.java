@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.JsonFiles;
@@ -29,9 +30,21 @@ import picocli.CommandLine.Parameters;
 public final class ReceiptCommand {
   /** What a valid receipt proves. A payee must compare it with what they expected. */
   public record Summary(
-      boolean valid, UUID id, Address from, Address to, long amount, long fee, String memo) {
+      boolean valid,
+      UUID id,
+      Address from,
+      Address to,
+      long amount,
+      long fee,
+      String memo,
+      @Nullable UUID request) {
     /** Summarizes a receipt that has been verified. */
     public static Summary createSummary(Receipt receipt) {
+      return createSummary(receipt, null);
+    }
+
+    /** request is the payment request that the payment has paid. */
+    static Summary createSummary(Receipt receipt, @Nullable UUID request) {
       Result.Posting debit = (Result.Posting) receipt.debit().result();
       return new Summary(
           true,
@@ -40,7 +53,8 @@ public final class ReceiptCommand {
           OutcomeChecks.getRecipient(debit),
           debit.amount(),
           debit.fee(),
-          debit.memo());
+          debit.memo(),
+          request);
     }
   }
 
@@ -79,8 +93,15 @@ public final class ReceiptCommand {
     @Override
     public Integer call() throws IOException {
       Receipt receipt = JsonFiles.readFile(Receipt.class, receiptFile, "a receipt");
+      UUID request;
       try (NetworkClient client = network.openClient()) {
         client.verifyReceipt(receipt).join();
+        request =
+            new PaidRequests(
+                    client, receipt.credit().header().getHeader().ledger(), this::printDiagnostic)
+                .findRequest((Result.Posting) receipt.credit().result())
+                .join()
+                .orElse(null);
       } catch (CompletionException failure) {
         if (failure.getCause() instanceof VerificationException invalid) {
           throw new CommandException(
@@ -88,7 +109,10 @@ public final class ReceiptCommand {
         }
         throw failure;
       }
-      return printResult(Summary.createSummary(receipt), describeReceipt(receipt));
+      return printResult(
+          Summary.createSummary(receipt, request),
+          describeReceipt(receipt)
+              + (request == null ? "" : "\nIt pays the payment request " + request + "."));
     }
   }
 }

@@ -99,6 +99,16 @@ public sealed interface ChainFact {
   record Payout(long chainHeight, int ledger, Hash entryHash, boolean paid) implements ChainFact {}
 
   /**
+   * As {@link Payout}, whose fields released clients fix.
+   *
+   * @param slotFee the part of the amount that the account has not received; 0 before format 5
+   */
+  @Tag(7)
+  @Domain(199)
+  record PayoutStatus(long chainHeight, int ledger, Hash entryHash, boolean paid, long slotFee)
+      implements ChainFact {}
+
+  /**
    * Whether an account's order has been applied.
    *
    * @param appliedAt the height of the block that applied it, or 0

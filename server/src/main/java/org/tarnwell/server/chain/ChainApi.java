@@ -110,6 +110,12 @@ public final class ChainApi {
                 exchange.parsePathParameter("id", UUID::fromString)));
     addFactRoute(
         router,
+        "/v1/ledgers/{ledger}/payouts/{hash}/status",
+        exchange ->
+            chain.getPayoutStatus(
+                parseLedger(exchange), exchange.parsePathParameter("hash", Hash::parseHex)));
+    addFactRoute(
+        router,
         "/v1/ledgers/{ledger}/payouts/{hash}",
         exchange ->
             chain.getPayout(
