@@ -16,7 +16,10 @@ import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.Rows;
 import org.tarnwell.replication.storage.SnapshotStore;
+import org.tarnwell.replication.storage.Table;
+import org.tarnwell.replication.sync.LedgerSalvage;
 
 /** A node returns with the ledger's last copy, and its only snapshot is above the declared base. */
 class VoidSnapshotTest {
@@ -111,6 +114,42 @@ class VoidSnapshotTest {
         "an epoch without the holder",
         80,
         () -> !scenario.world.getChain().listParticipants(0).contains(0));
+    holder.startNode();
+    assertResumesFromBase();
+  }
+
+  /** No peer can fill the gap, so the holder waits for the salvage of an older copy. */
+  @Test
+  void logWithAGapKeepsItsVoidSnapshotAndResumesAfterASalvage() {
+    SimulatedDisk disk = holder.getDisk();
+    SimulatedDisk copy = disk.createCopy();
+    LedgerLog log = new LedgerLog(disk, 0);
+    LedgerLog.State state = log.getState();
+    UpdateId missing = log.getUpdate(base.height() - 1).header().computeId();
+    disk.deleteKey(Table.BODY.createKey(0, missing.height()));
+    new Rows(disk)
+        .putRow(
+            LedgerLog.State.class,
+            Table.LOG_STATE.createKey(0),
+            new LedgerLog.State(
+                state.headHeight(),
+                state.certifiedHeight(),
+                missing.height(),
+                missing.hash(),
+                0,
+                state.indexedHeight()));
+    holder.startNode();
+    scenario.simulation.runBlocks(4);
+    stopNode(holder);
+
+    assertThat(new LedgerLog(disk, 0).getState().headHeight()).isEqualTo(base.height());
+    assertThat(disk.listRows(Table.VOID_SNAPSHOT.createKey(0), Table.VOID_SNAPSHOT.createKey(1)))
+        .hasSizeGreaterThan(1);
+    LedgerSalvage.Target target =
+        new LedgerSalvage.Target(
+            disk, () -> {}, scenario.world.getChain(), scenario.world.getVerifier(), 1);
+    assertThat(LedgerSalvage.salvageLedger(target, copy, 0).backfillHeight()).isZero();
+    scenario.simulation.runBlocks(0.1);
     holder.startNode();
     assertResumesFromBase();
   }
