@@ -25,6 +25,6 @@ On real processes, with every peer link limited to 3 MB/s and 2,500 transfers a 
 
 **Cost.** Up to a tick while a holder is dead. A holder keeps one more snapshot on its disk for each peer that downloads. A participant that names a false small size costs one round of the peers for each doubling.
 
-**Still possible.** A dishonest holder can make a replica restore 128 MiB plus twice the true size before the state root refuses it.
+**A forged snapshot** can still have 128 MiB plus twice the true size. So a restore ends when live data fills nine tenths of the heap, and the node goes on with the next peer (`LowHeapTest`).
 
 **Tests.** `LargeSnapshotTest`, `DataStructureTest.streamOfGrantsIgnoresChangesDuringItsIteration`, `SnapshotStoreTest.replacedSnapshotStaysUntilItsLastLeaseEnds` and `restartDeletesDraftsAndLeasedSnapshots`, `CatchUpPolicyTest.executesTheUpdatesThatWereCommittedDuringALongDownload`.

@@ -3,13 +3,14 @@ package org.tarnwell.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.message.SnapshotManifest;
 
-/** A member that has a state gets no updates, so it downloads a snapshot. */
+/** A member downloads a snapshot while its heap is nearly full. */
 class LowHeapTest {
   private static final int MEMBER = 5;
 
@@ -17,7 +18,7 @@ class LowHeapTest {
   private SnapshotManifest forged;
   private int forgedCount;
 
-  /** The first offer is forged, and only its restore can show that. */
+  /** The member gets no updates. The first offer is forged, and only its restore can show that. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void lowHeapDefersTheRestoreAndSurvivesAForgedSnapshot(boolean isHeapLow) {
@@ -30,6 +31,18 @@ class LowHeapTest {
     assertThat(forgedCount).isEqualTo(isHeapLow ? 3 : 1);
     scenario.simulation.runUntil("an install", 2, () -> events.contains("snapshot_installed"));
     scenario.finishScenario();
+  }
+
+  @Test
+  void exhaustedHeapEndsTheRestoreAndNotTheNode() {
+    scenario.world.getNode(MEMBER).setHeapExhausted(true);
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    scenario.faults.wipeDisks(List.of(MEMBER), 0.1);
+    scenario.simulation.runBlocks(0.6);
+    assertThat(events).contains("invalid_snapshot").doesNotContain("snapshot_installed");
+
+    scenario.world.getNode(MEMBER).setHeapExhausted(false);
+    scenario.simulation.runUntil("an install", 1, () -> events.contains("snapshot_installed"));
   }
 
   private boolean replaceMessage(int sender, int recipient, PeerMessage message) {

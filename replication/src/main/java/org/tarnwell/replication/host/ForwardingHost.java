@@ -131,4 +131,9 @@ public abstract class ForwardingHost implements NodeHost {
   public EncodedBody encodeBody(UpdateBody body) {
     return host.encodeBody(body);
   }
+
+  @Override
+  public boolean isHeapExhausted() {
+    return host.isHeapExhausted();
+  }
 }

@@ -120,4 +120,9 @@ public interface NodeHost {
   default EncodedBody encodeBody(UpdateBody body) {
     return body.encodeBody();
   }
+
+  /** Returns whether a few more MiB of live data may end the process. */
+  default boolean isHeapExhausted() {
+    return false;
+  }
 }

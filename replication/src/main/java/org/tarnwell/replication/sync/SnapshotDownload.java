@@ -281,7 +281,8 @@ public final class SnapshotDownload {
   private void addChunk(PeerMessage.SnapshotChunk chunk) {
     long arrivalMicros = context.getTimeMicros();
     if (transfer == null) {
-      transfer = new SnapshotTransfer(chunk.manifest(), log.getSnapshots().createDraft());
+      transfer =
+          new SnapshotTransfer(chunk.manifest(), log.getSnapshots().createDraft(), context.host());
       startMicros = arrivalMicros;
     }
     SnapshotTransfer current = transfer;
@@ -292,7 +293,7 @@ public final class SnapshotDownload {
     try {
       current.addChunk(chunk.data());
     } catch (MalformedException exception) {
-      rejectSnapshot();
+      rejectSnapshot(exception);
       return;
     }
     restoreMicros += context.getTimeMicros() - arrivalMicros;
@@ -315,7 +316,7 @@ public final class SnapshotDownload {
     try {
       restored = complete.createLedger();
     } catch (MalformedException exception) {
-      rejectSnapshot();
+      rejectSnapshot(exception);
       if (complete.isRestoreDeferred()) {
         writer.reloadState();
       }
@@ -327,8 +328,13 @@ public final class SnapshotDownload {
     installSnapshot(sender, complete.manifest, complete.draft, restored);
   }
 
-  private void rejectSnapshot() {
-    context.host().logEvent("invalid_snapshot", log.getLedgerId(), "peer=" + peer);
+  private void rejectSnapshot(MalformedException cause) {
+    context
+        .host()
+        .logEvent(
+            "invalid_snapshot",
+            log.getLedgerId(),
+            "peer=" + peer + " reason=" + cause.getMessage());
     stopDownload();
   }
 

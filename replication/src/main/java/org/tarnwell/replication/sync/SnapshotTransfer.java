@@ -4,6 +4,8 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.SnapshotReader;
 import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.encoding.MalformedException;
+import org.tarnwell.replication.host.NodeHost;
 import org.tarnwell.replication.message.SnapshotManifest;
 import org.tarnwell.replication.storage.SnapshotStore;
 
@@ -14,9 +16,11 @@ import org.tarnwell.replication.storage.SnapshotStore;
 final class SnapshotTransfer {
   final SnapshotManifest manifest;
   final SnapshotStore.Draft draft;
+  private final NodeHost host;
   private @Nullable SnapshotReader reader;
 
-  SnapshotTransfer(SnapshotManifest manifest, SnapshotStore.Draft draft) {
+  SnapshotTransfer(SnapshotManifest manifest, SnapshotStore.Draft draft, NodeHost host) {
+    this.host = host;
     this.manifest = manifest;
     this.draft = draft;
     reader = new SnapshotReader(manifest.header());
@@ -31,12 +35,12 @@ final class SnapshotTransfer {
     return reader == null;
   }
 
-  /** Throws MalformedException for a chunk that no valid snapshot has. */
+  /** Throws MalformedException for a chunk that no valid snapshot has, or that fills the heap. */
   void addChunk(Bytes chunk) {
     if (reader == null) {
       SnapshotReader.requireValidLength(chunk);
     } else {
-      reader.readChunk(chunk);
+      restoreChunk(reader, chunk);
     }
     draft.addChunk(chunk);
   }
@@ -52,8 +56,18 @@ final class SnapshotTransfer {
     }
     SnapshotReader deferred = new SnapshotReader(manifest.header());
     for (int index = 0; index < manifest.chunkCount(); index++) {
-      deferred.readChunk(draft.getChunk(index));
+      restoreChunk(deferred, draft.getChunk(index));
     }
     return deferred.createLedger();
+  }
+
+  /** Forged chunks must not end the process, and neither must a state that is too large for it. */
+  private void restoreChunk(SnapshotReader target, Bytes chunk) {
+    if (host.isHeapExhausted()) {
+      throw new MalformedException(
+          "chunk_count=%d exceeds this node's heap; raise it if every peer's snapshot does"
+              .formatted(manifest.chunkCount()));
+    }
+    target.readChunk(chunk);
   }
 }

@@ -1,9 +1,6 @@
 package org.tarnwell.server.node;
 
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryType;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -54,6 +51,7 @@ import org.tarnwell.server.http.ServerCertificate;
 import org.tarnwell.server.peer.PeerTransport;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.DescriptorBudget;
+import org.tarnwell.server.runtime.HeapUsage;
 import org.tarnwell.server.runtime.LoadMeter;
 import org.tarnwell.server.runtime.Log;
 import org.tarnwell.server.runtime.TenuredHeapLimiter;
@@ -378,13 +376,14 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     return loadMeter.getLoadPercent();
   }
 
-  /** Only the old generation supports a threshold. Its garbage errs on the safe side. */
   @Override
   public boolean isHeapLow() {
-    return ManagementFactory.getMemoryPoolMXBeans().stream()
-        .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
-        .map(MemoryPoolMXBean::getUsage)
-        .anyMatch(usage -> usage.getUsed() > usage.getMax() / 4 * 3);
+    return HeapUsage.isLow();
+  }
+
+  @Override
+  public boolean isHeapExhausted() {
+    return HeapUsage.isExhausted();
   }
 
   @Override

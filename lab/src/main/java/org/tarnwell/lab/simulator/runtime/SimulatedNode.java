@@ -76,6 +76,7 @@ public final class SimulatedNode {
   private long extraSyncMicros;
   private long failoverTimeoutMicros;
   private boolean isHeapLow;
+  private boolean isHeapExhausted;
   private long diskBytesPerBlock = Long.MAX_VALUE;
   private long clockOffsetMicros;
   private long wallOffsetMillis;
@@ -135,6 +136,11 @@ public final class SimulatedNode {
   /** Sets the result of {@link NodeHost#isHeapLow}. */
   public void setHeapLow(boolean isLow) {
     isHeapLow = isLow;
+  }
+
+  /** Sets the result of {@link NodeHost#isHeapExhausted}. */
+  public void setHeapExhausted(boolean isExhausted) {
+    isHeapExhausted = isExhausted;
   }
 
   public CpuCosts getCpuCosts() {
@@ -502,6 +508,11 @@ public final class SimulatedNode {
     @Override
     public boolean isHeapLow() {
       return isHeapLow;
+    }
+
+    @Override
+    public boolean isHeapExhausted() {
+      return isHeapExhausted;
     }
 
     @Override
