@@ -141,6 +141,7 @@ public final class ChainRuntime {
     BaseAdministration bases = new BaseAdministration(loop, holders, log, adminTransactions);
     FreezeAdministration freezes =
         new FreezeAdministration(log.getChain(), monitor, adminTransactions, holders);
+    router.addRoute("GET", "/v1/blocked-ledgers", new BlockedLedgersRoute(freezes)::handleRequest);
     adminRouter.addRoute(
         "GET", "/admin/v1/blocked-ledgers", requireRecovered(freezes::handleStatus));
     adminRouter.addRoute(

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,10 +42,14 @@ final class FreezeAdministration {
     this.holders = holders;
   }
 
+  void handleStatus(Exchange exchange) {
+    readStatus(status -> exchange.sendResponse(200, BlockedLedgers.class, status));
+  }
+
   /**
    * Asks the members of each stalled ledger whether they hold its base, and what a recovery awaits.
    */
-  void handleStatus(Exchange exchange) {
+  void readStatus(Consumer<BlockedLedgers> onStatus) {
     List<BaseSearch> searches =
         IntStream.range(0, chain.getSummary().ledgerCount())
             .filter(
@@ -57,7 +62,7 @@ final class FreezeAdministration {
     Runnable finishSearch =
         () -> {
           if (--unfinishedCount[0] == 0) {
-            exchange.sendResponse(200, BlockedLedgers.class, listBlockedLedgers(searches));
+            onStatus.accept(listBlockedLedgers(searches));
           }
         };
     searches.forEach(search -> holders.runRound(search, finishSearch));
