@@ -11,3 +11,5 @@
 **Cost.** A row in the chain's archive per charged payout. A new client needs a chain of format 5 to finish a withdrawal. Histories and statements show the ledger's entry, which cannot know the fee.
 
 **Tests.** `BlockSpaceTest.paysALargerWithdrawalInTheNextBlockAndChargesTheFloodOfItsLedger`, `WithdrawalTest.submitsItsProofAndResumes`.
+
+The web page shows it in an expanded withdrawal: `wallet-history.ts`, "a withdrawal shows the slot fee that the chain has kept".

@@ -34,7 +34,7 @@ export {
 export { type FeedEvent, type FeedOptions, FeedReader } from "./feed-reader.js";
 export type { WalletGrants } from "./grant-reader.js";
 export { type Capture, Grantee } from "./grantee.js";
-export type { NewGrant, NewHold, OpenGrant } from "./grants.js";
+export { mayBeInScope, type NewGrant, type NewHold, type OpenGrant } from "./grants.js";
 export type { HistoryPage } from "./history-reader.js";
 export { HttpTransport } from "./http.js";
 export { computeBatchUuid, computeRefundId, createRequestId, deriveId } from "./ids.js";

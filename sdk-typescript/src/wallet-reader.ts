@@ -151,7 +151,10 @@ export class WalletReader {
 
   /** Yields a statement's entries, oldest first, with what each belongs to. The timeout applies to each page. */
   readStatementRows(
-    { openingSequence, closingSequence }: WalletStatement,
+    {
+      openingSequence,
+      closingSequence,
+    }: Pick<WalletStatement, "openingSequence" | "closingSequence">,
     options: CallOptions = {},
   ): AsyncGenerator<StatementRow> {
     return this.#statements.readRows(openingSequence, closingSequence, copyOptions(options));

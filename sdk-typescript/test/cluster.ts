@@ -1,5 +1,5 @@
 // A local cluster of real processes, for the tests of the SDK and of the web page.
-import { execFile } from "node:child_process";
+import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -29,7 +29,7 @@ export class Cluster {
   readonly directory = mkdtempSync(join(tmpdir(), "tarnwell-typescript-"));
   readonly networkFile = join(this.directory, "network.json");
 
-  #nodes: { pid: number }[] = [];
+  #nodes: { pid: number; directory: string; data_directory: string }[] = [];
   #chainPid = Number.NaN;
 
   /** Returns the chain's URL. */
@@ -75,6 +75,21 @@ export class Cluster {
     const pid = this.#nodes[operator]?.pid;
     if (!pid) throw new Error(`operator=${operator} is not running`);
     process.kill(pid, signal);
+  }
+
+  getNodeDirectory(operator: number): string {
+    return `${this.#nodes[operator]?.directory}`;
+  }
+
+  /** Starts a killed node with an empty disk. The caller ends the process. */
+  startWipedNode(operator: number): ChildProcess {
+    rmSync(`${this.#nodes[operator]?.data_directory}`, { recursive: true });
+    const commandArguments = [
+      "node",
+      "--config",
+      join(this.getNodeDirectory(operator), "config.json"),
+    ];
+    return spawn(LAUNCHER, commandArguments, { env, stdio: "ignore" });
   }
 
   signalChain(signal: NodeJS.Signals): void {

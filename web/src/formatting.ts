@@ -1,3 +1,5 @@
+import type { LedgerSummary } from "./overview.js";
+
 const exactFormat = new Intl.NumberFormat("en");
 const compactFormat = new Intl.NumberFormat("en", {
   notation: "compact",
@@ -11,6 +13,11 @@ const DATE_FORMATS = {
 
 export function formatExact(value: bigint | string | number): string {
   return exactFormat.format(BigInt(value));
+}
+
+export function formatFee({ fee, next_fee: next }: LedgerSummary): string {
+  const change = next && ` (${formatExact(next.fee)} from block ${formatExact(next.effective_at)})`;
+  return formatExact(fee) + (change ?? "");
 }
 
 export function formatCompact(value: number | undefined | null): string {

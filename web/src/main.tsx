@@ -6,6 +6,7 @@ import { Explorer } from "./explorer/explorer.js";
 import { formatDuration } from "./formatting.js";
 import { useView } from "./location.js";
 import { useOverview } from "./overview.js";
+import { cancelRetargetedClicks } from "./repeated-clicks.js";
 import { WalletPage } from "./wallet/wallet-page.js";
 import { getWatchSignal } from "./wallet/watch-limit.js";
 
@@ -72,4 +73,5 @@ function App() {
   );
 }
 
+cancelRetargetedClicks();
 render(<App />, document.body);

@@ -28,7 +28,7 @@ export function describeError(error: unknown): string {
     error instanceof TimeoutError ||
     (error instanceof TypeError && /fetch|load/i.test(error.message))
   )
-    return "The network did not answer. Check your connection and try again.";
+    return "The network did not answer. The ledger, the chain or your connection may be down. Try again.";
   if (error instanceof UnexpectedRecoveryKeyError)
     return "The key was not replaced, because the wallet's recovery key could undo that. Confirm its file under Recovery key. If you do not have it, move your money to a new wallet now.";
   if (error instanceof ExcessiveRefundError)

@@ -28,6 +28,8 @@ export interface LedgerSummary {
   leader: number;
   voting_member_count: number;
   headroom: string;
+  /** An announced fee, and the height of its first block. */
+  next_fee?: { fee: string; effective_at: string };
 }
 
 export interface BlockUsage {

@@ -1,9 +1,11 @@
 // Watches a real cluster's failures in the explorer. The tests share the cluster and run in order.
 import assert from "node:assert/strict";
+import type { ChildProcess } from "node:child_process";
 import { after, before, test } from "node:test";
 import { setTimeout as waitForDelay } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
-import { Cluster, waitUntil } from "../../sdk-typescript/test/cluster.js";
+import { Cluster, runTarnwell, waitUntil } from "../../sdk-typescript/test/cluster.js";
+import type { Overview } from "../src/overview.js";
 import { checkNarrowLayout, launchBrowser, openPage, saveScreenshot } from "./browser.js";
 import {
   clickButton,
@@ -21,6 +23,7 @@ let browser: Browser;
 let chainUrl: string;
 let explorer: Page;
 let shopAddress: string;
+let wipedNodes: ChildProcess[] = [];
 
 function waitForDetail(label: string, value: RegExp): Promise<void> {
   const row = explorer.locator("#ledger-details .rows > div", {
@@ -56,6 +59,7 @@ before(async () => {
 after(async () => {
   stopTraffic.abort();
   await Promise.allSettled([traffic, browser?.close()]);
+  for (const node of wipedNodes) node.kill("SIGKILL");
   await cluster.deleteCluster();
 });
 
@@ -106,6 +110,20 @@ test("the totals stay current while the operator answers with an old certificate
   await page.close();
 });
 
+test("an announced fee is shown beside the current one", async () => {
+  await runTarnwell("operator", "set-fee", "--dir", cluster.getNodeDirectory(5), "--fee=9");
+  const fee = /1 \(9 from block [\d,]+\)/;
+  await explorer.locator("#ledgers tr", { hasText: "Ledger 5" }).getByText(fee).waitFor();
+  const page = await openPage(browser, `${chainUrl}/#explorer?ledger=5`, errors);
+  await page.locator("#ledger-details").getByText(fee).waitFor();
+  await checkNarrowLayout(page, "announced-fee-narrow");
+  await page.getByRole("link", { name: "Wallet" }).click();
+  assert.match(`${await page.locator("#create option").nth(5).textContent()}`, fee);
+  await createWallet(page, 5);
+  await page.locator("#pay h2", { hasText: fee }).waitFor();
+  await page.close();
+});
+
 test("a killed operator's ledger gets another leader, pays, and then gets a successor", async () => {
   const payer = await openPage(browser, `${chainUrl}/#wallet`, errors);
   await cluster.fundWallet(await createWallet(payer, 1), 500n);
@@ -135,19 +153,44 @@ test("a killed operator's ledger gets another leader, pays, and then gets a succ
   await explorer.getByText("7 of 7").waitFor();
   await explorer.evaluate(() => scrollTo(0, 0));
   await saveScreenshot(explorer, "explorer", false);
+
+  await waitUntil(async () => {
+    const { ledgers }: Overview = await (await fetch(`${chainUrl}/v1/overview`)).json();
+    return ledgers.every(({ members }) => !members.includes(killedOperator));
+  });
+  await explorer.reload();
+  await explorer.getByText(`Operator ${killedOperator} does not answer this browser.`).waitFor();
+  assert.equal(await explorer.locator(".node.unreachable").count(), 1);
 });
 
-test("a ledger without a majority is stalled", async () => {
+test("a ledger without a majority is stalled, and waits for the administrator once their disks are lost", async () => {
   stopTraffic.abort();
   const { epochs, ledger } = await cluster.createClient().chain.fetchRoute(1);
   const members = epochs.find(({ epoch }) => epoch === ledger.currentEpoch)?.members ?? [];
-  for (const { operator } of members.slice(0, 3)) cluster.signalNode(operator, "SIGKILL");
+  const killedMembers = members.slice(0, 3).map(({ operator }) => operator);
+  for (const operator of killedMembers) cluster.signalNode(operator, "SIGKILL");
   await explorer
     .locator("#ledger-details")
     .getByRole("heading", { name: "Ledger 1 stalled" })
     .waitFor();
   await explorer.locator("#outages", { hasText: /^Payments wait on \d of 7 ledgers/ }).waitFor();
   await checkNarrowLayout(explorer, "explorer-stalled-narrow");
+
+  const waitForMembers = (label: string) =>
+    waitUntil(async () => {
+      const [text = ""] = await explorer.locator("#wait").allTextContents();
+      const ids = RegExp(`${label}: ([\\d, ]+)`).exec(text)?.[1]?.split(", ");
+      return ids?.toSorted().join() === killedMembers.toSorted().join();
+    });
+  await waitForMembers("Members that do not answer");
+  wipedNodes = killedMembers.map((operator) => cluster.startWipedNode(operator));
+  await waitForMembers("Members that lost their data");
+  await explorer.getByText("Payments wait until the network's administrator acts.").waitFor();
+  await explorer.locator("#outages", { hasText: /for the network's administrator/ }).waitFor();
+  await explorer
+    .locator("#takeovers summary", { hasText: /^Ledger 1:.*waits for the administrator/ })
+    .waitFor();
+  await saveScreenshot(explorer, "explorer-administrator");
 });
 
 test("without a connection or a chain, no figure is shown as current", async () => {

@@ -20,14 +20,14 @@ test("an entry is found by everything that the history shows", () => {
   const figures = ["1,501", "-1,501", "1501", "1500", "1,500", "3,499"];
   const identifiers = [abbreviateAddress(counterparty), counterparty.toUpperCase(), entry.id];
   for (const text of ["", ...figures, ...identifiers, " march RENT ", "for March", "caf\u00e9"])
-    assert.ok(isMatch(entry, { text }), text);
+    assert.ok(isMatch({ entry }, { text }), text);
   const otherAddress = abbreviateAddress(getKeyAddress(createKey(0)));
   for (const text of ["150", "rent april", "b06a", "…", otherAddress])
-    assert.ok(!isMatch(entry, { text }), text);
+    assert.ok(!isMatch({ entry }, { text }), text);
 });
 
 test("a period includes its start, and not its end", () => {
   const time = new Date(1000);
-  assert.ok(isMatch(entry, { text: "", from: time }));
-  assert.ok(!isMatch(entry, { text: "", to: time }));
+  assert.ok(isMatch({ entry }, { text: "", from: time }));
+  assert.ok(!isMatch({ entry }, { text: "", to: time }));
 });

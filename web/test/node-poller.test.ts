@@ -30,6 +30,7 @@ test("the explorer polls only participants at a plain origin, and stops reading 
       { id: 3, api_url: url, convicted: false },
     ],
     ledgers: [{ operator: 0, members: [1, 2] } as LedgerSummary],
+    history: { blocks: [], takeovers: [] },
   };
   new NodePoller("https://chain.example").pollNodes(network);
   const poller = new NodePoller(url);
@@ -40,6 +41,6 @@ test("the explorer polls only participants at a plain origin, and stops reading 
   const chunks = await Promise.all(readChunk.mock.calls.map(({ result }) => result));
   const readByteCount = chunks.reduce((sum, chunk) => sum + (chunk?.value?.length ?? 0), 0);
   assert.ok(readByteCount > 1 << 20 && readByteCount < 2 << 20, `readByteCount=${readByteCount}`);
-  poller.pollNodes({ operators: [], ledgers: [] });
+  poller.pollNodes({ ...network, operators: [], ledgers: [] });
   assert.equal(poller.traffic.at(-1)?.requestsPerSecond, null);
 });

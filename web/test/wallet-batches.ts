@@ -322,7 +322,7 @@ test("stored batch: Do not continue also stops the run of another tab", async ()
   await unlockWallet(otherTab);
   await waitForText(otherPanel, "0 of 1");
   await clickButton(panel, "Do not continue");
-  await otherPanel.locator(".batch-run").waitFor({ state: "detached" });
+  await waitForText(otherPanel, "The batch has stopped.");
   await otherTab.unrouteAll({ behavior: "ignoreErrors" });
   // A run that had continued would pay, or conflict with this batch.
   await reviewFile(otherPanel, `${HEADER}${payee.address},5,\n`);
@@ -389,6 +389,46 @@ for (const names of [["May"], ["May", "may"]]) {
     const isAmbiguous = names.length > 1;
     await waitForText(page.locator("#batch"), isAmbiguous ? "several versions" : /^1 paid/);
     assert.equal(await payee.getBalance(), isAmbiguous ? 0n : 10n);
+    await page.context().close();
+  });
+}
+
+test("a statement has the name of a batch that the page has paid", async () => {
+  const [{ page }, payee] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
+  const panel = page.locator("#batch");
+  await reviewFile(panel, `${HEADER}${payee.address},10,\n`);
+  await confirmPayment(panel);
+  await waitForText(panel, /^1 paid/);
+  const file = await saveDownload(page.locator("#history"), "Download statement", directory);
+  assert.match(readFileSync(file, "utf8"), /,debit,10,.*,"Payroll January",/);
+  await page.context().close();
+});
+
+for (const buttonName of ["Stop", "Do not continue"]) {
+  test(`a half-paid batch shows its paid rows and can be finished, after buttonName=${buttonName}`, async () => {
+    const [{ page }, payee] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
+    const panel = page.locator("#batch");
+    await reviewFile(
+      panel,
+      HEADER +
+        Array.from({ length: 258 }, (_, index) => `${payee.address},1,row ${index}\n`).join(""),
+    );
+    await page.clock.install();
+    await blockCalls(page, '"memo":"row 257"');
+    await confirmPayment(panel);
+    await waitForText(panel, "255 of 258");
+    if (buttonName !== "Stop") await advanceClockUntil(panel.getByText("This batch is unfinished"));
+    await page.clock.setSystemTime(Date.now());
+    await clickButton(panel, buttonName);
+    await waitForText(panel, "Lines paid: 255 of 258.");
+    await saveScreenshot(page, "batch-stopped");
+    await reloadUnblocked(page);
+    await unlockWallet(page);
+    await waitForText(panel, "Lines paid: 255 of 258.");
+    await clickButton(panel, "Review and retry");
+    await clickButton(panel, "Pay 6");
+    await waitForText(panel, "255 paid earlier, 3 paid during this run");
+    assert.equal(await payee.getBalance(), 258n);
     await page.context().close();
   });
 }

@@ -1,12 +1,22 @@
 // The available balance, and the list of grants and holds.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createGrantKey, formatKeyFile, Grantee } from "@tarnwell/sdk";
-import { checkNarrowLayout } from "./browser.js";
-import { chooseKeyFile, clickButton, reviewPayment, waitForBalance } from "./wallet-driver.js";
+import { createGrantKey, createKeyForWallet, formatKeyFile, Grantee } from "@tarnwell/sdk";
+import { checkNarrowLayout, saveScreenshot } from "./browser.js";
+import {
+  chooseKeyFile,
+  clickButton,
+  confirmPayment,
+  reviewPayment,
+  saveDownload,
+  unlockWallet,
+  waitForAttempt,
+  waitForBalance,
+} from "./wallet-driver.js";
 import {
   client,
   createSdkWallet,
+  directory,
   openFundedWallet,
   openWalletPage,
   writeFile,
@@ -47,4 +57,65 @@ test("the page shows what a hold leaves available, and revokes a grant but no ho
   await chooseKeyFile(setupPage, writeFile("hold.json", formatKeyFile(holdKey)));
   await setupPage.getByText("This is the key of a grant or hold").waitFor();
   await setupPage.context().close();
+});
+
+test("a review names the hold, and neither a release nor a revocation waits for a block", async () => {
+  const [{ page, wallet }, shop] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
+  const to = shop.address;
+  const [holdKey, grantKey] = [createGrantKey(wallet.address), createGrantKey(wallet.address)];
+  await wallet.createHold({ key: holdKey, to, amount: 500n, lifetimeSeconds: 3600 });
+  await wallet.createGrant({ key: grantKey, limit: 70n });
+  await submitBatch("450");
+  await page.locator("#batch").getByText("Holds reserve 504 of your balance of 900.").waitFor();
+  await confirmPayment(page.locator("#batch"));
+  await page.getByText("the available balance, without what holds reserve, is 396").waitFor();
+  await reviewPayment(page, to, "450");
+  await confirmPayment(page);
+  await waitForAttempt(page, /Not paid.*holds reserve/);
+
+  // No poll that follows the blocks runs again in this test.
+  await page.route("**/v1/overview", async (route) => {
+    const overview = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...overview, block_interval_ms: 3_600_000 } });
+  });
+  await page.reload();
+  await unlockWallet(page);
+  const grantItem = page.locator("#grants li", { hasText: /^Grant/ });
+  await clickButton(grantItem, "Revoke");
+  await grantItem.waitFor({ state: "detached" });
+  await reviewPayment(page, to, "450");
+  const warning = page.locator("#pay").getByText("Holds reserve 504 of your balance of 900.");
+  await warning.waitFor();
+  await saveScreenshot(page, "review-beside-hold");
+  await new Grantee(client, holdKey).releaseGrant();
+  await warning.waitFor({ state: "detached" });
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.context().close();
+
+  async function submitBatch(amount: string) {
+    const file = writeFile("batch.csv", `address,amount\n${to},${amount}\n`);
+    await page.getByLabel("CSV file").setInputFiles(file);
+    await page.getByLabel("Batch name").fill("May");
+    await clickButton(page, "Review batch");
+  }
+});
+
+test("a grant's debit is marked and has a receipt, and a replaced key lists no grant", async () => {
+  const [{ page, wallet }, shop] = await Promise.all([openFundedWallet(900n), createSdkWallet()]);
+  const key = createGrantKey(wallet.address);
+  await wallet.createGrant({ key, limit: 70n });
+  const { id } = await new Grantee(client, key).sendPayment({
+    to: shop.address,
+    amount: 30n,
+    memo: "May",
+  });
+  const debit = page.locator("#history li", { hasText: "Sent under a grant or hold to" });
+  await debit.locator("summary").click();
+  await saveDownload(debit, "Download receipt", directory);
+  await shop.refundPayment({ payment: id, payer: wallet.address, amount: 10n, refundId: "a" });
+  await page.getByText("Refund of May").waitFor();
+  await page.locator("#grants li").waitFor();
+  await wallet.rotateKey(createKeyForWallet(wallet.address, "signing"));
+  await page.locator("#grants").waitFor({ state: "detached" });
+  await page.context().close();
 });

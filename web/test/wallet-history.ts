@@ -6,8 +6,15 @@ import { test } from "node:test";
 import { createPaymentRequest, formatKeyFile, type StatementRow } from "@tarnwell/sdk";
 import Papa from "papaparse";
 import { runTarnwell } from "../../sdk-typescript/test/cluster.js";
+import { saveScreenshot } from "./browser.js";
 import { clickButton, saveDownload } from "./wallet-driver.js";
-import { cluster, directory, fundWallet, openFundedWallet } from "./wallet-fixture.js";
+import {
+  cluster,
+  createSdkWallet,
+  directory,
+  fundWallet,
+  openFundedWallet,
+} from "./wallet-fixture.js";
 
 test("search results follow new entries, and the pages lead both ways", async () => {
   const { page, wallet } = await openFundedWallet(5n);
@@ -134,5 +141,68 @@ test("a statement's days are in UTC in every time zone", async () => {
     await history.locator("li").first().innerText(),
     RegExp(`${time.slice(11, 19)} UTC`),
   );
+  await page.context().close();
+});
+
+test("a download follows the fields that were typed without a search", async () => {
+  const { page } = await openFundedWallet(5n);
+  const history = page.locator("#history");
+  const downloadLines = async (buttonName: string) =>
+    readFileSync(await saveDownload(history, buttonName, directory), "utf8")
+      .trim()
+      .split("\n");
+  await history.getByLabel("Last day (UTC)").fill("2020-01-31");
+  const lines = await downloadLines("Download statement");
+  assert.equal(lines.length, 3);
+  assert.match(`${lines[2]}`, /closing_balance,,,0,.*2020-02-01T/);
+  assert.equal((await downloadLines("Export results as CSV")).length, 1);
+  await history.getByLabel("Last day (UTC)").fill("");
+  assert.equal((await downloadLines("Export all as CSV")).length, 3);
+  await page.context().close();
+});
+
+test("a request's id finds its payment and refund in both wallets, and no transfer that imitates it", async () => {
+  const [shop, customer] = await Promise.all([openFundedWallet(5n), openFundedWallet(500n)]);
+  const to = shop.wallet.address;
+  const request = createPaymentRequest({ to, amount: 450n, reference: "order 17" });
+  const stranger = await createSdkWallet();
+  await fundWallet(stranger.address, 9n);
+  const imitation = await stranger.sendPayment({
+    to,
+    amount: 1n,
+    id: `${request.id.slice(0, -2)}02`,
+  });
+  assert.equal(imitation.status, "completed");
+  await customer.wallet.payRequest(request);
+  const histories = [shop, customer].map(({ page }) => page.locator("#history"));
+  for (const history of histories) {
+    await history.getByLabel("Memo, amount").fill(request.id.toUpperCase());
+    await clickButton(history, "Search");
+    await history.getByText("Entries found: 1").waitFor();
+    await history.locator("summary", { hasText: "order 17" }).click();
+    await history.getByText(request.id).waitFor();
+  }
+  await saveScreenshot(shop.page, "request-search");
+  await shop.wallet.refundPayment({ payment: request.id, amount: 50n, refundId: "a" });
+  for (const history of histories) {
+    await history.getByText("Entries found: 2").waitFor();
+    await history.page().context().close();
+  }
+});
+
+test("a withdrawal shows the slot fee that the chain has kept", async () => {
+  const { page, wallet } = await openFundedWallet(50_000n);
+  // The chain charges it from about the 100th withdrawal of a flood.
+  const results = await Promise.all(
+    Array.from({ length: 200 }, () => wallet.withdrawFunds({ amount: 200n })),
+  );
+  const charged = results.find((result) => result.status === "completed" && result.slotFee === 2n);
+  assert.ok(charged);
+  const history = page.locator("#history");
+  await history.getByLabel("Memo, amount").fill(charged.id);
+  await clickButton(history, "Search");
+  await history.getByText("Entries found: 1").waitFor();
+  await history.locator("summary").click();
+  await history.getByText("198, after the chain's slot fee of 2").waitFor();
   await page.context().close();
 });

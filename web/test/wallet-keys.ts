@@ -60,6 +60,9 @@ test("a new wallet hides its address until it is open, and asks to save a key an
   await prompt.getByText("Save recovery key").waitFor();
   await saveScreenshot(page, "new-wallet");
   await checkNarrowLayout(page, "new-wallet-narrow");
+  await prompt.getByText("lose the wallet's money for good").waitFor();
+  const replacePanel = await expandPanel(page, "#replace-key");
+  assert.match(await replacePanel.innerText(), /subscriptions stop.*holds stay/);
   const keyFile = await saveDownload(prompt, "Save wallet key", directory);
   const recoveryFile = await saveDownload(prompt, "Save recovery key", directory);
   for (const [role, file] of Object.entries({ wallet: keyFile, recovery: recoveryFile })) {
@@ -76,10 +79,14 @@ test("a new wallet hides its address until it is open, and asks to save a key an
   await chooseKeyFile(recovering, recoveryFile);
   await recovering.getByLabel("The file's passphrase").fill(PASSPHRASE);
   await fillNewPassphrase(recovering.locator("#import"));
+  assert.match(await recovering.locator("#import").innerText(), /subscriptions stop.*holds stay/);
+  await saveScreenshot(recovering, "recovery");
   await clickButton(recovering, "Recover wallet");
   await recovering.locator("#recovery-key summary", { hasText: /key set/ }).waitFor();
   await recovering.getByText("Save wallet key").waitFor();
   const notice = await recovering.locator("#unsaved-keys").innerText();
+  assert.match(notice, /you would need your recovery key/);
+  assert.doesNotMatch(notice, /for good/);
   assert.match(notice, /keeps the passphrase that it was created with, also after a recovery/);
   assert.equal(
     await recovering.locator("#address").innerText(),

@@ -2,10 +2,16 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { formatKeyFile, Wallet } from "@tarnwell/sdk";
+import { formatKeyFile, parsePaymentUri, Wallet } from "@tarnwell/sdk";
 import type { Page } from "playwright-core";
 import { runTarnwell } from "../../sdk-typescript/test/cluster.js";
-import { checkNarrowLayout, openPage, openTab, saveScreenshot } from "./browser.js";
+import {
+  advanceClockUntil,
+  checkNarrowLayout,
+  openPage,
+  openTab,
+  saveScreenshot,
+} from "./browser.js";
 import {
   browser,
   chainUrl,
@@ -20,6 +26,7 @@ import {
 } from "./wallet-fixture.js";
 import "./wallet-attempts.js";
 import "./wallet-batches.js";
+import "./wallet-clicks.js";
 import "./wallet-crashes.js";
 import "./wallet-grants.js";
 import "./wallet-history.js";
@@ -112,7 +119,10 @@ test("each attempt has its own status, and a rejection survives a reload", async
   assert.equal(await payer.locator("#pay").getByLabel("Amount").isVisible(), false);
   await checkNarrowLayout(payer, "review-narrow");
   await confirmPayment(payer);
-  await waitForAttempt(payer, /9,000 to tw1.*too much.*Not paid. The balance does not cover/);
+  await waitForAttempt(
+    payer,
+    /9,000 to tw1.*too much.*Not paid. The available balance.* does not cover/,
+  );
   await payer.reload();
   await unlockWallet(payer);
   await waitForAttempt(payer, /9,000 to tw1.*too much.*Not paid/);
@@ -239,10 +249,12 @@ test("a request is paid once and refunded in parts, and the explorer checks its 
 
   const explorer = await openPage(browser, chainUrl, errors);
   const lookup = explorer.locator("#lookup");
+  const changedAddress = shopWallet.address.replace(/.$/, (last) => (last === "q" ? "p" : "q"));
   for (const [text, expectedText] of [
     [receipt, /receipt is valid.*250.*order 17/],
     [receipt.replaceAll('"amount":"250"', '"amount":"2500"'), /not valid/],
     [receipt.slice(0, -9), /not a complete receipt/],
+    [receipt.replaceAll(shopWallet.address, changedAddress), /not valid/],
   ] as const) {
     await lookup.getByLabel("Ledger number").fill(text);
     await clickButton(lookup, "Look up");
@@ -255,6 +267,28 @@ test("a request is paid once and refunded in parts, and the explorer checks its 
   await clickButton(lookup, "Look up");
   await explorer.waitForURL(/#explorer\?ledger=2$/);
   await explorer.close();
+
+  const cutOff = await openPage(browser, chainUrl, errors);
+  await cutOff.clock.install();
+  await cutOff.getByLabel("Ledger number, address").fill(receipt);
+  await cutOff.route(`${chainUrl}/**`, (route) => route.abort());
+  await clickButton(cutOff, "Look up");
+  await advanceClockUntil(cutOff.locator("#lookup .error"));
+  assert.match(await cutOff.locator("#lookup .error").innerText(), /^The chain does not answer/);
+  await cutOff.close();
+});
+
+test("after Stop waiting, the notice follows the request", async () => {
+  const [seller, buyer] = await Promise.all([openFundedWallet(1n), openFundedWallet(50n)]);
+  const requests = seller.page.locator("#requests");
+  await requests.getByLabel("Amount").fill("20");
+  await clickButton(requests, "Create request");
+  const uri = await requests.locator(".shareable code").innerText();
+  await clickButton(requests, "Stop waiting");
+  await requests.getByText("can still be paid").waitFor();
+  await buyer.wallet.payRequest(parsePaymentUri(uri));
+  await requests.getByText("The one for 20 has been paid.").waitFor();
+  for (const { page } of [seller, buyer]) await page.context().close();
 });
 
 test("a wrong clock on either device changes no request, and one of an earlier release is explained", async () => {

@@ -4,6 +4,7 @@ import { formatCompact, formatExact } from "../formatting.js";
 import { updateView } from "../location.js";
 import type { Overview } from "../overview.js";
 import { Term, type TermName } from "../terms.js";
+import { needsAdministrator, useBlockedLedgers } from "./blocked-ledgers.js";
 import { LedgerDetails } from "./ledger-details.js";
 import { LedgerTable } from "./ledger-table.js";
 import { Lookup } from "./lookup.js";
@@ -44,7 +45,12 @@ export function Explorer({ overview, client, parameters }: Props) {
   const requested = ledgers.find(({ id }) => `${id}` === requestedId);
   // Until the user selects a ledger, the selection follows the newest takeover.
   const selected = requested ?? ledgers[history.takeovers.at(-1)?.ledger ?? 0];
-  const takeovers = useMemo(() => <Takeovers takeovers={history.takeovers} />, [history]);
+  const blockedLedgers = useBlockedLedgers(ledgers);
+  const administratorLedgerIds = blockedLedgers.filter(needsAdministrator).map(({ id }) => id);
+  const takeovers = useMemo(
+    () => <Takeovers takeovers={history.takeovers} blockedLedgers={blockedLedgers} />,
+    [history, JSON.stringify(blockedLedgers)],
+  );
   useEffect(() => {
     if (requested) focusLedgerDetails();
   }, [requested?.id]);
@@ -68,6 +74,7 @@ export function Explorer({ overview, client, parameters }: Props) {
   const outages = describeOutages(
     ledgers,
     operators.map(({ id }) => id).filter((id) => poller.isUnreachable(id)),
+    administratorLedgerIds,
   );
   return (
     <div class="explorer">
@@ -104,6 +111,7 @@ export function Explorer({ overview, client, parameters }: Props) {
         <LedgerDetails
           key={selected.id}
           ledger={selected}
+          blocked={blockedLedgers.find(({ id }) => id === selected.id)}
           client={client}
           chainHeight={BigInt(summary.chain_height)}
         />

@@ -21,9 +21,8 @@ function describeVacancy({ cause, successor, ranking, passed }: Vacancy): string
 
 /** Returns one sentence for each change of operator or members that is in progress. */
 export function describeChanges({ ledger }: Pick<ChainFact_Route, "ledger">): string[] {
-  const { takeover, vacancy, removals = [], pendingEpoch } = ledger;
+  const { vacancy, removals = [], pendingEpoch } = ledger;
   return [
-    takeover && "The ledger is frozen: payments wait while its members agree on its last change.",
     vacancy && describeVacancy(vacancy),
     ...removals.map(
       ({ member, deadline }) =>

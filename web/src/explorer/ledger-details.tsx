@@ -1,9 +1,10 @@
 import type { Header, NetworkClient } from "@tarnwell/sdk";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { Age } from "../age.js";
-import { formatExact } from "../formatting.js";
+import { formatExact, formatFee } from "../formatting.js";
 import type { LedgerSummary } from "../overview.js";
 import { Term, type TermName } from "../terms.js";
+import { type BlockedLedger, describeWait, needsAdministrator } from "./blocked-ledgers.js";
 import { describeChanges } from "./ledger-changes.js";
 
 const HEAD_POLL_INTERVAL_MS = 2000;
@@ -28,10 +29,12 @@ function Rows({ rows }: { rows: Row[] }) {
 /** Give it the ledger's id as its key, so that no header of another ledger is shown. */
 export function LedgerDetails({
   ledger,
+  blocked,
   client,
   chainHeight,
 }: {
   ledger: LedgerSummary;
+  blocked?: BlockedLedger;
   chainHeight: bigint;
   client: NetworkClient;
 }) {
@@ -73,7 +76,13 @@ export function LedgerDetails({
           <Term name="health">{health}</Term>
         </span>
       </h2>
+      {blocked && (
+        <p id="wait" class="notice">
+          {describeWait(blocked)}
+        </p>
+      )}
       {isKnown &&
+        !(blocked && needsAdministrator(blocked)) &&
         route?.ledger.currentEpoch === ledger.epoch &&
         describeChanges(route).map((sentence) => (
           <p key={sentence} class="notice">
@@ -91,7 +100,7 @@ export function LedgerDetails({
             isKnown ? `${ledger.voting_member_count} of ${members.length}` : undefined,
           ],
           ["epoch", "Epoch", ledger.epoch],
-          ["fee", "Fee", BigInt(ledger.fee)],
+          ["fee", "Fee", formatFee(ledger)],
           ["stake", "Stake", BigInt(ledger.stake)],
           ["vault", "Vault", BigInt(ledger.vault_balance)],
         ]}

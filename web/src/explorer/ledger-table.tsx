@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { formatCompact, formatExact } from "../formatting.js";
+import { formatCompact, formatFee } from "../formatting.js";
 import { updateView } from "../location.js";
 import { HEALTH_VALUES, type LedgerSummary } from "../overview.js";
 import { Term } from "../terms.js";
@@ -56,7 +56,7 @@ export function LedgerTable({ ledgers, filter, poller, selected, onSelect }: Pro
               totals && Math.floor((100 * totals.liabilities) / (totals.reserves || 1));
             const cells = {
               Leader: leader < 0 || health === "unknown" ? "–" : leader,
-              Fee: formatExact(ledger.fee),
+              Fee: formatFee(ledger),
               Balances: formatCompact(totals?.liabilities),
               Reserves: formatCompact(totals?.reserves),
               Headroom: leader < 0 ? "–" : formatCompact(Number(ledger.headroom)),

@@ -2,6 +2,7 @@ import {
   FormatError,
   type NetworkClient,
   parseJson,
+  TimeoutError,
   VerificationError,
   type VerifiedPayment,
 } from "@tarnwell/sdk";
@@ -20,6 +21,16 @@ interface Props {
   onSelect(ledger: number): void;
 }
 
+/** Whether the text is whole, so that a malformed value in it, such as an address, was changed. */
+function hasBothProofs(text: string): boolean {
+  try {
+    const { debit, credit } = JSON.parse(text);
+    return Boolean(debit && credit);
+  } catch {
+    return false;
+  }
+}
+
 async function verifyReceiptText(
   client: NetworkClient,
   text: string,
@@ -30,10 +41,15 @@ async function verifyReceiptText(
       timeoutMs: RECEIPT_TIMEOUT_MS,
     });
   } catch (error) {
-    if (error instanceof FormatError)
+    if (error instanceof FormatError && !hasBothProofs(text))
       throw new InputError(`This ${isFile ? "file " : ""}is not a complete receipt.`);
-    if (error instanceof VerificationError || isNotFound(error)) {
+    if (error instanceof FormatError || error instanceof VerificationError || isNotFound(error)) {
       throw new InputError("This receipt is not valid. It proves no payment on this network.");
+    }
+    if (error instanceof TimeoutError) {
+      throw new InputError(
+        "The chain does not answer, so this receipt cannot be checked now. It may still be valid.",
+      );
     }
     throw error;
   }

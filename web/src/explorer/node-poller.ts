@@ -1,6 +1,6 @@
 import { HttpTransport, isAllowedNodeUrl } from "@tarnwell/sdk";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
-import type { LedgerSummary, OperatorSummary, Overview } from "../overview.js";
+import type { LedgerSummary, OperatorSummary, Overview, Timeline } from "../overview.js";
 import {
   computeTraffic,
   type LedgerTotals,
@@ -26,7 +26,14 @@ interface NodeState {
   isUnreachable?: boolean;
 }
 
-/** Polls the ledgers' participants in turn at a fixed total rate, whatever their number. */
+function isCausedByAbsence({ events }: Timeline): boolean {
+  return events.some(({ kind, verdict }) => kind === "lottery" && verdict === "unresponsive");
+}
+
+/**
+ * Polls the ledgers' participants in turn at a fixed total rate, whatever their number. An operator
+ * that is replaced because it is down stays among them.
+ */
 export class NodePoller {
   traffic: (Traffic & { timeSeconds: number })[] = [];
   readonly #nodes = new Map<number, NodeState>();
@@ -51,14 +58,21 @@ export class NodePoller {
   }
 
   /** Call it once per second. */
-  pollNodes({ operators: registered, ledgers }: Pick<Overview, "operators" | "ledgers">): void {
+  pollNodes({
+    operators: registered,
+    ledgers,
+    history,
+  }: Pick<Overview, "operators" | "ledgers" | "history">): void {
     // Registering needs no stake, so anyone could otherwise choose a URL that every visitor requests.
-    const participants = new Set(
-      ledgers.flatMap(({ operator, members }) => [operator, ...members]),
-    );
+    const participants = new Set([
+      ...ledgers.flatMap(({ operator, members }) => [operator, ...members]),
+      ...history.takeovers.filter(isCausedByAbsence).map(({ operator }) => operator),
+    ]);
     const operators = registered.filter(
       ({ id, convicted, api_url }) =>
-        participants.has(id) && !convicted && isAllowedNodeUrl(api_url, this.chainUrl),
+        (participants.has(id) || this.isUnreachable(id)) &&
+        !convicted &&
+        isAllowedNodeUrl(api_url, this.chainUrl),
     );
     const polledIds = new Set(operators.map(({ id }) => id));
     for (const id of this.#nodes.keys()) if (!polledIds.has(id)) this.#nodes.delete(id);

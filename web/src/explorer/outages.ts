@@ -10,7 +10,11 @@ function formatSubject(noun: string, ids: number[], singularVerb: string, plural
 }
 
 /** Returns one sentence for each kind of fault, the most serious first. */
-export function describeOutages(ledgers: LedgerSummary[], unreachableOperators: number[]) {
+export function describeOutages(
+  ledgers: LedgerSummary[],
+  unreachableOperators: number[],
+  administratorLedgerIds: number[],
+) {
   // Without the chain, the connection notice says all that is known.
   if (ledgers.some(({ health }) => health === "unknown")) return [];
   const listIds = (isAffected: (ledger: LedgerSummary) => boolean) =>
@@ -23,6 +27,8 @@ export function describeOutages(ledgers: LedgerSummary[], unreachableOperators: 
   return [
     stalled.length > 0 &&
       `Payments wait on ${stalled.length} of ${ledgers.length} ledgers: ${formatSubject("ledger", stalled, "is", "are")} stalled.`,
+    administratorLedgerIds.length > 0 &&
+      `${formatSubject("Ledger", administratorLedgerIds, "waits", "wait")} for the network's administrator.`,
     unreachableOperators.length > 0 &&
       `${formatSubject("Operator", unreachableOperators, "does", "do")} not answer this browser.`,
     ledByMember.length > 0 &&

@@ -2,6 +2,7 @@ import type { Verdict } from "@tarnwell/sdk";
 import { formatExact, formatTime } from "../formatting.js";
 import type { TakeoverEvent, Timeline } from "../overview.js";
 import { Term } from "../terms.js";
+import { awaitsNodes, type BlockedLedger, needsAdministrator } from "./blocked-ledgers.js";
 
 /** Joins the awards of one block, which the chain lists per member. */
 function mergeAwards(events: TakeoverEvent[]): TakeoverEvent[] {
@@ -67,7 +68,19 @@ const CAUSES: Record<Verdict, string> = {
   fraud: "cheated",
 };
 
-export function Takeovers({ takeovers }: { takeovers: Timeline[] }) {
+function describeProgress(blocked: BlockedLedger | undefined): [color: string, label: string] {
+  if (blocked && needsAdministrator(blocked)) return ["stalled", "waits for the administrator"];
+  return blocked && awaitsNodes(blocked)
+    ? ["degraded", "waits for nodes"]
+    : ["pending", "in progress"];
+}
+
+interface Props {
+  takeovers: Timeline[];
+  blockedLedgers: BlockedLedger[];
+}
+
+export function Takeovers({ takeovers, blockedLedgers }: Props) {
   return (
     <section id="takeovers">
       <h2>
@@ -82,19 +95,18 @@ export function Takeovers({ takeovers }: { takeovers: Timeline[] }) {
         {takeovers.toReversed().map(({ ledger, epoch, operator, events }, index) => {
           const winner = events.find(({ kind }) => kind === "winner")?.operators[0];
           const verdict = events.findLast(({ kind }) => kind === "lottery")?.verdict;
+          const [color, label] =
+            winner !== undefined
+              ? [
+                  verdict === "fraud" ? "convicted" : "idle",
+                  winner === operator ? "resumed" : CAUSES[verdict ?? "blameless"],
+                ]
+              : describeProgress(blockedLedgers.find(({ id }) => id === ledger));
           return (
             <details key={`${ledger}/${epoch}`} open={index === 0}>
               <summary>
                 <b>Ledger {ledger}</b>: operator {operator} → {winner ?? "?"}
-                <span
-                  class={`status ${winner === undefined ? "pending" : verdict === "fraud" ? "convicted" : "idle"}`}
-                >
-                  {winner === undefined
-                    ? "in progress"
-                    : winner === operator
-                      ? "resumed"
-                      : CAUSES[verdict ?? "blameless"]}
-                </span>
+                <span class={`status ${color}`}>{label}</span>
               </summary>
               <ol class="timeline">
                 {mergeAwards(events).map((event, eventIndex) => {

@@ -65,7 +65,7 @@ export function describeRowResult(result: RequestResult, isResumed: boolean): Ro
 
 export function describeBatchError(error: unknown, rows: BatchRow[]): string {
   if (error instanceof InsufficientFundsError)
-    return `The unpaid rows need ${formatExact(error.requiredAmount)}, and the balance is ${formatExact(error.balance)}.`;
+    return `The unpaid rows need ${formatExact(error.requiredAmount)}, and the available balance, without what holds reserve, is ${formatExact(error.balance)}.`;
   if (error instanceof BatchInUseError)
     return `This batch was also started with other lines, which may still be paid. Choose that file again, or wait ${error.remainingBlocks} blocks. A new name would pay every line again.`;
   if (error instanceof ChangedRowError)

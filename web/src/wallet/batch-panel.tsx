@@ -1,4 +1,5 @@
-import { type BatchReview, deriveId, type Wallet } from "@tarnwell/sdk";
+import { type BatchReview, deriveId, type Wallet, type WalletEntry } from "@tarnwell/sdk";
+import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { ActionButton } from "../action-button.js";
 import { Form, readFileBytes } from "../form.js";
@@ -16,6 +17,7 @@ import {
 import { BatchTable } from "./batch-table.js";
 import { formatBatchResults } from "./csv.js";
 import { downloadText } from "./download.js";
+import { PaidRowCount } from "./paid-row-count.js";
 import { Review } from "./review.js";
 import type { Session } from "./session.js";
 
@@ -32,6 +34,7 @@ interface Props {
   session: Session;
   ledgerCount: number;
   fee: bigint;
+  newestEntries: WalletEntry[];
 }
 
 async function reviewDraft(
@@ -63,13 +66,13 @@ function needsConfirmation({ rows }: BatchReview): boolean {
 
 interface RunProps {
   run: BatchRun;
+  children: ComponentChildren;
   onRetry(): Promise<void>;
   onStop(): void;
-  onAbandon(): void;
   onDismiss(): void;
 }
 
-function RunStatus({ run, onRetry, onStop, onAbandon, onDismiss }: RunProps) {
+function RunStatus({ run, children, onRetry, onStop, onDismiss }: RunProps) {
   const { name, rows, isResumed, isRestored, finishedCount, results, error } = run;
   const isRunning = !results && error === undefined;
   return (
@@ -92,6 +95,7 @@ function RunStatus({ run, onRetry, onStop, onAbandon, onDismiss }: RunProps) {
           The batch has stopped. {describeBatchError(error, rows)}
         </p>
       )}
+      {children}
       {results && (
         <BatchTable
           rows={rows}
@@ -101,7 +105,7 @@ function RunStatus({ run, onRetry, onStop, onAbandon, onDismiss }: RunProps) {
       {isInterrupted(run) && (
         <p class="notice">
           This batch is unfinished, and continues when you next unlock the wallet.{" "}
-          <button type="button" onClick={onAbandon}>
+          <button type="button" onClick={onStop}>
             Do not continue
           </button>
         </p>
@@ -164,7 +168,7 @@ function DraftReview(props: { draft: Draft; onPay(): void; onCancel(): void }) {
         details={{ Name: <bdi>{name}</bdi>, Payments: formatExact(openRows.length) }}
         amounts={openRows.map(({ payment }) => payment.amount)}
         fee={maxFee}
-        balance={hasUnknownRows ? undefined : review.balance}
+        mayBeDebited={hasUnknownRows}
         warnings={[
           hasUnknownRows &&
             "The total includes the rows that are not confirmed yet. Those that have been paid are not paid again.",
@@ -194,10 +198,9 @@ function DraftReview(props: { draft: Draft; onPay(): void; onCancel(): void }) {
   );
 }
 
-export function BatchPanel({ session, ledgerCount, fee }: Props) {
+export function BatchPanel({ session, ledgerCount, fee, newestEntries }: Props) {
   const { wallet, signal } = session;
-  const { runs, startRun, stopRun, abandonRun, dismissRun, dismissFinishedRuns } =
-    useBatchRuns(session);
+  const { runs, startRun, stopRun, dismissRun, dismissFinishedRuns } = useBatchRuns(session);
   const [draft, setDraft] = useState<Draft>();
 
   async function showReview(name: string, rows: BatchRow[], ignoredColumns: string[] = []) {
@@ -244,8 +247,9 @@ export function BatchPanel({ session, ledgerCount, fee }: Props) {
             onRetry={() => showReview(run.name, run.rows)}
             onStop={() => stopRun(run)}
             onDismiss={() => dismissRun(run)}
-            onAbandon={() => abandonRun(run)}
-          />
+          >
+            {run.isStopped && <PaidRowCount {...{ session, run, newestEntries }} />}
+          </RunStatus>
         ))}
       </div>
       {draft && (

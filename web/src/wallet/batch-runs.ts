@@ -32,14 +32,17 @@ export interface BatchRun extends PendingBatch {
   /** Whether this tab took the batch from storage. */
   isResumed: boolean;
   finishedCount: number;
+  /** The rows that this run has seen paid. A row that it had sent may be paid later. */
+  paidCount: number;
+  /** Whether the user has ended it. */
+  isStopped?: boolean;
   results?: RequestResult[];
   error?: unknown;
   /** Whether it ended on an earlier page or in another tab. Its results have only a status and a reason. */
   isRestored?: boolean;
 }
 
-const STOP_MESSAGE =
-  "Lines that were already sent may still be paid. Review it to see which ones are.";
+const STOP_MESSAGE = "Lines that were already sent may still be paid. Review it to pay the others.";
 
 /** The errors that refuse a batch itself, so that only the user can resolve them. */
 const REFUSALS = [ConflictError, FormatError, InsufficientFundsError, InvalidRowError];
@@ -99,23 +102,26 @@ function parseBatch(id: string, text: string): PendingBatch {
 }
 
 /** Stores only the failed rows' results, so that it needs little more space than the batch. */
-function formatUnpaidRun({ results, error, rows }: BatchRun, batchText: string): string {
+function formatUnpaidRun(run: BatchRun, batchText: string): string {
+  const { results, error, rows, paidCount, isStopped } = run;
   const failures = results?.flatMap((result, index) =>
     result.status === "completed" ? [] : [[index, result]],
   );
   const message = error === undefined ? undefined : describeBatchError(error, rows);
-  return JSON.stringify({ ...JSON.parse(batchText), failures, message });
+  return JSON.stringify({ ...JSON.parse(batchText), failures, message, paidCount, isStopped });
 }
 
 function parseUnpaidRun(id: string, text: string): BatchRun {
   const batch = parseBatch(id, text);
-  const { failures, message } = JSON.parse(text);
+  const { failures, message, paidCount = 0, isStopped } = JSON.parse(text);
   const failedResults = new Map<number, RequestResult>(failures);
   return {
     ...batch,
     isResumed: true,
     isRestored: true,
     finishedCount: 0,
+    paidCount,
+    isStopped,
     results:
       failures &&
       batch.rows.map((_, index) => failedResults.get(index) ?? { id, status: "completed" }),
@@ -181,16 +187,15 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
       if (key !== retainedKey) storage.removeRecord("batch", key);
   }
 
-  function abandonRun({ id }: BatchRun) {
+  function stopRun(run: BatchRun) {
+    const { id } = run;
     removeRecords(id);
     abandonChannel.postMessage(id);
     abortRun(id);
-  }
-
-  function stopRun(run: BatchRun) {
-    abandonRun(run);
-    const text = formatUnpaidRun({ ...run, error: new InputError(STOP_MESSAGE) }, formatBatch(run));
-    storage.saveRecord("unpaid-batch", getRecordKey(run.id), text);
+    const error = new InputError(STOP_MESSAGE);
+    const stoppedRun = { ...run, results: undefined, error, isStopped: true };
+    const text = formatUnpaidRun(stoppedRun, formatBatch(run));
+    storage.saveRecord("unpaid-batch", getRecordKey(id), text);
   }
 
   function abortRun(id: string) {
@@ -200,8 +205,8 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
   }
 
   async function runBatch(batch: PendingBatch, text: string, isResumed: boolean) {
-    const { id, rows, maxFee, allowsSimilarRows, reviewedSequence, reviewedHeight } = batch;
-    const run: BatchRun = { ...batch, isResumed, finishedCount: 0 };
+    const { id, name, rows, maxFee, allowsSimilarRows, reviewedSequence, reviewedHeight } = batch;
+    const run: BatchRun = { ...batch, isResumed, finishedCount: 0, paidCount: 0 };
     const controller = new AbortController();
     abortControllers.set(id, controller);
     const runSignal = AbortSignal.any([signal, controller.signal]);
@@ -218,7 +223,8 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
       await storage.flushWrites();
       const results = await wallet.sendBatch(
         {
-          id,
+          // The ledger stores a name for statements. An earlier page derived some ids in another way.
+          id: normalizeBatchId(name) === id ? name : id,
           allowsSimilarRows,
           reviewedSequence,
           reviewedHeight,
@@ -226,7 +232,11 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
         },
         {
           signal: runSignal,
-          onResult: () => updateRun({ finishedCount: run.finishedCount + 1 }),
+          onResult: (_, { status }) =>
+            updateRun({
+              finishedCount: run.finishedCount + 1,
+              paidCount: run.paidCount + Number(status === "completed"),
+            }),
         },
       );
       // Another run has paid other rows, so a continuation would be refused.
@@ -275,7 +285,6 @@ export function useBatchRuns({ wallet, storage, keyFile, signal }: Session) {
     runs: [...runs, ...restoredRuns],
     startRun,
     stopRun,
-    abandonRun,
     dismissRun,
     dismissFinishedRuns,
   };

@@ -1,9 +1,16 @@
-import { type EntryType, getBalanceChange, type WalletEntry } from "@tarnwell/sdk";
+import {
+  type EntryOrigin,
+  type EntryType,
+  getBalanceChange,
+  mayBeInScope,
+  type WalletEntry,
+} from "@tarnwell/sdk";
 import { useEffect, useState } from "preact/hooks";
 import { ActionButton } from "../action-button.js";
 import { DefinitionList } from "../definition-list.js";
 import { abbreviateAddress, formatDate, formatExact } from "../formatting.js";
 import { formatCounterparty } from "./counterparty.js";
+import { readEntryOrigins } from "./entry-origins.js";
 import { RefundOrigins } from "./refund-origins.js";
 import {
   canRefund,
@@ -41,14 +48,27 @@ export function HistoryEntry({ entry, ...context }: RefundContext & { entry: Wal
   useEffect(() => {
     new RefundOrigins(wallet, signal).findPaymentMemo(entry).then(setPaymentMemo);
   }, [entry.sequence]);
+  /** Both are read when the entry is expanded. */
+  const [origin, setOrigin] = useState<EntryOrigin>();
+  const [slotFee, setSlotFee] = useState<bigint>();
   const shownMemo = paymentMemo === undefined ? memo : `Refund of ${paymentMemo || "a payment"}`;
   const change = getBalanceChange(entry);
   const isPayment = type === "debit" || type === "credit";
+  // A withdrawal with a memo belongs to a repair, and pays nothing out.
+  const isPayout = type === "withdrawal" && memo === "";
   const hasOtherWallet = isPayment || type === "refund";
 
   async function fetchReceipt() {
     const options = { signal, timeoutMs: RECEIPT_TIMEOUT_MS };
     downloadResultReceipt(await wallet.getPaymentResult(entry, options));
+  }
+
+  async function loadDetails() {
+    if (hasOtherWallet && !origin) setOrigin((await readEntryOrigins(wallet, [entry], signal))[0]);
+    if (isPayout && slotFee === undefined) {
+      const result = await wallet.getStatus(id, { signal, timeoutMs: Number.POSITIVE_INFINITY });
+      if (result.status === "completed") setSlotFee(result.slotFee ?? 0n);
+    }
   }
 
   const rows = {
@@ -60,15 +80,26 @@ export function HistoryEntry({ entry, ...context }: RefundContext & { entry: Wal
     ...(paymentMemo !== undefined && { Memo: <bdi>{memo}</bdi> }),
     Amount: formatExact(amount),
     Fee: formatExact(entry.fee),
+    ...(isPayout && {
+      "Received by the account":
+        slotFee === undefined
+          ? "not confirmed yet"
+          : `${formatExact(amount - slotFee)}${slotFee > 0n ? `, after the chain's slot fee of ${formatExact(slotFee)}` : ""}`,
+    }),
     Id: <code>{id}</code>,
+    ...(origin?.request && { Request: <code>{origin.request}</code> }),
+    ...(origin?.batch && { Batch: <bdi>{origin.batchName ?? origin.batch}</bdi> }),
     "Entry number": formatExact(entry.sequence),
   };
   return (
     <li>
-      <details>
+      <details onToggle={() => loadDetails().catch(() => {})}>
         <summary class="entry">
           <span>
-            {TYPE_LABELS[type]} {hasOtherWallet && <code>{abbreviateAddress(counterparty)}</code>}
+            {type === "debit" && mayBeInScope(id)
+              ? "Sent under a grant or hold to"
+              : TYPE_LABELS[type]}{" "}
+            {hasOtherWallet && <code>{abbreviateAddress(counterparty)}</code>}
             <bdi class="memo">{shownMemo}</bdi>
             <small>{formatDate(entry.timeMillis, "UTC")}</small>
             {refundText && <span class="status idle">{refundText}</span>}

@@ -1,13 +1,14 @@
-import type { StatementRow, WalletEntry } from "@tarnwell/sdk";
-import { useEffect, useState } from "preact/hooks";
+import type { StatementRow, WalletEntry, WalletReader } from "@tarnwell/sdk";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { ActionButton } from "../action-button.js";
 import { Form } from "../form.js";
 import { formatDate, formatExact } from "../formatting.js";
 import { describeError, InputError } from "../messages.js";
 import { formatHistory, formatStatement } from "./csv.js";
 import { downloadText } from "./download.js";
+import { readEntryOrigins } from "./entry-origins.js";
 import { HistoryEntry } from "./history-entry.js";
-import { isMatch, type Query } from "./history-search.js";
+import { isMatch, mayNameOrigin, type Query } from "./history-search.js";
 import { parseDay } from "./inputs.js";
 import { RefundOrigins } from "./refund-origins.js";
 import type { RefundContext } from "./refunds.js";
@@ -26,12 +27,40 @@ interface Search {
   error?: unknown;
 }
 
-/** Returns a test for entries in their order, which also accepts the refunds of a matching payment. */
-function createMatcher(origins: RefundOrigins, query: Query) {
-  return async (entry: WalletEntry) => {
-    if (query.text.trim() === "") return isMatch(entry, query);
-    origins.addEntry(entry);
-    return isMatch(entry, query) || isMatch(entry, query, await origins.findPaymentMemo(entry));
+const QUERY_FIELDS = {
+  text: { label: "Memo, amount, address or id", parse: (text: string) => text },
+  from: { label: "First day (UTC)", type: "date", parse: parseDay },
+  to: {
+    label: "Last day (UTC)",
+    type: "date",
+    parse: (text: string, input: HTMLInputElement) => parseDay(text, input, 1),
+  },
+} as const;
+
+function checkPeriod({ from, to }: Query): void {
+  if (from && to && from >= to) throw new InputError("The first day is after the last day.");
+}
+
+function isEmpty({ text, from, to }: Query): boolean {
+  return text.trim() === "" && !from && !to;
+}
+
+/** Returns a filter for entries in their order, which also accepts the refunds of a matching payment. */
+function createFilter(wallet: WalletReader, query: Query, signal: AbortSignal) {
+  const payments = new RefundOrigins(wallet, signal);
+  const matchRow = async (row: StatementRow) =>
+    isMatch(row, query) || isMatch(row, query, await payments.findPaymentMemo(row.entry));
+  return async (entries: AsyncIterable<WalletEntry> | WalletEntry[]) => {
+    const matches: WalletEntry[] = [];
+    const candidates: WalletEntry[] = [];
+    for await (const entry of entries) {
+      if (query.text.trim() !== "") payments.addEntry(entry);
+      if (await matchRow({ entry })) matches.push(entry);
+      else if (mayNameOrigin(entry, query)) candidates.push(entry);
+    }
+    for (const row of await readEntryOrigins(wallet, candidates, signal))
+      if (await matchRow(row)) matches.push(row.entry);
+    return matches.sort((left, right) => Number(left.sequence - right.sequence));
   };
 }
 
@@ -43,6 +72,8 @@ export function HistoryPanel({ isPending, ...context }: RefundContext & { isPend
   const [search, setSearch] = useState<Search>();
   /** As the form's key, it empties the form. */
   const [resetCount, setResetCount] = useState(0);
+  const [hasTypedQuery, setHasTypedQuery] = useState(false);
+  const section = useRef<HTMLElement>(null);
   const entries = search?.matches.slice(-search.shownCount) ?? olderEntries ?? newestEntries;
   const firstSequence = entries[0]?.sequence ?? 1n;
 
@@ -54,30 +85,42 @@ export function HistoryPanel({ isPending, ...context }: RefundContext & { isPend
       setSearch((current) =>
         current?.query === query ? { ...current, ...getChange(current) } : current,
       );
-    const matchEntry = createMatcher(new RefundOrigins(wallet, controller.signal), query);
+    const filterEntries = createFilter(wallet, query, controller.signal);
     const addNewMatches = async () => {
       for await (const entry of wallet.followHistory({ after, signal: controller.signal }))
-        if (await matchEntry(entry))
+        if ((await filterEntries([entry])).length > 0)
           updateSearch(({ matches }) => ({ matches: [...matches, entry] }));
     };
     addNewMatches().catch((error) => updateSearch(() => ({ error })));
     return () => controller.abort();
   }, [search?.query]);
 
+  /** A download follows the fields as they are shown, also if they were not submitted. */
+  function readTypedQuery(): Query {
+    const form = section.current?.querySelector("form") as HTMLFormElement;
+    const [text, from, to] = Object.keys(QUERY_FIELDS).map((name) =>
+      form.elements.namedItem(name),
+    ) as [HTMLInputElement, HTMLInputElement, HTMLInputElement];
+    return {
+      text: text.value,
+      from: QUERY_FIELDS.from.parse(from.value, from),
+      to: QUERY_FIELDS.to.parse(to.value, to),
+    };
+  }
+
   async function searchHistory(query: Query): Promise<Search> {
     const { from, to } = query;
-    if (from && to && from >= to) throw new InputError("The first day is after the last day.");
+    checkPeriod(query);
     const { sequence, timeMillis } = await wallet.getHistory({ limit: 0, signal });
-    const matches: WalletEntry[] = [];
-    const matchEntry = createMatcher(new RefundOrigins(wallet, signal), query);
     // A search shows the entries so far, and follows the later ones.
     const ledgerTime = new Date(Number(timeMillis));
     const period = {
       from: from && from > ledgerTime ? ledgerTime : from,
       to: to && to > ledgerTime ? undefined : to,
     };
-    for await (const entry of wallet.readStatement({ ...period, signal }))
-      if (entry.sequence <= sequence && (await matchEntry(entry))) matches.push(entry);
+    const filterEntries = createFilter(wallet, query, signal);
+    const allMatches = await filterEntries(wallet.readStatement({ ...period, signal }));
+    const matches = allMatches.filter((entry) => entry.sequence <= sequence);
     return { query, matches, sequence, timeMillis, shownCount: PAGE_ENTRIES };
   }
 
@@ -89,7 +132,9 @@ export function HistoryPanel({ isPending, ...context }: RefundContext & { isPend
   }
 
   async function exportHistory() {
-    const { query, matches, timeMillis } = await searchHistory(search?.query ?? { text: "" });
+    const newSearch = await searchHistory(readTypedQuery());
+    const { query, matches, timeMillis } = newSearch;
+    setSearch(isEmpty(query) ? undefined : newSearch);
     const isOpen = Number(query.to ?? query.from ?? 0) > timeMillis;
     downloadText(isOpen ? "statement-incomplete.csv" : "statement.csv", formatHistory(matches));
     return isOpen
@@ -97,9 +142,11 @@ export function HistoryPanel({ isPending, ...context }: RefundContext & { isPend
       : undefined;
   }
 
-  /** A statement has every entry of the searched days, whatever the search's text. */
+  /** A statement has every entry of the typed days, whatever the typed text. */
   async function downloadStatement() {
-    const { from, to } = search?.query ?? {};
+    const query = readTypedQuery();
+    const { from, to } = query;
+    checkPeriod(query);
     const { timeMillis } = await wallet.getHistory({ limit: 0, signal });
     if (from && from.getTime() > timeMillis) throw new InputError("The period has not begun.");
     const isOpen = Number(to ?? 0) > timeMillis;
@@ -115,7 +162,7 @@ export function HistoryPanel({ isPending, ...context }: RefundContext & { isPend
   }
 
   return (
-    <section id="history" class="wide">
+    <section id="history" class="wide" ref={section}>
       <h2>
         History <small>select an entry for its id and receipt</small>
       </h2>
@@ -123,15 +170,14 @@ export function HistoryPanel({ isPending, ...context }: RefundContext & { isPend
         key={resetCount}
         isInline
         keepsValues
-        fields={{
-          text: { label: "Memo, amount, address or id", parse: (text) => text },
-          from: { label: "First day (UTC)", type: "date", parse: parseDay },
-          to: {
-            label: "Last day (UTC)",
-            type: "date",
-            parse: (text, input) => parseDay(text, input, 1),
-          },
-        }}
+        fields={QUERY_FIELDS}
+        onEdit={({ currentTarget }) =>
+          setHasTypedQuery(
+            [...new FormData(currentTarget as HTMLFormElement).values()].some(
+              (value) => `${value}`.trim() !== "",
+            ),
+          )
+        }
         submitLabel="Search"
         onSubmit={async (query) => setSearch(await searchHistory(query))}
       />
@@ -153,6 +199,7 @@ export function HistoryPanel({ isPending, ...context }: RefundContext & { isPend
             type="button"
             onClick={() => {
               setSearch(undefined);
+              setHasTypedQuery(false);
               setResetCount(resetCount + 1);
               setOlderEntries(undefined);
             }}
@@ -179,7 +226,7 @@ export function HistoryPanel({ isPending, ...context }: RefundContext & { isPend
           </ActionButton>
         )}
         <ActionButton onClick={exportHistory}>
-          Export {search ? "results" : "all"} as CSV
+          Export {hasTypedQuery ? "results" : "all"} as CSV
         </ActionButton>
         <ActionButton onClick={downloadStatement}>Download statement</ActionButton>
       </p>

@@ -1,4 +1,4 @@
-import type { WalletKeys } from "@tarnwell/sdk";
+import type { KeyRole, WalletKeys } from "@tarnwell/sdk";
 import { useEffect } from "preact/hooks";
 import { Form } from "../form.js";
 import { InputError } from "../messages.js";
@@ -37,6 +37,14 @@ function useRecoveryKeySubmission({ wallet, storage, signal }: Session, keys?: W
   }, [unsavedKey?.publicKey, keys === undefined, keys?.recoveryKey]);
 }
 
+function describeUnsavedKeyRisk(roles: KeyRole[], hasOwnRecoveryKey: boolean): string {
+  if (!roles.includes("signing"))
+    return "The recovery key exists only in this browser. Clearing its data would lose that key, and nothing can replace it.";
+  return hasOwnRecoveryKey && !roles.includes("recovery")
+    ? "The wallet key exists only in this browser. After clearing its data, you would need your recovery key's file to reach the money."
+    : "They exist only in this browser, and clearing its data would lose the wallet's money for good.";
+}
+
 /** What the owner must do to keep the wallet. */
 export function KeyNotices({ session, keys, onKey }: Props) {
   const { wallet, storage } = session;
@@ -45,17 +53,21 @@ export function KeyNotices({ session, keys, onKey }: Props) {
   const unsavedKeys = listUnsavedKeys(storage, wallet.address)
     .filter(({ publicKey }) => publicKey === wallet.publicKey || publicKey === keys?.recoveryKey)
     .sort((left, right) => right.role.localeCompare(left.role));
+  const hasOwnRecoveryKey =
+    findOwnRecoveryKey(storage, wallet.address, keys?.recoveryKey) !== undefined;
   const hasUnknownRecoveryKey =
-    wallet.role === "signing" &&
-    keys?.recoveryKey !== undefined &&
-    !findOwnRecoveryKey(storage, wallet.address, keys.recoveryKey);
+    wallet.role === "signing" && keys?.recoveryKey !== undefined && !hasOwnRecoveryKey;
   return (
     <>
       {unsavedKeys.length > 0 && (
         <section id="unsaved-keys" class="wide notice">
           <h2>Save your keys now</h2>
-          They exist only in this browser, and clearing its data would lose the wallet's money for
-          good. The wallet key's file opens with the passphrase that unlocks this wallet.{" "}
+          {keys &&
+            describeUnsavedKeyRisk(
+              unsavedKeys.map(({ role }) => role),
+              hasOwnRecoveryKey,
+            )}{" "}
+          The wallet key's file opens with the passphrase that unlocks this wallet.{" "}
           {keys?.recoveryKey &&
             "The recovery key replaces a lost or stolen wallet key, so keep its file offline and apart from the other. That file keeps the passphrase that it was created with, also after a recovery."}
           <SaveKeyButtons keys={unsavedKeys} />

@@ -20,6 +20,9 @@ import type { WalletStorage } from "./wallet-storage.js";
 export const PENDING_ROTATION_NOTICE =
   "The replacement of this wallet's key is pending. Keep both key files: once it is finished, only the new one works.";
 
+export const KEY_CHANGE_EFFECTS =
+  "All grants that this wallet gave end, so its subscriptions stop until you grant them again. Its holds stay: their keys can still capture the reserved money until they expire.";
+
 /** Changes nothing unless the ledger answers, and names no recovery key but the user's. */
 export async function startRotation(session: Session, passphrase: string): Promise<void> {
   const { wallet, storage, keyFile, signal } = session;

@@ -13,7 +13,7 @@ import {
   storeUnsavedKey,
   type UnlockedKey,
 } from "./key-files.js";
-import { finishRotation, startRotation } from "./key-rotation.js";
+import { finishRotation, KEY_CHANGE_EFFECTS, startRotation } from "./key-rotation.js";
 import { FORM_TIMEOUT_MS, requireCompleted, type Session } from "./session.js";
 
 const MAX_NAME_CHARACTERS = 40;
@@ -173,6 +173,7 @@ export function KeysPanel({ session, keys, onKey }: Props) {
           Do this if someone may have a copy of it. The address, money and history stay. Older key
           files and all view keys stop working, so keep the new file that is downloaded.
         </p>
+        <p class="notice">{KEY_CHANGE_EFFECTS}</p>
         <Form
           fields={{ passphrase: PASSPHRASE_FIELD }}
           submitLabel="Replace key"

@@ -7,7 +7,8 @@ import type { LedgerSummary } from "../overview.js";
 import { AttemptList } from "./attempt-list.js";
 import { useAttempts } from "./attempts.js";
 import { BatchPanel } from "./batch-panel.js";
-import { GrantsPanel, useGrants } from "./grants-panel.js";
+import { FundsContext, useFundsPoller } from "./funds.js";
+import { GrantsPanel } from "./grants-panel.js";
 import { HistoryPanel } from "./history-panel.js";
 import type { UnlockedKey } from "./key-files.js";
 import { KeyNotices } from "./key-notices.js";
@@ -35,113 +36,122 @@ export function OpenWallet({ session, ledgers, parameters, onKey, children }: Pr
   const state = useWalletState(session);
   const attempts = useAttempts(session);
   const { balance, verifiedAtMs, error } = state;
-  const walletGrants = useGrants(session, balance);
-  const heldAmount = walletGrants ? walletGrants.balance - walletGrants.available : 0n;
-  // A balance without holds is current at once, and the read of the grants follows it.
-  const available = heldAmount > 0n ? walletGrants?.available : balance;
+  const newestSequence = state.newestEntries.at(-1)?.sequence;
+  const fundsState = useFundsPoller(session, balance !== undefined, newestSequence);
+  const { funds } = fundsState;
   const ledger = ledgers[wallet.ledger];
   const fee = BigInt(ledger?.fee ?? 0);
   const isSigningKey = wallet.role === "signing";
   const canPay = isSigningKey && !isUnauthorized(error);
   return (
-    <div class="wallet">
-      <KeyNotices session={session} keys={state.keys} onKey={onKey} />
-      <section>
-        <h2>
-          Balance{" "}
-          <small id="balance-age">
-            {verifiedAtMs === undefined ? (
-              "waiting for the ledger"
+    <FundsContext.Provider value={fundsState}>
+      <div class="wallet">
+        <KeyNotices session={session} keys={state.keys} onKey={onKey} />
+        <section>
+          <h2>
+            Balance{" "}
+            <small id="balance-age">
+              {verifiedAtMs === undefined ? (
+                "waiting for the ledger"
+              ) : (
+                <>
+                  checked{" "}
+                  <Age
+                    sinceMs={verifiedAtMs}
+                    staleAfterMs={client.network.blockIntervalMs + 3000}
+                  />
+                </>
+              )}
+            </small>
+          </h2>
+          <p id="balance">{balance === undefined ? "–" : formatExact(balance)}</p>
+          {funds && funds.available < funds.balance && (
+            <p id="available">
+              {formatExact(funds.available)} is available, and holds reserve{" "}
+              {formatExact(funds.balance - funds.available)}.
+            </p>
+          )}
+          {error !== undefined && (
+            <p class="error" role="alert">
+              {describeError(error)}
+            </p>
+          )}
+          {ledger?.health === "stalled" && (
+            <p class="notice">
+              Your ledger is stalled, so payments wait. Your money stays where it is.
+            </p>
+          )}
+          {!isSigningKey && (
+            <p class="notice">This is a view key. It shows the wallet, and cannot pay.</p>
+          )}
+          <h3>
+            Address{" "}
+            <small>
+              on <a href={`#explorer?ledger=${wallet.ledger}`}>ledger {wallet.ledger}</a>
+            </small>
+          </h3>
+          {balance === undefined ? (
+            <p class="notice">
+              The address appears when the ledger confirms that the wallet is open. A payment to a
+              wallet that is not open goes back to its sender.
+            </p>
+          ) : (
+            <Shareable text={wallet.address} name="address" id="address" />
+          )}
+          {balance === 0n && (
+            <p class="muted">
+              On a local cluster, fund it with{" "}
+              <code>tarnwell cluster fund --dir DIR --to ADDRESS --amount 1000</code>
+            </p>
+          )}
+          <p class="controls">{children}</p>
+        </section>
+        {isSigningKey && (
+          <section id="pay">
+            {canPay ? (
+              <PaymentForm
+                key={parameters.get("pay")}
+                {...{ session, ledgers, fee, attempts }}
+                ledgerTimeMs={state.ledgerTimeMs ?? 0}
+                initialRecipient={parameters.get("pay") ?? ""}
+              />
             ) : (
               <>
-                checked{" "}
-                <Age sinceMs={verifiedAtMs} staleAfterMs={client.network.blockIntervalMs + 3000} />
+                <h2>Pay</h2>
+                <p class="notice">
+                  This key was replaced, and cannot pay.{" "}
+                  {session.storage.loadKeyFile("next-key")
+                    ? "Finish the replacement above."
+                    : "Remove it, and import the current key or the recovery key."}
+                </p>
               </>
             )}
-          </small>
-        </h2>
-        <p id="balance">{balance === undefined ? "–" : formatExact(balance)}</p>
-        {heldAmount > 0n && (
-          <p id="available">
-            {formatExact(available ?? 0n)} is available, and holds reserve {formatExact(heldAmount)}
-            .
-          </p>
+            <AttemptList session={session} attempts={attempts} />
+          </section>
         )}
-        {error !== undefined && (
-          <p class="error" role="alert">
-            {describeError(error)}
-          </p>
+        <HistoryPanel
+          session={session}
+          newestEntries={state.newestEntries}
+          isPending={state.isHistoryPending === true}
+          fee={fee}
+          onRefund={attempts.startAttempt}
+        />
+        {balance !== undefined && (
+          <RequestsPanel session={session} newestEntries={state.newestEntries} />
         )}
-        {ledger?.health === "stalled" && (
-          <p class="notice">
-            Your ledger is stalled, so payments wait. Your money stays where it is.
-          </p>
+        {canPay && (
+          <BatchPanel
+            session={session}
+            ledgerCount={ledgers.length}
+            fee={fee}
+            newestEntries={state.newestEntries}
+          />
         )}
-        {!isSigningKey && (
-          <p class="notice">This is a view key. It shows the wallet, and cannot pay.</p>
+        {funds?.grants[0] && (
+          <GrantsPanel session={session} grants={funds.grants} canRevoke={canPay} />
         )}
-        <h3>
-          Address{" "}
-          <small>
-            on <a href={`#explorer?ledger=${wallet.ledger}`}>ledger {wallet.ledger}</a>
-          </small>
-        </h3>
-        {balance === undefined ? (
-          <p class="notice">
-            The address appears when the ledger confirms that the wallet is open. A payment to a
-            wallet that is not open goes back to its sender.
-          </p>
-        ) : (
-          <Shareable text={wallet.address} name="address" id="address" />
-        )}
-        {balance === 0n && (
-          <p class="muted">
-            On a local cluster, fund it with{" "}
-            <code>tarnwell cluster fund --dir DIR --to ADDRESS --amount 1000</code>
-          </p>
-        )}
-        <p class="controls">{children}</p>
-      </section>
-      {isSigningKey && (
-        <section id="pay">
-          {canPay ? (
-            <PaymentForm
-              key={parameters.get("pay")}
-              {...{ session, ledgers, fee, attempts }}
-              balance={available}
-              ledgerTimeMs={state.ledgerTimeMs ?? 0}
-              initialRecipient={parameters.get("pay") ?? ""}
-            />
-          ) : (
-            <>
-              <h2>Pay</h2>
-              <p class="notice">
-                This key was replaced, and cannot pay.{" "}
-                {session.storage.loadKeyFile("next-key")
-                  ? "Finish the replacement above."
-                  : "Remove it, and import the current key or the recovery key."}
-              </p>
-            </>
-          )}
-          <AttemptList session={session} attempts={attempts} />
-        </section>
-      )}
-      <HistoryPanel
-        session={session}
-        newestEntries={state.newestEntries}
-        isPending={state.isHistoryPending === true}
-        fee={fee}
-        balance={available}
-        onRefund={attempts.startAttempt}
-      />
-      {balance !== undefined && (
-        <RequestsPanel session={session} newestEntries={state.newestEntries} />
-      )}
-      {walletGrants?.grants[0] && (
-        <GrantsPanel session={session} grants={walletGrants.grants} canRevoke={canPay} />
-      )}
-      {canPay && <BatchPanel session={session} ledgerCount={ledgers.length} fee={fee} />}
-      {canPay && state.keys && <KeysPanel session={session} keys={state.keys} onKey={onKey} />}
-    </div>
+        {canPay && state.keys && <KeysPanel session={session} keys={state.keys} onKey={onKey} />}
+      </div>
+    </FundsContext.Provider>
   );
 }

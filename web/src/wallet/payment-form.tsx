@@ -1,7 +1,7 @@
 import { type PaymentRequest, parseAddress, parsePaymentUri } from "@tarnwell/sdk";
 import { useState } from "preact/hooks";
 import { Form } from "../form.js";
-import { formatDate, formatExact } from "../formatting.js";
+import { formatDate, formatFee } from "../formatting.js";
 import { InputError } from "../messages.js";
 import type { LedgerSummary } from "../overview.js";
 import { Term } from "../terms.js";
@@ -14,7 +14,6 @@ interface Props {
   session: Session;
   ledgers: LedgerSummary[];
   fee: bigint;
-  balance?: bigint;
   ledgerTimeMs: number;
   initialRecipient: string;
   attempts: Attempts;
@@ -51,7 +50,6 @@ export function PaymentForm({
   session: { wallet },
   ledgers,
   fee,
-  balance,
   ledgerTimeMs,
   initialRecipient,
   attempts,
@@ -60,6 +58,8 @@ export function PaymentForm({
   const [hasRequest, setHasRequest] = useState(isPaymentUri(initialRecipient));
   /** As the form's key, it empties the form. */
   const [paymentCount, setPaymentCount] = useState(0);
+
+  const ledger = ledgers[wallet.ledger];
 
   function confirmPayment({ request, ...summary }: NonNullable<typeof draft>) {
     attempts.startAttempt(summary, (options) =>
@@ -78,7 +78,7 @@ export function PaymentForm({
       <h2>
         {draft ? "Check this payment" : "Pay"}{" "}
         <small>
-          <Term name="fee">fee</Term> {formatExact(fee)}
+          <Term name="fee">fee</Term> {ledger && formatFee(ledger)}
         </small>
       </h2>
       <div hidden={draft !== undefined}>
@@ -132,7 +132,6 @@ export function PaymentForm({
           }}
           amounts={[draft.amount]}
           fee={fee}
-          balance={balance}
           warnings={[
             draft.request &&
               draft.request.expiresAt.getTime() <= ledgerTimeMs &&

@@ -13,7 +13,6 @@ const RETRY_DELAY_MS = 1000;
 export interface RefundContext {
   session: Session;
   fee: bigint;
-  balance?: bigint;
   /** Oldest first */
   newestEntries: WalletEntry[];
   onRefund: StartAttempt;
@@ -76,7 +75,7 @@ interface Props extends RefundContext {
 }
 
 export function RefundForm(props: Props) {
-  const { session, credit, refundedAmount, fee, balance, onRefund, onClose } = props;
+  const { session, credit, refundedAmount, fee, onRefund, onClose } = props;
   const [amount, setAmount] = useState<bigint>();
   const remainingAmount = credit.amount - refundedAmount;
   const to = credit.counterparty ?? "";
@@ -116,7 +115,6 @@ export function RefundForm(props: Props) {
       details={{ "Refund to": <code>{to}</code> }}
       amounts={[amount]}
       fee={fee}
-      balance={balance}
       onConfirm={() => confirmRefund(amount)}
       onCancel={() => setAmount(undefined)}
     />

@@ -43,19 +43,48 @@ function parseStoredUri(uri: string): PaymentRequest | undefined {
   return uri.includes("&nonce=") ? parsePaymentUri(uri) : undefined;
 }
 
-function RequestItem(
-  props: Props & { request: PaymentRequest; onRemove(isPayable: boolean): void },
-) {
-  const { session, request, onRemove } = props;
+/** Returns undefined until the ledger proves that the request is paid, or never will be. */
+function useRequestResult({ wallet }: Session, request: PaymentRequest) {
   const [result, setResult] = useState<RequestResult>();
   useEffect(() => {
     const controller = new AbortController();
     const { signal } = controller;
-    session.wallet
+    wallet
       .waitForPayment(request, { timeoutMs: Number.POSITIVE_INFINITY, signal })
       .then(setResult, (cause) => setResult({ id: request.id, status: "unknown", cause }));
     return () => controller.abort();
   }, [request.id]);
+  return result;
+}
+
+function RemovedRequestNotice({ session, request }: { session: Session; request: PaymentRequest }) {
+  const result = useRequestResult(session, request);
+  const subject = `The one for ${formatExact(request.amount)}`;
+  const expiry = formatDate(request.expiresAt.getTime());
+  const describeState = () => {
+    switch (result?.status) {
+      case undefined:
+        return `${subject} can still be paid until ${expiry}. Its payment would appear in the history, where you can refund it.`;
+      case "completed":
+        return `${subject} has been paid. You can refund it in the history.`;
+      case "unknown":
+        return `${subject} may be paid until ${expiry}. ${describeError(result.cause)}`;
+      default:
+        return `${subject} has expired without a payment.`;
+    }
+  };
+  return (
+    <p class="notice" role="status">
+      A request cannot be withdrawn. {describeState()}
+    </p>
+  );
+}
+
+function RequestItem(
+  props: Props & { request: PaymentRequest; onRemove(isPayable: boolean): void },
+) {
+  const { session, request, onRemove } = props;
+  const result = useRequestResult(session, request);
   const credit = result?.status === "completed" ? result.credit : undefined;
   const refundList = useRefunds(props, credit);
   const refundText = credit && describeRefunds(credit, refundList);
@@ -127,11 +156,11 @@ export function RequestsPanel(props: Props) {
         }}
       />
       {payableRequest && (
-        <p class="notice" role="status">
-          A request cannot be withdrawn. The one for {formatExact(payableRequest.amount)} can still
-          be paid until {formatDate(payableRequest.expiresAt.getTime())}. Its payment would appear
-          in the history, where you can refund it.
-        </p>
+        <RemovedRequestNotice
+          key={payableRequest.id}
+          session={props.session}
+          request={payableRequest}
+        />
       )}
       <ul class="list">
         {records.map(({ key, uri, request }) => {

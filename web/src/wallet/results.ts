@@ -5,7 +5,8 @@ import { downloadText } from "./download.js";
 export const RECEIPT_TIMEOUT_MS = 15_000;
 
 const REASONS: Partial<Record<Reason, string>> = {
-  insufficient_funds: "The balance does not cover the amount and the fee.",
+  insufficient_funds:
+    "The available balance, without what holds reserve, does not cover the amount and the fee.",
   fee_too_high: "The fee is higher than the one you accepted.",
   unknown_wallet: "Your wallet is not open on its ledger.",
   unknown_recipient: "No wallet has this address.",

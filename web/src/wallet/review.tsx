@@ -1,16 +1,17 @@
-import { isUnusualFee } from "@tarnwell/sdk";
+import { isUnusualFee, type WalletGrants } from "@tarnwell/sdk";
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { DefinitionList } from "../definition-list.js";
 import { formatExact } from "../formatting.js";
+import { useCurrentFunds } from "./funds.js";
 
 interface Props {
   details: Record<string, ComponentChildren>;
   /** One per payment */
   amounts: bigint[];
   fee: bigint;
-  /** Absent until the ledger has answered. */
-  balance?: bigint;
+  /** Whether some amounts may have left the wallet already, so that the total needs no funds. */
+  mayBeDebited?: boolean;
   warnings?: (string | false | undefined)[];
   /** A statement that the user must tick. */
   acceptance?: string | false;
@@ -18,12 +19,21 @@ interface Props {
   onCancel(): void;
 }
 
+function describeShortfall(total: bigint, { balance, available }: WalletGrants) {
+  if (total <= available) return undefined;
+  const holds =
+    balance > available
+      ? ` Holds reserve ${formatExact(balance - available)} of your balance of ${formatExact(balance)}.`
+      : "";
+  return `This is ${formatExact(total - available)} more than your available balance of ${formatExact(available)}.${holds} It is paid only if enough is available when you pay.`;
+}
+
 /** Shows exactly what will be paid. An unusual fee must be accepted separately. */
 export function Review({
   details,
   amounts,
   fee,
-  balance,
+  mayBeDebited,
   warnings = [],
   acceptance,
   onConfirm,
@@ -40,10 +50,8 @@ export function Review({
       "The fee is unusually high for this amount. I accept it.",
     acceptance,
   ].filter((statement) => typeof statement === "string");
-  const balanceWarning =
-    balance !== undefined &&
-    amount + fees > balance &&
-    `This is ${formatExact(amount + fees - balance)} more than your available balance of ${formatExact(balance)}, so it cannot be paid.`;
+  const funds = useCurrentFunds();
+  const balanceWarning = funds && !mayBeDebited && describeShortfall(amount + fees, funds);
   const rows = {
     ...details,
     Amount: formatExact(amount),
@@ -71,6 +79,7 @@ export function Review({
       ))}
       <p class="controls">
         <button
+          key={`${amount + fees}`}
           type="button"
           class="primary"
           disabled={statements.some((statement) => !accepted[statement])}

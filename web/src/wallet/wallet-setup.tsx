@@ -8,7 +8,7 @@ import {
 import { useState } from "preact/hooks";
 import { ActionButton } from "../action-button.js";
 import { Form } from "../form.js";
-import { formatExact } from "../formatting.js";
+import { formatFee } from "../formatting.js";
 import { InputError, isNotFound } from "../messages.js";
 import type { LedgerSummary } from "../overview.js";
 import { Term } from "../terms.js";
@@ -22,6 +22,7 @@ import {
   storeUnsavedKey,
   type UnlockedKey,
 } from "./key-files.js";
+import { KEY_CHANGE_EFFECTS } from "./key-rotation.js";
 import { SaveKeyButtons } from "./save-key-buttons.js";
 import { FORM_TIMEOUT_MS, requireCompleted } from "./session.js";
 import { describeUnfinishedWork } from "./unfinished-work.js";
@@ -121,6 +122,7 @@ function ImportedKeyForm(props: Omit<Props, "ledgers"> & { keyFile: string }) {
           The old one and all view keys stop working. The recovery key is not stored. The new
           passphrase is only for the new wallet key, and does not change the recovery key's file.
         </p>
+        <p class="notice">{KEY_CHANGE_EFFECTS}</p>
         <Form<{ passphrase?: string; newPassphrase: string; repeatedPassphrase: unknown }>
           fields={{ ...(isEncrypted && { passphrase: passphraseField }), ...NEW_PASSPHRASE_FIELDS }}
           submitLabel="Recover wallet"
@@ -179,9 +181,9 @@ export function WalletSetup({ client, storage, ledgers, onKey }: Props) {
     onKey(newKeys[0]);
   }
 
-  const ledgerOptions = ledgers.map(({ id, fee, health }): [string, string] => [
-    `${id}`,
-    `Ledger ${id}: fee ${formatExact(fee)}, ${health}`,
+  const ledgerOptions = ledgers.map((ledger): [string, string] => [
+    `${ledger.id}`,
+    `Ledger ${ledger.id}: fee ${formatFee(ledger)}, ${ledger.health}`,
   ]);
   const unsavedKeys = listUnsavedKeys(storage);
 
