@@ -539,10 +539,18 @@ class GatewayIT {
         .requireSuccess();
     cluster.runWallet("recover", recoveryFile, "--output", keyFile).requireSuccess();
 
-    sendPost("wallets/0.payer/payments", "a", payment).requireProblem(409, id);
+    assertThat(sendPost("wallets/0.payer/payments", "a", payment).requireStatus(200).getField("id"))
+        .isEqualTo(id);
+    sendPost("wallets/0.payer/payments", "a", payment.replace(": 100}", ": 101}"))
+        .requireProblem(409, id);
+    sendPost("wallets/0.payer/payments", "b", payment).requireProblem(409, "may have applied");
     assertThat(cluster.runWallet("status", keyFile, "--id", id).getString("status"))
         .isEqualTo("completed");
     assertThat(listEvents("type").stream().filter("wallet.withheld"::equals)).hasSize(4);
+    Files.delete(gatewayDirectory.resolve("wallets").resolve(payer));
+    List<Object> types = listEvents("type");
+    expectFailure(
+        "gateway-copy-misses-withheld-events", () -> assertThat(types).contains("wallet.withheld"));
   }
 
   /** Returns one field of every event. */

@@ -19,7 +19,9 @@ import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.Credential;
+import org.tarnwell.protocol.api.PaymentToken;
 import org.tarnwell.protocol.api.ProblemCode;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
@@ -248,6 +250,29 @@ final class RequestTracker {
                   : Scheduler.awaitResult(finishOutcome(wallet, id, outcome.get(), deadlineNs));
             })
         .exceptionally(failure -> createUnknown(id, null, failure));
+  }
+
+  /** Implements {@link Wallet#findDebitedPayment}. */
+  Optional<RequestResult> findDebitedPayment(
+      Address payer, UUID id, Payment payment, long deadlineNs) throws InterruptedException {
+    PaymentToken content =
+        new PaymentToken(id, payer, payment.recipient(), payment.amount(), payment.memo());
+    Credential token = new Credential.Payment(Hashing.hashRecord(content));
+    WalletReader reader = new WalletReader(caller, payer, (_, _) -> token);
+    CompletableFuture<Optional<Answer.Outcome>> lookup =
+        requestOutcome(
+            reader, id, createHandler(reader, id), Disposition.FAIL_IF_CONFIRMED, deadlineNs);
+    Optional<Answer.Outcome> debit =
+        Scheduler.awaitResult(Scheduler.mapFailure(lookup, ProblemCode.UNAUTHORIZED))
+            .flatMap(outcome -> outcome)
+            .filter(
+                outcome ->
+                    token.equals(
+                        Credential.Payment.findCredential(
+                            payer.ledger(), outcome.proof().result())));
+    return debit.isEmpty()
+        ? Optional.empty()
+        : Optional.of(Scheduler.awaitResult(finishOutcome(reader, id, debit.get(), deadlineNs)));
   }
 
   /** Returns the first of aliases that has an outcome, unless id has one; otherwise id. */

@@ -244,6 +244,16 @@ public final class Wallet {
         () -> client.getRequestTracker().resolveId(reader, id, aliases, deadlineNs));
   }
 
+  /**
+   * Returns the result of id if it has debited exactly payment. The content is the credential, so
+   * this works after the wallet's key was replaced.
+   */
+  public CompletableFuture<Optional<RequestResult>> findDebitedPayment(UUID id, Payment payment) {
+    long deadlineNs = client.computeDeadlineNs();
+    return client.runBlocking(
+        () -> client.getRequestTracker().findDebitedPayment(getAddress(), id, payment, deadlineNs));
+  }
+
   /** Pays under a new id. */
   public CompletableFuture<RequestResult> sendPayment(Address recipient, long amount, String memo) {
     UUID id = RequestIds.createId();

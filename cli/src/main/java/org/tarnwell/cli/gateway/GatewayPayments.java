@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.gateway.Messages.FinalStatus;
 import org.tarnwell.cli.gateway.Messages.GrantInfo;
@@ -20,6 +21,7 @@ import org.tarnwell.cli.gateway.Messages.NewWithdrawal;
 import org.tarnwell.cli.gateway.Messages.Outcome;
 import org.tarnwell.cli.gateway.Messages.PaymentOutcome;
 import org.tarnwell.cli.gateway.Operation.Input;
+import org.tarnwell.client.ClientException;
 import org.tarnwell.client.Grantee;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.Payment;
@@ -39,10 +41,23 @@ import org.tarnwell.server.http.ApiException;
 record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallets wallets) {
   Outcome sendPayment(Input input) {
     NewPayment body = input.getBody(NewPayment.class);
-    return awaitOutcome(
-        wallets
-            .getWallet(input)
-            .sendPayment(resolveId(input), body.to(), body.amount(), getMemo(body.memo())));
+    Wallet wallet = wallets.getWallet(input);
+    Payment payment = new Payment(body.to(), body.amount(), getMemo(body.memo()));
+    try {
+      return awaitOutcome(
+          wallet.sendPayment(
+              resolveId(input), payment.recipient(), payment.amount(), payment.memo()));
+    } catch (CompletionException failure) {
+      if (failure.getCause() instanceof ClientException denial
+          && denial.getCode() == ProblemCode.UNAUTHORIZED) {
+        return createOutcome(
+            wallet
+                .findDebitedPayment(input.getRequestId(), payment)
+                .join()
+                .orElseThrow(() -> failure));
+      }
+      throw failure;
+    }
   }
 
   Outcome sendSplit(Input input) {
