@@ -330,6 +330,7 @@ export interface SelectionStatus {
   selection?: SignedSelection;
   provenHeight: bigint;
   headers: Header[];
+  withdrawals: UnprovenWithdrawal[];
   rejectedLinks: UpdateLink[];
   awaitedNodes: number[];
   hasFork: boolean;
@@ -349,6 +350,11 @@ export interface Statement_Absence {
 }
 export interface Statement_Commit {
   update: UpdateId;
+}
+export interface UnprovenWithdrawal {
+  height: bigint;
+  wallet: string;
+  id: string;
 }
 export interface UpdateLink {
   update: UpdateId;
@@ -1493,6 +1499,7 @@ export interface Schema {
   "Statement": Statement;
   "Statement.Absence": Statement_Absence;
   "Statement.Commit": Statement_Commit;
+  "UnprovenWithdrawal": UnprovenWithdrawal;
   "UpdateLink": UpdateLink;
   "AccountOrder": AccountOrder;
   "AccountOrder.AddLiquidity": AccountOrder_AddLiquidity;
@@ -1776,11 +1783,12 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "PaymentToken": {"domain":121,"fields":[["id","id","uuid"],["sender","sender","Address"],["recipient","recipient","Address"],["amount","amount","long"],["memo","memo","string"]]},
   "ProblemCode": {"constants":["malformed","too_large","bad_signature","expired","expiry_too_far","not_found","not_operator","unavailable","destination_unavailable","overloaded","timeout","conflict","unauthorized","invalid_transaction","rationed"]},
   "ReadGrant": {"domain":120,"fields":[["ledger","ledger","int"],["node","node","int"],["expiry","expiry","long"]]},
-  "SelectionStatus": {"fields":[["selection","selection","SignedSelection?"],["provenHeight","proven_height","long"],["headers","headers","Header[]"],["rejectedLinks","rejected_links","UpdateLink[]"],["awaitedNodes","awaited_nodes","int[]"],["hasFork","has_fork","boolean"]]},
+  "SelectionStatus": {"fields":[["selection","selection","SignedSelection?"],["provenHeight","proven_height","long"],["headers","headers","Header[]"],["withdrawals","withdrawals","UnprovenWithdrawal[]"],["rejectedLinks","rejected_links","UpdateLink[]"],["awaitedNodes","awaited_nodes","int[]"],["hasFork","has_fork","boolean"]]},
   "SignedFact": {"fields":[["fact","fact","ChainFact"],["signature","signature","signature"]]},
   "Statement": {"variants":[[1,"absence","Statement.Absence"],[2,"commit","Statement.Commit"]]},
   "Statement.Absence": {"domain":63,"fields":[["wallet","wallet","Address"],["chainHeight","chain_height","long"],["ids","ids","uuid[]"],["heldLedgers","held_ledgers","int[]"]],"plainFieldCount":3,"formats":[1,1,1,4]},
   "Statement.Commit": {"domain":64,"fields":[["update","update","UpdateId"]]},
+  "UnprovenWithdrawal": {"fields":[["height","height","long"],["wallet","wallet","public_key"],["id","id","uuid"]]},
   "UpdateLink": {"fields":[["update","update","UpdateId"],["parent","parent","hash"]]},
   "AccountOrder": {"domain":17,"fields":[["account","account","public_key"],["nonce","nonce","long"],["instruction","instruction","AccountOrder.Instruction"]]},
   "AccountOrder.AddLiquidity": {"fields":[["ledger","ledger","int"],["amount","amount","long"]]},

@@ -12,12 +12,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.api.SelectionStatus;
+import org.tarnwell.protocol.api.UnprovenWithdrawal;
 import org.tarnwell.protocol.api.UpdateLink;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.SignedSelection;
@@ -52,6 +53,7 @@ public final class BaseSearch implements HolderSearch {
   private final Map<Integer, HeldUpdate> answers = new TreeMap<>();
   private final Set<Integer> awaitedNodes = new TreeSet<>();
   private final Set<Integer> silentNodes = new TreeSet<>();
+  private @Nullable VoidPayouts payouts;
   private Round round = Round.MEMBERS;
 
   BaseSearch(ChainState state, int ledger, Verifier verifier, Collection<Integer> ignored) {
@@ -190,9 +192,46 @@ public final class BaseSearch implements HolderSearch {
         Collections.min(
             listAgreeingStatuses(), Comparator.comparingLong(SelectionStatus::provenHeight));
     List<Header> headers = status.headers();
-    return status.provenHeight() == 0
-        ? new VoidPayouts(ledger.id, null, headers)
-        : new VoidPayouts(ledger.id, headers.getFirst(), headers.subList(1, headers.size()));
+    List<UnprovenWithdrawal> withdrawals = listMajorityClaims(SelectionStatus::withdrawals);
+    payouts =
+        status.provenHeight() == 0
+            ? new VoidPayouts(ledger.id, null, headers, withdrawals)
+            : new VoidPayouts(
+                ledger.id, headers.getFirst(), headers.subList(1, headers.size()), withdrawals);
+    return payouts;
+  }
+
+  /**
+   * Returns what a majority of the members lists beside the selected base, and so an honest one.
+   */
+  private <T> List<T> listMajorityClaims(Function<SelectionStatus, List<T>> getClaims) {
+    Map<T, Integer> counts = new LinkedHashMap<>();
+    listAgreeingStatuses()
+        .forEach(
+            status ->
+                getClaims.apply(status).stream()
+                    .distinct()
+                    .forEach(claim -> counts.merge(claim, 1, Integer::sum)));
+    counts.values().removeIf(count -> count < epoch.getThresholds().majority());
+    return List.copyOf(counts.keySet());
+  }
+
+  /**
+   * Returns the members that, without a majority, list a withdrawal that rules out a part of the
+   * base.
+   */
+  private List<Integer> listDissentingMembers(VoidPayouts read) {
+    Set<UnprovenWithdrawal> agreed = Set.copyOf(listMajorityClaims(SelectionStatus::withdrawals));
+    return listAgreeingStatuses().stream()
+        .filter(
+            status ->
+                status.withdrawals().stream()
+                    .anyMatch(
+                        withdrawal ->
+                            !agreed.contains(withdrawal) && read.isPaidElsewhere(withdrawal)))
+        .map(status -> Objects.requireNonNull(status.selection()).member())
+        .filter(member -> !ignoredHolders.contains(member))
+        .toList();
   }
 
   /** Returns the participants of every epoch from that of the members' lowest update on. */
@@ -233,7 +272,10 @@ public final class BaseSearch implements HolderSearch {
     return ledger.getEpoch(Math.max(1, getAwaitedBase().epoch())).endedAt() + MIN_WAIT_BLOCKS;
   }
 
-  /** Describes each reason not to lower the base to the selected one. */
+  /**
+   * Describes each reason not to lower the base. Ask again once {@link #createVoidPayouts} has read
+   * the tip.
+   */
   public List<String> listObstacles() {
     UpdateId awaited = getAwaitedBase();
     if (!isBaseMissing()) {
@@ -259,22 +301,15 @@ public final class BaseSearch implements HolderSearch {
         statuses.isEmpty()
             ? awaited.height() - 1
             : listSelections().getFirst().selection().base().height();
-    // A majority includes an honest member.
+    if (payouts != null) {
+      listDissentingMembers(payouts)
+          .forEach(
+              member ->
+                  obstacles.add(
+                      "operator=" + member + " states that the base would pay a withdrawal twice"));
+    }
     Set<UpdateLink> rejected =
-        createTree()
-            .listSubtrees(
-                statuses.stream()
-                    .flatMap(
-                        status ->
-                            status.rejectedLinks().stream()
-                                .limit(OfferTree.MAX_LINKS_PER_HOLDER)
-                                .distinct())
-                    .collect(Collectors.groupingBy(link -> link, Collectors.counting()))
-                    .entrySet()
-                    .stream()
-                    .filter(entry -> entry.getValue() >= epoch.getThresholds().majority())
-                    .map(Map.Entry::getKey)
-                    .toList());
+        createTree().listSubtrees(listMajorityClaims(SelectionStatus::rejectedLinks));
     for (int holder : listHolders()) {
       String obstacle =
           ignoredHolders.contains(holder) ? null : describeHolder(holder, baseHeight, rejected);

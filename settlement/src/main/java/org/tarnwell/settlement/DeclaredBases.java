@@ -61,8 +61,9 @@ final class DeclaredBases {
   }
 
   /**
-   * Returns whether the members have selected base, or false if they have selected a lower update.
-   * They vote for no update before this block, so the declaration voids none that it has not named.
+   * Returns whether the members have selected base or a descendant, or false if they have selected
+   * a lower update. They vote for no update before this block, so the declaration voids none that
+   * it has not named.
    */
   private boolean isSelected(LedgerState ledger, UpdateId base, List<SignedSelection> selections) {
     UpdateId selected =
@@ -78,11 +79,12 @@ final class DeclaredBases {
     }
     EpochRecord epoch = state.requireEpoch(ledger.id, Math.max(1, base.epoch()));
     UpdateId end = base.epoch() == 0 ? epoch.start() : epoch.end();
-    if (!selected.equals(base)
+    if (selected.ledger() != ledger.id
+        || (selected.height() == base.height() && !selected.equals(base))
         || end == null
         || !(base.equals(end) || (base.epoch() > 0 && base.height() < end.height()))) {
       throw new RefusedException(
-          "base=%s must be in an ended epoch, and not below selected=%s".formatted(base, selected));
+          "base=%s must be in an ended epoch, and lead to selected=%s".formatted(base, selected));
     }
     return true;
   }

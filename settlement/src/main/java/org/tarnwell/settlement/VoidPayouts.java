@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.api.UnprovenWithdrawal;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
@@ -23,7 +24,7 @@ public final class VoidPayouts {
   private final int ledger;
   private final @Nullable Header proven;
   private final List<Header> unprovenHeaders;
-  private final @Nullable Header base;
+  private final List<UnprovenWithdrawal> unprovenWithdrawals;
   private final List<Result.Posting> laterEntries = new ArrayList<>();
 
   /** The approved payouts, which name no update, with the chain height and time of a kept one. */
@@ -39,27 +40,58 @@ public final class VoidPayouts {
 
   /** base is committed, or null if the ledger resumes before its first update. */
   public VoidPayouts(int ledger, @Nullable Header base) {
-    this(ledger, base, List.of());
+    this(ledger, base, List.of(), List.of());
   }
 
   /**
    * unprovenHeaders lead from proven to the base. They may be on a branch that was never committed,
    * so their heights and times do not tell which withdrawals precede the base.
    */
-  VoidPayouts(int ledger, @Nullable Header proven, List<Header> unprovenHeaders) {
+  VoidPayouts(
+      int ledger,
+      @Nullable Header proven,
+      List<Header> unprovenHeaders,
+      List<UnprovenWithdrawal> unprovenWithdrawals) {
     this.ledger = ledger;
     this.proven = proven;
     this.unprovenHeaders = unprovenHeaders;
-    this.base = unprovenHeaders.isEmpty() ? proven : unprovenHeaders.getLast();
+    this.unprovenWithdrawals = unprovenWithdrawals;
     this.nextHeight = proven == null ? 1 : proven.chainHeight() + 1;
   }
 
+  /**
+   * Returns whether the vault has paid the request of withdrawal from another update, which shows
+   * that this one never committed.
+   */
+  boolean isPaidElsewhere(UnprovenWithdrawal withdrawal) {
+    return laterEntries.stream()
+        .anyMatch(
+            entry ->
+                entry.id().equals(withdrawal.id()) && entry.wallet().equals(withdrawal.wallet()));
+  }
+
+  /** The base ends before an update whose withdrawal would be debited and paid twice. */
+  private @Nullable Header findBaseHeader() {
+    long conflictHeight =
+        unprovenWithdrawals.stream()
+            .filter(this::isPaidElsewhere)
+            .mapToLong(UnprovenWithdrawal::height)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return unprovenHeaders.reversed().stream()
+        .filter(header -> header.height() < conflictHeight)
+        .findFirst()
+        .orElse(proven);
+  }
+
   UpdateId getBase() {
+    Header base = findBaseHeader();
     return base == null ? UpdateId.createOrigin(ledger) : base.computeId();
   }
 
   /** Returns the base's Unix time, or 0 if it has none. */
   public long getBaseTimeMillis() {
+    Header base = findBaseHeader();
     return base == null ? 0 : base.timeMillis();
   }
 
@@ -115,6 +147,7 @@ public final class VoidPayouts {
 
   /** Returns the redacted entries. withdrawn is the vault's counter after the last added block. */
   List<Result> listEntries(long withdrawn) {
+    Header base = findBaseHeader();
     List<Result> entries = new ArrayList<>();
     long unexplainedAmount =
         withdrawn

@@ -70,6 +70,7 @@ class DeclaredBaseTest {
                 selection, operator, network.getSigner(operator).signRecord(selection)),
             header.height(),
             List.of(header),
+            List.of(),
             rejectedLinks,
             List.of(),
             false));
@@ -216,7 +217,8 @@ class DeclaredBaseTest {
             List.of(
                 kept.proof().header().getHeader(),
                 createFirstEpochHeader(12),
-                createFirstEpochHeader(13)));
+                createFirstEpochHeader(13)),
+            List.of());
     network.follower.blocks.stream().skip(payouts.getNextHeight() - 1).forEach(payouts::addBlock);
 
     assertThat(payouts.listEntries(23))
@@ -306,7 +308,8 @@ class DeclaredBaseTest {
     network.createBlocks(SelectedBase.FENCE_BLOCKS);
 
     assertThat(network.submitInvalid(expired)).isEqualTo(ProblemCode.CONFLICT);
-    network.submitInvalid(createDeclaration(createFirstEpochHeader(5), null, base));
+    network.submitInvalid(
+        createDeclaration(network.createHeader(0, 10, base.totals(), Hash.ZERO, 7), null, base));
     network.submitInvalid(createDeclaration(createFirstEpochHeader(20), null, base));
   }
 

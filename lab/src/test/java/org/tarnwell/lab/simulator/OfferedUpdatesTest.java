@@ -193,18 +193,7 @@ class OfferedUpdatesTest {
     assertThat(scenario.awaitOutcome().base()).isEqualTo(committed);
   }
 
-  /**
-   * Makes the operator store a payment that it sends to no member, and stops it. Returns its head.
-   */
-  private static UpdateId abandonProposal(Scenario scenario, int destination) {
-    List<PeerMessage.Propose> proposals = new ArrayList<>();
-    scenario.dropMessages(
-        (sender, _, message) -> {
-          if (sender == 0 && message instanceof PeerMessage.Propose propose) {
-            proposals.add(propose);
-          }
-          return sender == 0;
-        });
+  private static void submitOnce(Scenario scenario, int destination) {
     // A simulated wallet would repeat the request at the next leader.
     SignedRequest request =
         scenario.wallets.signRequest(
@@ -216,6 +205,21 @@ class OfferedUpdatesTest {
         .getNode(0)
         .postInput(
             node -> node.onCall(new LedgerCall(0, false, new Call.Submit(request)), _ -> {}));
+  }
+
+  /**
+   * Makes the operator store a payment that it sends to no member, and stops it. Returns its head.
+   */
+  private static UpdateId abandonProposal(Scenario scenario, Runnable sendRequest) {
+    List<PeerMessage.Propose> proposals = new ArrayList<>();
+    scenario.dropMessages(
+        (sender, _, message) -> {
+          if (sender == 0 && message instanceof PeerMessage.Propose propose) {
+            proposals.add(propose);
+          }
+          return sender == 0;
+        });
+    sendRequest.run();
     for (int step = 0; step < 100_000 && proposals.isEmpty(); step++) {
       scenario.simulation.runBlocks(0.00001);
     }
@@ -233,7 +237,7 @@ class OfferedUpdatesTest {
     Scenario scenario = Scenario.createWithLostCommits(Topology.createTopology(12, 3), 1, 0);
     scenario.simulation.runBlocks(0.8);
     List<Integer> members = scenario.listMembers();
-    UpdateId abandoned = abandonProposal(scenario, 6);
+    UpdateId abandoned = abandonProposal(scenario, () -> submitOnce(scenario, 6));
     assertThat(
             scenario.awaitOutcome(
                 scenario.wallets.sendPayment(
@@ -256,11 +260,38 @@ class OfferedUpdatesTest {
         .isEqualTo(SimulatedRequest.State.COMPLETED);
   }
 
+  /** The wallet repeats the withdrawal at the next leader, and the vault pays it. */
+  @Test
+  void lowerBaseOmitsAnAbandonedCopyOfAPaidWithdrawal() {
+    Scenario scenario = Scenario.createWithLostCommits(Topology.createTopology(12, 3), 1, 0);
+    scenario.simulation.runBlocks(0.8);
+    long balance = scenario.getBalance(0);
+    List<Integer> members = scenario.listMembers();
+    UpdateId abandoned =
+        abandonProposal(scenario, () -> scenario.wallets.withdrawFunds(scenario.getWallet(0), 100));
+    scenario.simulation.runUntil(
+        "the payout", 5, () -> scenario.world.getChain().getLedger(0).vault().withdrawn() > 0);
+    members.forEach(member -> crashNode(scenario, member));
+    members.forEach(
+        member -> scenario.world.getNode(member).replaceDisk(new SimulatedDisk(), false));
+    startNodes(scenario, List.of(0, 1, 2, 3));
+    Runbook.declareRecoveredMembers(scenario);
+    scenario.simulation.runBlocks(12);
+
+    Runbook.declareBase(scenario, 0);
+    scenario.simulation.runBlocks(8);
+
+    assertThat(scenario.simulation.getInvariants().getDurability().isCommitted(abandoned))
+        .isFalse();
+    assertThat(scenario.getBalance(0)).isEqualTo(balance - 100);
+    assertThat(scenario.world.getChain().getLedger(0).vault().withdrawn()).isEqualTo(100);
+  }
+
   /** Member 2 holds the committed sibling of the operator's update, and no certificate remains. */
   @Test
   void administratorChoosesBetweenTwoValidBranches() {
     Scenario scenario = createScenario(3);
-    UpdateId abandoned = abandonProposal(scenario, 0);
+    UpdateId abandoned = abandonProposal(scenario, () -> submitOnce(scenario, 0));
     UpdateId parent = scenario.getCommittedHead();
     for (int step = 0; step < 200_000 && scenario.getCommittedHead().equals(parent); step++) {
       scenario.simulation.runBlocks(0.00001);

@@ -329,15 +329,21 @@ public final class BaseRecovery {
 
   /** Returns null unless this node is selecting a base. */
   public @Nullable SelectionStatus findStatus() {
-    return offers == null
-        ? null
-        : new SelectionStatus(
-            signedSelection,
-            provenHeight,
-            selectedHeaders,
-            offers.validator.listRejectedLinks(),
-            awaitedNodes,
-            hasFork);
+    if (offers == null) {
+      return null;
+    }
+    OfferValidator validator = offers.validator;
+    return new SelectionStatus(
+        signedSelection,
+        provenHeight,
+        selectedHeaders,
+        selectedHeaders.stream()
+            .filter(header -> header.height() > provenHeight)
+            .flatMap(header -> validator.listWithdrawals(header).stream())
+            .toList(),
+        validator.listRejectedLinks(),
+        awaitedNodes,
+        hasFork);
   }
 
   /** Returns what this node holds, whether or not it is selecting. */

@@ -1,19 +1,24 @@
 package org.tarnwell.replication.takeover;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Offer;
+import org.tarnwell.protocol.api.UnprovenWithdrawal;
 import org.tarnwell.protocol.api.UpdateLink;
 import org.tarnwell.protocol.chain.Recovery;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.BranchReader;
@@ -49,6 +54,7 @@ final class OfferValidator {
   private final Set<UpdateLink> validLinks = new HashSet<>();
   private final Set<UpdateLink> rejectedLinks = new LinkedHashSet<>();
   private final Set<UpdateLink> expiredLinks = new HashSet<>();
+  private final Map<Hash, List<UnprovenWithdrawal>> withdrawalsByUpdate = new HashMap<>();
 
   /** The last links of the branches that no peer ledger rules out. */
   private final Set<UpdateLink> comparedLinks = new HashSet<>();
@@ -176,6 +182,7 @@ final class OfferValidator {
       needsChecks = log.getCheckedHeight() < header.height();
       if (!needsChecks) {
         (header.parent().equals(link.parent()) ? validLinks : rejectedLinks).add(link);
+        withdrawalsByUpdate.put(link.update().hash(), readWithdrawals(header.height()));
       }
       return !needsChecks;
     }
@@ -198,6 +205,21 @@ final class OfferValidator {
     fetchBranch(scope, branch);
     awaitedNodes = awaited;
     return false;
+  }
+
+  private List<UnprovenWithdrawal> readWithdrawals(long height) {
+    List<UnprovenWithdrawal> withdrawals = new ArrayList<>();
+    for (Result result : log.getStorage().getResults().listResults(height)) {
+      if (result instanceof Result.WalletEntry entry && entry.isPayableWithdrawal()) {
+        withdrawals.add(new UnprovenWithdrawal(height, entry.wallet(), entry.id()));
+      }
+    }
+    return withdrawals;
+  }
+
+  /** Returns the payable withdrawals of a validated update; none for any other. */
+  List<UnprovenWithdrawal> listWithdrawals(Header header) {
+    return withdrawalsByUpdate.getOrDefault(header.computeId().hash(), List.of());
   }
 
   private boolean isInLog(UpdateId update) {

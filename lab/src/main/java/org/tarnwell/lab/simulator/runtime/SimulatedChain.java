@@ -247,17 +247,22 @@ public final class SimulatedChain implements ChainReader {
 
   /** Queues the declaration of search's base; throws if it has an obstacle or is refused. */
   public void declareBase(BaseSearch search) {
-    List<String> obstacles = search.listObstacles();
-    if (!obstacles.isEmpty()) {
-      throw new IllegalArgumentException(String.join("; ", obstacles));
-    }
+    requireNoObstacle(search);
     VoidPayouts payouts = search.createVoidPayouts();
     while (payouts.getNextHeight() <= getHeight()) {
       payouts.addBlock(blocks.get((int) payouts.getNextHeight() - 1).block());
     }
+    requireNoObstacle(search);
     submitAsAdministrator(
         chain.createBaseDeclaration(
             search.getAwaitedBase(), payouts, null, search.listSelections()));
+  }
+
+  private static void requireNoObstacle(BaseSearch search) {
+    List<String> obstacles = search.listObstacles();
+    if (!obstacles.isEmpty()) {
+      throw new IllegalArgumentException(String.join("; ", obstacles));
+    }
   }
 
   public void approveRepair(int ledger, VoidHead voidHead) {
