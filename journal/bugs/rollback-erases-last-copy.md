@@ -19,8 +19,8 @@ The audit of every other deletion:
 | History from replaced stores | An uncommitted fork in the live log hid them. Every store now answers |
 | Quarantine | It only renames the store. One damaged index row still costs the whole live store |
 
-Of these, only the snapshot install has a test of its own. The scrub still reads through the page cache.
+Of these, the snapshot install and the fork have tests of their own. The scrub still reads through the page cache.
 
 **Cost.** The replay takes as long as executing the history once. Void updates stay on the disk.
 
-**Tests.** `VoidSnapshotTest`, `LogTruncationTest`.
+**Tests.** `VoidSnapshotTest`, `VoidForkTest`, `LogTruncationTest`.

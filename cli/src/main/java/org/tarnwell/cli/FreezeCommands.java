@@ -253,6 +253,7 @@ final class FreezeCommands {
                 ledger.members(),
                 ledger.frozenAt() == 0 ? "stalled" : "frozen since height=" + ledger.frozenAt()));
     addClause(clauses, "members=%s do not answer", ledger.unreachableMembers());
+    addClause(clauses, "members=%s run, but commit nothing", ledger.stalledMembers());
     addClause(clauses, "members=%s are declared lost", ledger.lostMembers());
     if (ledger.isEndorsed()) {
       clauses.add("its base is endorsed, and it waits for its next members");

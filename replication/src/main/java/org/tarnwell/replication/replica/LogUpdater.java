@@ -2,6 +2,7 @@ package org.tarnwell.replication.replica;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.ledger.Execution;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -32,6 +33,9 @@ final class LogUpdater implements LogWriter {
   private final NodeContext context;
   private final LedgerHead log;
   private final EpochSessions sessions;
+
+  /** The head after the last step back on a certified fork. The log may lack its certificate. */
+  private @Nullable UpdateId forkParent;
 
   LogUpdater(
       NodeContext context,
@@ -105,9 +109,12 @@ final class LogUpdater implements LogWriter {
   @Override
   public void abandonFork(long conflictHeight) {
     EpochRecord epoch = log.getEpochs().findEpoch(log.getId().epoch());
-    if (epoch != null && log.getFinalHeight() == log.getHeight() && mayBeVoidFork(epoch)) {
+    boolean isHeadCommitted =
+        log.getFinalHeight() == log.getHeight() || log.getId().equals(forkParent);
+    if (epoch != null && isHeadCommitted && mayBeVoidFork(epoch)) {
       // The next response shows whether the parent is on the fork too.
       rollBack(log.getHeight() - 1);
+      forkParent = log.getStoredId();
       return;
     }
     EpochSession session = sessions.findSession(log.getId().epoch());
