@@ -260,10 +260,9 @@ class TakeoverScenariosTest {
       scenario.simulation.runBlocks(10);
       assertThat(scenario.listOutcomes()).isEmpty();
 
-      // The operator's old disk leaves other quorums without an intact member.
       Stream<Integer> lost =
           Stream.concat(wiped.stream(), stalePrefix ? Stream.of(0) : Stream.of());
-      scenario.world.getChain().declareLost(false, stalePrefix, lost.toArray(Integer[]::new));
+      scenario.world.getChain().declareLost(false, true, lost.toArray(Integer[]::new));
 
       assertThat(scenario.awaitOutcome(scenario.payLocally(), 15)).isEqualTo(State.COMPLETED);
       assertThat(scenario.awaitOutcome().base().height())
