@@ -13,3 +13,5 @@
 **Other design.** A new status `partial` would break every exhaustive switch in users' programs.
 
 **Tests.** `SplitTest`, `interruptions.test.ts`.
+
+A tester of this fix found that `NetworkClient.getStatus` still said `COMPLETED`. Both forms now share the wallet's step: `SplitTest.everyLookupOfARefundedSplitHasTheStatusOfItsRows`.

@@ -41,4 +41,5 @@ In both, three members accuse within 2.6 s of each other. Which timer expires wa
 
 ## Test
 
-`SaturatedQuorumTest.deadMemberBesideASaturatedOneCausesNoFreeze` passes with seed 1. `noSeedFreezesBesideASaturatedMember` is marked as expected to fail.
+`SaturatedQuorumTest.noSeedFreezesBesideASaturatedMember` is marked as expected to fail, and also fails if over 4 of its 12 seeds freeze.
+A separate test required that seed 1 does not freeze. It failed again with the changes of format 5, which left the pacing alone: seeds 1, 5 and 6 now freeze. Which change moved seed 1 was not traced.

@@ -429,7 +429,16 @@ public final class NetworkClient implements AutoCloseable {
 
   /** Returns the status of wallet's own request with id; UNKNOWN if it has no outcome. */
   public CompletableFuture<RequestResult> getStatus(Address wallet, UUID id) {
-    return requests.getStatus(getReader(wallet), id, computeDeadlineNs());
+    WalletReader reader = getReader(wallet);
+    return requests
+        .getStatus(reader, id, computeDeadlineNs())
+        .thenCompose(result -> summarizeRows(reader, id, result));
+  }
+
+  /** Gives the result of a split's id the status of its rows. */
+  CompletableFuture<RequestResult> summarizeRows(
+      WalletReader wallet, UUID id, RequestResult result) {
+    return runRequest(id, () -> new SplitSender(this, wallet).summarizeRows(result));
   }
 
   /** As {@link #getStatus(Address, UUID)}, but can also prove an expiry or a conflict. */
@@ -437,7 +446,8 @@ public final class NetworkClient implements AutoCloseable {
     long deadlineNs = computeDeadlineNs();
     return requests
         .getStatus(getReader(request.wallet()), request, deadlineNs)
-        .thenCompose(result -> requests.confirmTerms(request, result, deadlineNs));
+        .thenCompose(result -> requests.confirmTerms(request, result, deadlineNs))
+        .thenCompose(result -> summarizeRows(getReader(request.wallet()), request.id(), result));
   }
 
   /**

@@ -631,10 +631,7 @@ public final class Wallet {
     long deadlineNs = client.computeDeadlineNs();
     return fallback
         .addLookup(getCurrentStatus(id, deadlineNs), () -> fallback.getStatus(id, deadlineNs))
-        .thenCompose(
-            request ->
-                client.runRequest(
-                    id, () -> new SplitSender(client, reader).summarizeRows(request)));
+        .thenCompose(request -> client.summarizeRows(reader, id, request));
   }
 
   private CompletableFuture<RequestResult> getCurrentStatus(UUID id, long deadlineNs) {

@@ -39,6 +39,15 @@ class SplitTest extends NetworkFixture {
   }
 
   @Test
+  void everyLookupOfARefundedSplitHasTheStatusOfItsRows() {
+    submitSplit(REFUSED, REFUSED);
+    assertThat(client.getStatus(wallet.getAddress(), ID).join().status())
+        .isEqualTo(Status.REFUNDED);
+    assertThat(client.getStatus(listParts().findFirst().orElseThrow()).join().status())
+        .isEqualTo(Status.REFUNDED);
+  }
+
+  @Test
   void repeatAfterARepairPaysOnlyTheVoidRows() {
     submitSplit(SELLER, LOCAL, COURIER);
     source.repairChannels();

@@ -29,6 +29,7 @@ import org.tarnwell.protocol.update.RepairStep;
 import org.tarnwell.protocol.update.RunningTotals;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
@@ -102,6 +103,11 @@ public final class Ledger {
 
   public long getChainHeight() {
     return state.chainHeight;
+  }
+
+  /** Returns the format whose rules would execute the next update, which has body; 0 below 3. */
+  public int computeFormat(UpdateBody body) {
+    return Math.max(state.upgradeFormat, body.upgradeFormat());
   }
 
   public Totals getTotals() {

@@ -11,9 +11,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tarnwell.lab.byzantine.Records;
 import org.tarnwell.lab.simulator.coalition.LeadingPolicy;
 import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
@@ -26,7 +28,11 @@ import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signature;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.SignedAttestation;
+import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.update.UpdateBody;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
@@ -54,6 +60,51 @@ final class HostilePeerTest {
     assertThat(simulation.getReachedPoints()).contains(CoveragePoint.REMOVAL_CANCELLED);
     assertThat(getEpoch().epoch()).isOne();
     assertThat(simulation.findReplica(0, 0).votingMemberCount()).isEqualTo(4);
+  }
+
+  /** The rewritten header is wrong too, but a member that executed it would say so instead. */
+  @Test
+  void membersDoNotExecuteAProposalThatPostponesTheUpgrade() {
+    simulation = new Simulation(Topology.createTopology(5), new SplittableRandom(1));
+    simulation.getModel().markByzantine(0, ledger -> ledger == 0);
+    List<String> events = new ArrayList<>();
+    simulation
+        .getWorld()
+        .getObservers()
+        .add(
+            new SimulationObserver() {
+              @Override
+              public void onLog(int node, String event, int ledger, String detail) {
+                if (ledger == 0) {
+                  events.add(event);
+                }
+              }
+            });
+    dropMessages(
+        (sender, recipient, message) -> {
+          if (sender != 0 || !(message instanceof PeerMessage.Propose propose)) {
+            return false;
+          }
+          UpdateBody body = Records.withField(propose.update().body(), "upgradeFormat", 4);
+          Header header =
+              Records.withField(propose.update().header(), "bodyHash", body.computeHash());
+          Signature signature =
+              simulation
+                  .getWorld()
+                  .getNode(0)
+                  .getSigner()
+                  .signRecord(new Attestation(Attestation.Kind.PROPOSE, header.computeId()));
+          sendMessage(
+              0, recipient, new PeerMessage.Propose(0, new Update(header, signature, body), null));
+          return true;
+        });
+    simulation.startSimulation();
+
+    simulation.runUntil(
+        "a refusal",
+        3,
+        () -> events.contains("block_mismatch") || events.contains("invalid_update"));
+    assertThat(events).doesNotContain("invalid_update");
   }
 
   @Test

@@ -510,6 +510,12 @@ public final class ChainView implements ChainReader {
     return row == null ? null : row.value();
   }
 
+  /** Returns the {@link Block#version} at height, or 0 if that is not known. */
+  public int getBlockVersion(long height) {
+    BlockHash row = findHashRow(height);
+    return row == null ? 0 : row.version();
+  }
+
   private @Nullable BlockHash findHashRow(long height) {
     BlockHash row =
         intactRows.findRow(BlockHash.class, Table.BLOCK.createKey(BLOCK_HASH_ROWS, height));

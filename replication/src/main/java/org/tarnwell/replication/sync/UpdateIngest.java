@@ -17,6 +17,7 @@ import org.tarnwell.ledger.InvalidUpdateException;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.ledger.PendingExecution;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.SignatureCheck;
@@ -585,7 +586,8 @@ public final class UpdateIngest {
     }
     // It may be valid on the chain that its proposer follows, so there is no verdict.
     if (header.chainHeight() >= ledger.getChainHeight()
-        && context.chain().conflictsWith(candidate.update)) {
+        && (context.chain().conflictsWith(candidate.update)
+            || postponesUpgrade(candidate, ledger))) {
       byParent.remove(header.parent());
       context
           .host()
@@ -596,6 +598,18 @@ public final class UpdateIngest {
       return null;
     }
     return candidate;
+  }
+
+  /**
+   * No leader may keep older rules than its block's. That decides only votes, since nodes of an
+   * earlier release can have committed such an update after the chain's upgrade.
+   */
+  private boolean postponesUpgrade(Candidate candidate, Ledger ledger) {
+    int format = ledger.computeFormat(candidate.update.body());
+    return format < Block.VERSION
+        && format < context.chain().getBlockVersion(candidate.update.header().chainHeight())
+        && candidate.stage != Stage.COMMITTED
+        && !validator.isSelected(candidate.getId());
   }
 
   /** Applies the entries of a ready candidate. Returns null if it must wait or is invalid. */
