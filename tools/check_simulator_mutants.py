@@ -84,7 +84,7 @@ MUTANTS = {
     "grant: the payer ends a hold": [Edit("GrantRules", "grant.terms().isHold() ? Reason.NOT_PERMITTED : null", "null")],
     "grant: a new signing key ends holds": [Edit("GrantExecutor", "if (!row.grant().terms().isHold()) {", "if (true) {")],
     "grant: a new signing key keeps grants": [Edit("GrantExecutor", "if (!row.grant().terms().isHold()) {", "if (false) {")],
-    "grant: the payer signs a hold's ids": [Edit("GrantRules", "return row == null ||", "return row == null || use == null ||")],
+    "grant: the payer signs a hold's ids": [Edit("GrantRules", "return use != null && use.grantId()", "return use == null || use.grantId()")],
     "grant: a snapshot omits grants": [Edit("SnapshotWriter", "state.grants.streamAllRows()", "state.grants.streamAllRows().skip(1)")],
     "fee: a refund returns the current fee": [
         Edit("DeliveryExecutor", "context.fees.getFeeAt(credit.chainHeight()); state.accounting.bookRefund(", "context.getFee(); state.accounting.bookRefund("),

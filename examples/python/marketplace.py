@@ -80,7 +80,8 @@ def check_out(gateway, books, wallets, order):
     hold_id = require_completed(gateway.post_once(f"/v1/wallets/{buyer['id']}/holds", order, terms))["id"]
 
     hold = gateway.get_resource(f"{holds}/{hold_id}")
-    if hold["to"] != market["address"] or int(hold["remaining"]) < ORDER_AMOUNT:
+    is_restricted = hold.get("hash_lock") or hold.get("max_amount")
+    if is_restricted or hold["to"] != market["address"] or int(hold["remaining"]) < ORDER_AMOUNT:
         raise GatewayError(f"hold={hold} does not cover {order}")
     books.run_statement("INSERT INTO orders VALUES (?, ?)", order, hold_id)
     return f"{holds}/{hold_id}"

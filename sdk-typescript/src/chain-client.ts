@@ -243,6 +243,11 @@ export class ChainClient {
     });
   }
 
+  async fetchLedgerCount(options: CallOptions): Promise<number> {
+    const fetchSummary = (signal: AbortSignal) => this.#fetchFact("/v1/chain", "summary", signal);
+    return (await this.retryQuery(fetchSummary, options)).ledgerCount;
+  }
+
   /** Takes an account address, or a public key in hexadecimal. */
   async fetchAccount(addressOrKey: string, options: CallOptions = {}): Promise<ChainFact_Account> {
     const key = (/^twa/i.test(addressOrKey) ? parseAccountAddress : parsePublicKey)(addressOrKey);

@@ -19,6 +19,7 @@ export class ReaderCredentials {
     private readonly networkId: string,
     private readonly ledger: number,
     private readonly grantId?: string,
+    private readonly replacedKey?: string,
   ) {
     this.#seed = Uint8Array.from(seed);
     this.#key = derivePublicKey(seed);
@@ -30,7 +31,7 @@ export class ReaderCredentials {
     if (credential?.expiry !== expiry) {
       const grantHash = hashRecord("ReadGrant", { ledger: this.ledger, node, expiry });
       const signature = signHash(this.#seed, this.networkId, grantHash);
-      const { grantId } = this;
+      const { grantId, replacedKey } = this;
       credential = {
         kind: "reader",
         key: this.#key,
@@ -38,6 +39,7 @@ export class ReaderCredentials {
         expiry,
         signature,
         ...(grantId && { grantId }),
+        ...(replacedKey && { replacedKey }),
       };
       this.#credentialsByNode.set(node, credential);
     }
@@ -45,14 +47,21 @@ export class ReaderCredentials {
   }
 }
 
-/** Returns a function that gives a key's credential for a node. With grantId, the key is that grant's. */
+/** Returns a function that gives a key's credential for a node. With grantId, the key is that grant's, or has succeeded its replacedKey. */
 export function createCredentialSource(
   client: NetworkClient,
   seed: Uint8Array,
   ledger: number,
   grantId?: string,
+  replacedKey?: string,
 ): (node: number) => Credential {
-  const credentials = new ReaderCredentials(seed, client.network.networkId, ledger, grantId);
+  const credentials = new ReaderCredentials(
+    seed,
+    client.network.networkId,
+    ledger,
+    grantId,
+    replacedKey,
+  );
   let isRefreshingHeight = false;
   /** A credential from an old height has expired. */
   async function refreshStaleHeight() {

@@ -1,32 +1,37 @@
 import { parseAddress } from "./address.js";
 import { copyOptions, copyProperties } from "./argument-copies.js";
 import { createCredentialSource } from "./credentials.js";
-import { FormatError } from "./errors.js";
+import { ConflictError, FormatError, hasProblemCode } from "./errors.js";
 import { GrantReader } from "./grant-reader.js";
 import { computeScope, deriveScopedId, type OpenGrant } from "./grants.js";
 import { HistoryReader } from "./history-reader.js";
 import { createRequestId, parseId } from "./ids.js";
+import { readReplacedKeys } from "./key-successions.js";
 import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
 import { lookUpResult, OutcomeReader, type RequestResult } from "./outcome-reader.js";
 import { createRepeatableTransfer, type Payment } from "./payment-fields.js";
-import { RequestSender, type Submission } from "./request-sender.js";
+import { RequestSender } from "./request-sender.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
 
 export interface Capture extends Payment {
-  /** Whether the debit also ends the hold. A repeat of the id keeps its first value. */
+  /** Whether the debit also ends the hold. If the id has made a debit that did not, and the hold has an amount left, the call throws ConflictError. */
   isFinal?: boolean;
 }
 
 /**
  * Spends from another wallet under one grant or hold (docs/grants.md). Each request applies once
- * per id, and its result has the id of deriveId.
+ * per id, and its result has the id of deriveId. A wallet's new signing key also acts for the keys
+ * that it has replaced.
  */
 export class Grantee {
   /** The address of the wallet that pays. */
   readonly payer: string;
   readonly grantId: string;
   readonly publicKey: string;
+  readonly #key: WalletKey;
+  /** The key that the grant names. */
+  readonly #grantKey: string;
   readonly #scope: string;
   readonly #grants: GrantReader;
   readonly #outcomes: OutcomeReader;
@@ -36,25 +41,50 @@ export class Grantee {
   constructor(
     private readonly client: NetworkClient,
     key: WalletKey,
-    grant?: { payer: string; grantId: string },
+    grant?: { payer: string; grantId: string; replacedKey?: string },
   ) {
     const grantId = grant ? grant.grantId : key.grantId;
     if (grantId === undefined)
       throw new FormatError("key has no grantId: pass { payer, grantId } as the third argument");
     const { ledger, key: walletKey } = parseAddress(grant ? grant.payer : getKeyAddress(key));
-    const grantKey: WalletKey = { seed: key.seed, ledger, walletKey, role: "grant" };
+    const grantKey: WalletKey = {
+      seed: Uint8Array.from(key.seed),
+      ledger,
+      walletKey,
+      role: "grant",
+    };
     this.payer = getKeyAddress(grantKey);
     this.grantId = parseId(grantId);
     this.publicKey = getPublicKey(key);
-    this.#scope = computeScope(walletKey, this.publicKey, this.grantId);
-    const getCredential = createCredentialSource(client, key.seed, ledger, this.grantId);
+    const replacedKey = grant?.replacedKey;
+    this.#key = grantKey;
+    this.#grantKey = replacedKey ?? this.publicKey;
+    this.#scope = computeScope(walletKey, this.#grantKey, this.grantId);
+    const getCredential = createCredentialSource(
+      client,
+      key.seed,
+      ledger,
+      this.grantId,
+      replacedKey,
+    );
     const history = new HistoryReader(client, this.payer, getCredential);
     this.#grants = new GrantReader(client, this.payer, getCredential);
     this.#outcomes = new OutcomeReader(client, this.payer, history, getCredential);
-    this.#sender = new RequestSender(client, this.#outcomes, grantKey, this.grantId);
+    this.#sender = new RequestSender(client, this.#outcomes, grantKey, this.grantId, replacedKey);
   }
 
-  /** Returns the id that both histories show for `id`. Every method accepts either. */
+  /**
+   * Returns a Grantee in the scope of the replaced key whose grant is open or has applied `id`, or
+   * else this one. The other methods do that by themselves, after a call that finds no grant.
+   */
+  resolveKey({ id, ...options }: CallOptions & { id?: string } = {}): Promise<Grantee> {
+    return runWithOptions(options, (signal) => this.#resolveKey(id && parseId(id), signal));
+  }
+
+  /**
+   * Returns the id that both histories show for `id`. Every method accepts either. If the grant
+   * names a replaced key, call this on the result of resolveKey.
+   */
   deriveId(id: string): string {
     return deriveScopedId(this.#scope, parseId(id));
   }
@@ -68,40 +98,118 @@ export class Grantee {
   async captureHold(capture: Capture, options: CallOptions = {}): Promise<RequestResult> {
     const names = ["id", "to", "amount", "memo", "maxFee", "isFinal"];
     const { isFinal, ...payment } = copyProperties(capture, names);
-    const selectedId = this.#selectId(payment.id);
-    return runWithOptions(options, async (signal) => {
+    return this.#runRequest(payment.id, options, async (grantee, selectedId, signal) => {
       const { ledger } = parseAddress(this.payer);
       const { fee } = (await this.client.dispatcher.waitForRoute(ledger, signal)).ledger;
       const { action, checkFee } = createRepeatableTransfer(payment, fee);
       const submission = { ...selectedId, action, isFinal, onUnused: checkFee };
-      return this.#sender.submitOnce(submission, signal);
+      const result = await grantee.#sender.submitOnce(submission, signal);
+      return isFinal && !selectedId.isNewId ? grantee.#confirmEnd(result, signal) : result;
     });
   }
 
   /** Ends the grant or hold. The result is rejected with no_grant if it is not open. */
   async releaseGrant(options: CallOptions & { id?: string } = {}): Promise<RequestResult> {
     const action = { kind: "end_grant" as const, grantId: this.grantId };
-    const submission = { ...this.#selectId(options.id), action };
-    return runWithOptions(options, (signal) => this.#sender.submitOnce(submission, signal));
+    return this.#runRequest(options.id, options, (grantee, selectedId, signal) =>
+      grantee.#sender.submitOnce({ ...selectedId, action }, signal),
+    );
   }
 
   /** Looks up a request of this grant, also after the grant has ended. */
   async getStatus(requestId: string, options: CallOptions = {}): Promise<RequestResult> {
-    const id = this.deriveId(requestId);
-    return lookUpResult(id, copyOptions(options), (signal) =>
-      this.#outcomes.findStatus(id, signal),
-    );
+    const id = parseId(requestId);
+    return lookUpResult(this.deriveId(id), copyOptions(options), async (signal) => {
+      const result = await this.#outcomes.findStatus(this.deriveId(id), signal);
+      if (result && !lacksGrant(result)) return result;
+      const resolved = await this.#resolveKey(id, signal);
+      return resolved === this ? result : resolved.getStatus(id, { signal });
+    });
   }
 
   /** Returns the verified grant in its current period, or undefined if it is not open for this key. */
   getGrant(options: CallOptions = {}): Promise<OpenGrant | undefined> {
-    return runWithOptions(options, (signal) =>
-      this.#grants.readGrant(this.grantId, this.publicKey, signal),
+    return runWithOptions(options, async (signal) => {
+      const grant = await this.#readOwnGrant(signal);
+      if (grant) return grant;
+      const resolved = await this.#resolveKey(undefined, signal);
+      return resolved === this ? undefined : resolved.#readOwnGrant(signal);
+    });
+  }
+
+  /** A debit does not record isFinal, so only the hold shows that a repeat has changed it. */
+  async #confirmEnd(capture: RequestResult, signal: AbortSignal): Promise<RequestResult> {
+    if (capture.status !== "completed" && capture.status !== "refunded") return capture;
+    let grant: OpenGrant | undefined;
+    try {
+      grant = await this.#readOwnGrant(signal);
+    } catch (cause) {
+      return { id: capture.id, status: "unknown", cause };
+    }
+    // A fully captured hold ends by itself.
+    if (!grant || (grant.terms.isHold && grant.remainingAmount === 0n)) return capture;
+    throw new ConflictError(
+      `id=${capture.id} has paid, but the hold is still open: that capture was not final, or a declared base has voided the hold's end. Do not capture again; release the hold`,
     );
   }
 
-  #selectId(id: string | undefined): Pick<Submission, "id" | "isNewId"> {
-    const isNewId = id === undefined;
-    return { id: this.deriveId(isNewId ? createRequestId() : id), isNewId };
+  /** Sends in this scope and, if that lacks the grant, in the scope of a replaced key. */
+  #runRequest(
+    callerId: string | undefined,
+    options: CallOptions,
+    sendRequest: (
+      grantee: Grantee,
+      selectedId: { id: string; isNewId: boolean },
+      signal: AbortSignal,
+    ) => Promise<RequestResult>,
+  ): Promise<RequestResult> {
+    const isNewId = callerId === undefined;
+    const id = isNewId ? createRequestId() : parseId(callerId);
+    return runWithOptions(options, async (signal) => {
+      const result = await sendRequest(this, { id: this.deriveId(id), isNewId }, signal);
+      if (!lacksGrant(result)) return result;
+      let resolved: Grantee;
+      try {
+        resolved = await this.#resolveKey(id, signal);
+      } catch (cause) {
+        if (cause instanceof FormatError || hasProblemCode(cause, "unauthorized")) throw cause;
+        // The replaced key may have used the id.
+        return { id: result.id, status: "unknown", cause };
+      }
+      if (resolved === this) return result;
+      return sendRequest(resolved, { id: resolved.deriveId(id), isNewId }, signal);
+    });
   }
+
+  async #resolveKey(id: string | undefined, signal: AbortSignal): Promise<Grantee> {
+    if (this.#grantKey !== this.publicKey) return this;
+    const { client, payer, grantId } = this;
+    const query = { ledger: this.#key.ledger, key: this.#key, waits: false };
+    for (const replacedKey of await readReplacedKeys(client, query, signal)) {
+      const candidate = new Grantee(client, this.#key, { payer, grantId, replacedKey });
+      if (!(await candidate.#isGrantScope(id, signal))) continue;
+      // Mapped a second time, the id would differ from its form before the key change.
+      if (id?.startsWith(this.#scope))
+        throw new FormatError(
+          `id=${id} derives from the new key, but the grant names the replaced key=${replacedKey}: give the id before its derivation`,
+        );
+      return candidate;
+    }
+    return this;
+  }
+
+  /** A rejection proves nothing, since any key can save one in a scope of its own. */
+  async #isGrantScope(id: string | undefined, signal: AbortSignal): Promise<boolean> {
+    if (await this.#readOwnGrant(signal)) return true;
+    const outcome = id && (await this.#outcomes.findOutcome(this.deriveId(id), "current", signal));
+    return outcome ? outcome.proof.result.kind !== "rejection" : false;
+  }
+
+  #readOwnGrant(signal: AbortSignal): Promise<OpenGrant | undefined> {
+    return this.#grants.readGrant(this.grantId, this.#grantKey, signal);
+  }
+}
+
+function lacksGrant(result: RequestResult): boolean {
+  return result.status === "rejected" && result.reason === "no_grant";
 }

@@ -40,6 +40,8 @@ export type RequestResult = {
 } & (
   | {
       status: "completed";
+      /** Present for a key rotation that some ledgers have not confirmed. */
+      detail?: string;
       /** Present for a payment. */
       receipt?: Receipt;
       /** The part of a withdrawal's amount that the chain has kept, if any. */

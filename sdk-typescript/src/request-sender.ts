@@ -70,6 +70,7 @@ export class RequestSender {
     private readonly outcomes: OutcomeReader,
     key: WalletKey,
     private readonly grantId?: string,
+    private readonly replacedKey?: string,
   ) {
     this.#signer = new RequestSigner(key.seed, client.network.networkId);
     this.#address = getKeyAddress(key);
@@ -127,8 +128,9 @@ export class RequestSender {
   }
 
   #createContent(id: string, action: Action, isFinal = false): Omit<Request, "expiry"> {
-    const { grantId } = this;
-    return { wallet: this.#address, id, action, ...(grantId && { grant: { grantId, isFinal } }) };
+    const { grantId, replacedKey } = this;
+    const grant = grantId && { grantId, isFinal, ...(replacedKey && { replacedKey }) };
+    return { wallet: this.#address, id, action, ...(grant && { grant }) };
   }
 
   async #estimateExpiry(signal: AbortSignal): Promise<bigint> {

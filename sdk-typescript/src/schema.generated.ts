@@ -96,6 +96,7 @@ export type Call =
   | ({ kind: "get_totals" } & Call_GetTotals)
   | ({ kind: "get_row_outcomes" } & Call_GetRowOutcomes)
   | ({ kind: "get_grant" } & Call_GetGrant)
+  | ({ kind: "get_key_succession" } & Call_GetKeySuccession)
   | ({ kind: "get_feed_head" } & Call_GetFeedHead)
   | ({ kind: "get_feed_page" } & Call_GetFeedPage)
   | ({ kind: "get_agreement_key" } & Call_GetAgreementKey);
@@ -136,6 +137,9 @@ export interface Call_GetIncoming {
   id: string;
   type: EntryType;
   counterparty?: string;
+}
+export interface Call_GetKeySuccession {
+  key: string;
 }
 export interface Call_GetOutcome {
   wallet: string;
@@ -259,6 +263,7 @@ export interface Credential_Reader {
   expiry: bigint;
   signature: string;
   grantId?: string;
+  replacedKey?: string;
 }
 export type FeedItem =
   | ({ kind: "disclosed" } & FeedItem_Disclosed)
@@ -987,10 +992,16 @@ export interface ChannelMessage_Credit {
   nonce?: string;
   endsGrant?: boolean;
 }
+export interface ChannelMessage_KeyNotice {
+  wallet: string;
+  signingKey: string;
+  replacedKeys: string[];
+}
 export type ChannelMessage_Payload =
   | ({ kind: "credit" } & ChannelMessage_Credit)
   | ({ kind: "refund" } & ChannelMessage_Refund)
-  | ({ kind: "acknowledgement" } & ChannelMessage_Acknowledgement);
+  | ({ kind: "acknowledgement" } & ChannelMessage_Acknowledgement)
+  | ({ kind: "key_notice" } & ChannelMessage_KeyNotice);
 export interface ChannelMessage_Refund {
   creditSequence: bigint;
 }
@@ -1117,6 +1128,8 @@ export type Result =
   | ({ kind: "row_outcomes" } & Result_RowOutcomes)
   | ({ kind: "grant_outcome" } & Result_GrantOutcome)
   | ({ kind: "request_nonce" } & Result_RequestNonce)
+  | ({ kind: "sent_key_notice" } & Result_SentKeyNotice)
+  | ({ kind: "key_succession" } & Result_KeySuccession)
   | ({ kind: "feed_segment" } & Result_FeedSegment);
 export interface Result_ChannelHead {
   destination: number;
@@ -1130,6 +1143,11 @@ export interface Result_FeedSegment {
 }
 export interface Result_GrantOutcome {
   request: Request;
+}
+export interface Result_KeySuccession {
+  wallet: string;
+  signingKey: string;
+  replacedKeys: string[];
 }
 export type Result_Posting =
   | ({ kind: "wallet_entry" } & Result_WalletEntry)
@@ -1172,6 +1190,10 @@ export interface Result_RowOutcome {
 export interface Result_RowOutcomes {
   request: Request;
   rows: Result_RowOutcome[];
+}
+export interface Result_SentKeyNotice {
+  request: Request;
+  notice: ChannelMessage_KeyNotice;
 }
 export interface Result_WalletEntry {
   wallet: string;
@@ -1270,12 +1292,16 @@ export type Action =
   | ({ kind: "multi_transfer" } & Action_MultiTransfer)
   | ({ kind: "create_grant" } & Action_CreateGrant)
   | ({ kind: "end_grant" } & Action_EndGrant)
+  | ({ kind: "announce_key" } & Action_AnnounceKey)
   | ({ kind: "add_ledger_view_key" } & Action_AddLedgerViewKey);
 export interface Action_AddLedgerViewKey {
   key: string;
 }
 export interface Action_AddViewKey {
   key: string;
+}
+export interface Action_AnnounceKey {
+  ledger: number;
 }
 export interface Action_Cancel {
 }
@@ -1292,7 +1318,8 @@ export interface Action_Enroll {
 }
 export type Action_GrantChange =
   | ({ kind: "create_grant" } & Action_CreateGrant)
-  | ({ kind: "end_grant" } & Action_EndGrant);
+  | ({ kind: "end_grant" } & Action_EndGrant)
+  | ({ kind: "announce_key" } & Action_AnnounceKey);
 export type Action_KeyChange =
   | ({ kind: "set_signing_key" } & Action_SetSigningKey)
   | ({ kind: "set_recovery_key" } & Action_SetRecoveryKey)
@@ -1371,6 +1398,7 @@ export interface GrantTerms {
 export interface GrantUse {
   grantId: string;
   isFinal: boolean;
+  replacedKey?: string;
 }
 export type Reason = "insufficient_funds" | "fee_too_high" | "unknown_wallet" | "unknown_recipient" | "unknown_ledger" | "no_headroom" | "amount_overflow" | "already_open" | "not_permitted" | "ledger_full" | "expired" | "request_expired" | "already_paid" | "expiry_too_far" | "no_grant" | "limit_exceeded" | "too_many_grants";
 export interface Request {
@@ -1460,6 +1488,7 @@ export interface Schema {
   "Call.GetGrant": Call_GetGrant;
   "Call.GetHead": Call_GetHead;
   "Call.GetIncoming": Call_GetIncoming;
+  "Call.GetKeySuccession": Call_GetKeySuccession;
   "Call.GetOutcome": Call_GetOutcome;
   "Call.GetRowOutcomes": Call_GetRowOutcomes;
   "Call.GetTotals": Call_GetTotals;
@@ -1616,6 +1645,7 @@ export interface Schema {
   "ChannelMessage": ChannelMessage;
   "ChannelMessage.Acknowledgement": ChannelMessage_Acknowledgement;
   "ChannelMessage.Credit": ChannelMessage_Credit;
+  "ChannelMessage.KeyNotice": ChannelMessage_KeyNotice;
   "ChannelMessage.Payload": ChannelMessage_Payload;
   "ChannelMessage.Refund": ChannelMessage_Refund;
   "Entry": Entry;
@@ -1646,6 +1676,7 @@ export interface Schema {
   "Result.ChannelHead": Result_ChannelHead;
   "Result.FeedSegment": Result_FeedSegment;
   "Result.GrantOutcome": Result_GrantOutcome;
+  "Result.KeySuccession": Result_KeySuccession;
   "Result.Posting": Result_Posting;
   "Result.RedactedEntry": Result_RedactedEntry;
   "Result.Refusal": Result_Refusal;
@@ -1654,6 +1685,7 @@ export interface Schema {
   "Result.RequestPayment": Result_RequestPayment;
   "Result.RowOutcome": Result_RowOutcome;
   "Result.RowOutcomes": Result_RowOutcomes;
+  "Result.SentKeyNotice": Result_SentKeyNotice;
   "Result.WalletEntry": Result_WalletEntry;
   "ResultProof": ResultProof;
   "RunningTotals": RunningTotals;
@@ -1671,6 +1703,7 @@ export interface Schema {
   "Action": Action;
   "Action.AddLedgerViewKey": Action_AddLedgerViewKey;
   "Action.AddViewKey": Action_AddViewKey;
+  "Action.AnnounceKey": Action_AnnounceKey;
   "Action.Cancel": Action_Cancel;
   "Action.CreateGrant": Action_CreateGrant;
   "Action.EndGrant": Action_EndGrant;
@@ -1707,7 +1740,7 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.PayoutStatus" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "SelectedBase" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.GrantOutcome" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestNonce" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.WalletEntry" | "RunningTotals" | "UpdateBody" | "UpdateEvidence" | "Grant" | "GrantIds.ScopeInput" | "GrantIds.SuffixInput" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.PayoutStatus" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "SelectedBase" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.GrantOutcome" | "Result.KeySuccession" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestNonce" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.SentKeyNotice" | "Result.WalletEntry" | "RunningTotals" | "UpdateBody" | "UpdateEvidence" | "Grant" | "GrantIds.ScopeInput" | "GrantIds.SuffixInput" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
 
 export type Definition =
   | {
@@ -1738,7 +1771,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Batch": {"fields":[["calls","calls","LedgerCall[]"]]},
   "Batch.Item": {"fields":[["index","index","int"],["answer","answer","Answer"]]},
   "BlockPage": {"fields":[["tipHeight","tip_height","long"],["blocks","blocks","SignedBlock[]"]]},
-  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"],[12,"get_totals","Call.GetTotals"],[13,"get_row_outcomes","Call.GetRowOutcomes"],[20,"get_grant","Call.GetGrant"],[30,"get_feed_head","Call.GetFeedHead"],[31,"get_feed_page","Call.GetFeedPage"],[60,"get_agreement_key","Call.GetAgreementKey"]]},
+  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"],[12,"get_totals","Call.GetTotals"],[13,"get_row_outcomes","Call.GetRowOutcomes"],[20,"get_grant","Call.GetGrant"],[21,"get_key_succession","Call.GetKeySuccession"],[30,"get_feed_head","Call.GetFeedHead"],[31,"get_feed_page","Call.GetFeedPage"],[60,"get_agreement_key","Call.GetAgreementKey"]]},
   "Call.CheckOpen": {"fields":[["wallet","wallet","public_key"]]},
   "Call.GetAbsence": {"fields":[["wallet","wallet","public_key"],["ids","ids","uuid[]"]]},
   "Call.GetAgreementKey": {"fields":[]},
@@ -1749,6 +1782,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Call.GetGrant": {"fields":[["wallet","wallet","public_key"],["grantId","grant_id","uuid"],["nonce","nonce","uuid"]]},
   "Call.GetHead": {"fields":[]},
   "Call.GetIncoming": {"fields":[["wallet","wallet","public_key"],["id","id","uuid"],["type","type","EntryType"],["counterparty","counterparty","Address?"]]},
+  "Call.GetKeySuccession": {"fields":[["key","key","public_key"]]},
   "Call.GetOutcome": {"fields":[["wallet","wallet","public_key"],["id","id","uuid"]]},
   "Call.GetRowOutcomes": {"fields":[["wallet","wallet","public_key"],["rowId","row_id","uuid"]]},
   "Call.GetTotals": {"fields":[]},
@@ -1769,7 +1803,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "ChainFact.Summary": {"domain":19,"fields":[["chainHeight","chain_height","long"],["blockCapacity","block_capacity","int"],["stakeAmount","stake_amount","long"],["ledgerCount","ledger_count","int"],["operatorCount","operator_count","int"],["mempoolSize","mempool_size","int"],["poolBalance","pool_balance","long"],["totalSupply","total_supply","long"],["accountBalances","account_balances","long"],["stakeBalances","stake_balances","long"],["burned","burned","long"],["parameters","parameters","NetworkParameters?"]],"plainFieldCount":10,"formats":[1,1,1,1,1,1,1,1,1,1,2,2]},
   "Credential": {"variants":[[1,"reader","Credential.Reader"],[2,"payment","Credential.Payment"]]},
   "Credential.Payment": {"fields":[["token","token","hash"]]},
-  "Credential.Reader": {"fields":[["key","key","public_key"],["node","node","int"],["expiry","expiry","long"],["signature","signature","signature"],["grantId","grant_id","uuid?"]],"plainFieldCount":4,"formats":[1,1,1,1,4]},
+  "Credential.Reader": {"fields":[["key","key","public_key"],["node","node","int"],["expiry","expiry","long"],["signature","signature","signature"],["grantId","grant_id","uuid?"],["replacedKey","replaced_key","public_key?"]],"plainFieldCount":4,"formats":[1,1,1,1,4,5]},
   "FeedItem": {"variants":[[1,"disclosed","FeedItem.Disclosed"],[2,"withheld","FeedItem.Withheld"]]},
   "FeedItem.Disclosed": {"fields":[["entry","entry","Result.WalletEntry"]]},
   "FeedItem.Withheld": {"fields":[["wallet","wallet","public_key"],["sequence","sequence","long"],["entryHash","entry_hash","hash"]]},
@@ -1905,7 +1939,8 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "ChannelMessage": {"domain":7,"fields":[["sequence","sequence","long"],["acknowledged","acknowledged","long"],["payload","payload","ChannelMessage.Payload"]]},
   "ChannelMessage.Acknowledgement": {"fields":[]},
   "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"],["chainHeight","chain_height","long"],["terms","terms","RequestTerms?"],["nonce","nonce","uuid?"],["endsGrant","ends_grant","boolean"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2,3,4,5]},
-  "ChannelMessage.Payload": {"variants":[[1,"credit","ChannelMessage.Credit"],[2,"refund","ChannelMessage.Refund"],[3,"acknowledgement","ChannelMessage.Acknowledgement"]]},
+  "ChannelMessage.KeyNotice": {"fields":[["wallet","wallet","public_key"],["signingKey","signing_key","public_key"],["replacedKeys","replaced_keys","public_key[]"]]},
+  "ChannelMessage.Payload": {"variants":[[1,"credit","ChannelMessage.Credit"],[2,"refund","ChannelMessage.Refund"],[3,"acknowledgement","ChannelMessage.Acknowledgement"],[4,"key_notice","ChannelMessage.KeyNotice"]]},
   "ChannelMessage.Refund": {"fields":[["creditSequence","credit_sequence","long"]]},
   "Entry": {"variants":[[1,"submission","Entry.Submission"],[2,"delivery","Entry.Delivery"],[3,"acknowledge","Entry.Acknowledge"],[4,"allocation","Entry.Allocation"],[5,"pruned_delivery","Entry.PrunedDelivery"],[6,"channel_repair","Entry.ChannelRepair"]]},
   "Entry.Acknowledge": {"fields":[["source","source","int"]]},
@@ -1931,10 +1966,11 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "RepairStep.Checkpoint": {"fields":[["isSent","is_sent","boolean"],["head","head","hash"],["messageHashes","message_hashes","hash[]"]]},
   "RepairStep.Cursor": {"fields":[["cursor","cursor","ChannelCursor"],["signatures","signatures","NodeSignature[]"],["voidHead","void_head","ResultProof?"],["laterMessages","later_messages","hash[]"]]},
   "RepairStep.Messages": {"fields":[["sent","sent","ChannelMessage[]"],["received","received","ChannelMessage[]"]]},
-  "Result": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[2,"rejection","Result.Rejection"],[3,"refusal","Result.Refusal"],[4,"channel_head","Result.ChannelHead"],[5,"redacted_entry","Result.RedactedEntry"],[6,"request_payment","Result.RequestPayment"],[7,"row_outcomes","Result.RowOutcomes"],[8,"grant_outcome","Result.GrantOutcome"],[9,"request_nonce","Result.RequestNonce"],[20,"feed_segment","Result.FeedSegment"]]},
+  "Result": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[2,"rejection","Result.Rejection"],[3,"refusal","Result.Refusal"],[4,"channel_head","Result.ChannelHead"],[5,"redacted_entry","Result.RedactedEntry"],[6,"request_payment","Result.RequestPayment"],[7,"row_outcomes","Result.RowOutcomes"],[8,"grant_outcome","Result.GrantOutcome"],[9,"request_nonce","Result.RequestNonce"],[10,"sent_key_notice","Result.SentKeyNotice"],[11,"key_succession","Result.KeySuccession"],[20,"feed_segment","Result.FeedSegment"]]},
   "Result.ChannelHead": {"domain":6,"fields":[["destination","destination","int"],["sequence","sequence","long"],["head","head","hash"]]},
   "Result.FeedSegment": {"domain":183,"fields":[["state","state","FeedState"],["previous","previous","hash"],["resultIndexes","result_indexes","int[]"]]},
   "Result.GrantOutcome": {"domain":173,"fields":[["request","request","Request"]]},
+  "Result.KeySuccession": {"domain":177,"fields":[["wallet","wallet","Address"],["signingKey","signing_key","public_key"],["replacedKeys","replaced_keys","public_key[]"]]},
   "Result.Posting": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[5,"redacted_entry","Result.RedactedEntry"]]},
   "Result.RedactedEntry": {"domain":60,"fields":[["wallet","wallet","public_key"],["chainHeight","chain_height","long"],["timeMillis","time_millis","long"],["type","type","EntryType"],["amount","amount","long"],["fee","fee","long"],["id","id","uuid"],["counterparty","counterparty","Address?"],["channelSequence","channel_sequence","long"],["memo","memo","string"],["commitment","commitment","hash"]]},
   "Result.Refusal": {"domain":5,"fields":[["source","source","int"],["channelSequence","channel_sequence","long"],["reason","reason","Reason"]]},
@@ -1943,6 +1979,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Result.RequestPayment": {"domain":71,"fields":[["wallet","wallet","public_key"],["requestId","request_id","uuid"],["payer","payer","Address"],["paymentId","payment_id","uuid"]]},
   "Result.RowOutcome": {"fields":[["reason","reason","Reason?"],["channelSequence","channel_sequence","long"]]},
   "Result.RowOutcomes": {"domain":92,"fields":[["request","request","Request"],["rows","rows","Result.RowOutcome[]"]]},
+  "Result.SentKeyNotice": {"domain":176,"fields":[["request","request","Request"],["notice","notice","ChannelMessage.KeyNotice"]]},
   "Result.WalletEntry": {"domain":3,"fields":[["wallet","wallet","public_key"],["sequence","sequence","long"],["previous","previous","hash"],["chainHeight","chain_height","long"],["type","type","EntryType"],["amount","amount","long"],["fee","fee","long"],["balance","balance","long"],["id","id","uuid"],["counterparty","counterparty","Address?"],["channelSequence","channel_sequence","long"],["memo","memo","string"],["timeMillis","time_millis","long"],["salt","salt","uuid?"]],"plainFieldCount":12,"formats":[1,1,1,1,1,1,1,1,1,1,1,1,2,2]},
   "ResultProof": {"fields":[["result","result","Result"],["path","path","MerklePath"],["header","header","HeaderProof"]]},
   "RunningTotals": {"domain":96,"fields":[["creditedAmount","credited_amount","long"],["earnings","earnings","RunningTotals.Earnings[]"]]},
@@ -1957,14 +1994,15 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "UpdateEvidence.DeliveryProof": {"fields":[["proof","proof","ResultProof"],["laterMessages","later_messages","hash[]"]]},
   "UpdateId": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["height","height","long"],["hash","hash","hash"]]},
   "AccountAddress": {"fields":[["key","key","public_key"]]},
-  "Action": {"variants":[[1,"open","Action.Open"],[2,"transfer","Action.Transfer"],[3,"withdraw","Action.Withdraw"],[4,"enroll","Action.Enroll"],[5,"release_liquidity","Action.ReleaseLiquidity"],[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"],[10,"cancel","Action.Cancel"],[11,"multi_transfer","Action.MultiTransfer"],[12,"create_grant","Action.CreateGrant"],[13,"end_grant","Action.EndGrant"],[30,"add_ledger_view_key","Action.AddLedgerViewKey"]]},
+  "Action": {"variants":[[1,"open","Action.Open"],[2,"transfer","Action.Transfer"],[3,"withdraw","Action.Withdraw"],[4,"enroll","Action.Enroll"],[5,"release_liquidity","Action.ReleaseLiquidity"],[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"],[10,"cancel","Action.Cancel"],[11,"multi_transfer","Action.MultiTransfer"],[12,"create_grant","Action.CreateGrant"],[13,"end_grant","Action.EndGrant"],[14,"announce_key","Action.AnnounceKey"],[30,"add_ledger_view_key","Action.AddLedgerViewKey"]]},
   "Action.AddLedgerViewKey": {"fields":[["key","key","public_key"]]},
   "Action.AddViewKey": {"fields":[["key","key","public_key"]]},
+  "Action.AnnounceKey": {"fields":[["ledger","ledger","int"]]},
   "Action.Cancel": {"fields":[]},
   "Action.CreateGrant": {"fields":[["terms","terms","GrantTerms"],["maxFee","max_fee","long"]]},
   "Action.EndGrant": {"fields":[["grantId","grant_id","uuid"]]},
   "Action.Enroll": {"fields":[["customer","customer","public_key"],["amount","amount","long"]]},
-  "Action.GrantChange": {"variants":[[12,"create_grant","Action.CreateGrant"],[13,"end_grant","Action.EndGrant"]]},
+  "Action.GrantChange": {"variants":[[12,"create_grant","Action.CreateGrant"],[13,"end_grant","Action.EndGrant"],[14,"announce_key","Action.AnnounceKey"]]},
   "Action.KeyChange": {"variants":[[6,"set_signing_key","Action.SetSigningKey"],[7,"set_recovery_key","Action.SetRecoveryKey"],[8,"add_view_key","Action.AddViewKey"],[9,"remove_view_key","Action.RemoveViewKey"],[30,"add_ledger_view_key","Action.AddLedgerViewKey"]]},
   "Action.MultiTransfer": {"fields":[["rows","rows","Action.Row[]"],["maxFee","max_fee","long"],["nonce","nonce","uuid"],["isAtomic","is_atomic","boolean"],["batchId","batch_id","string?"]],"plainFieldCount":4,"formats":[1,1,1,1,4]},
   "Action.Open": {"fields":[]},
@@ -1980,7 +2018,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "GrantIds.ScopeInput": {"domain":171,"fields":[["wallet","wallet","public_key"],["key","key","public_key"],["grantId","grant_id","uuid"]]},
   "GrantIds.SuffixInput": {"domain":172,"fields":[["scope","scope","long"],["id","id","uuid"]]},
   "GrantTerms": {"fields":[["key","key","public_key"],["limit","limit","long"],["periodSeconds","period_seconds","long"],["maxAmount","max_amount","long"],["payee","payee","Address?"],["lifetimeSeconds","lifetime_seconds","long"],["isHold","is_hold","boolean"],["hashLock","hash_lock","hash?"]]},
-  "GrantUse": {"fields":[["grantId","grant_id","uuid"],["isFinal","is_final","boolean"]]},
+  "GrantUse": {"fields":[["grantId","grant_id","uuid"],["isFinal","is_final","boolean"],["replacedKey","replaced_key","public_key?"]],"plainFieldCount":2,"formats":[1,1,5]},
   "Reason": {"constants":["insufficient_funds","fee_too_high","unknown_wallet","unknown_recipient","unknown_ledger","no_headroom","amount_overflow","already_open","not_permitted","ledger_full","expired","request_expired","already_paid","expiry_too_far","no_grant","limit_exceeded","too_many_grants"]},
   "Request": {"domain":1,"fields":[["wallet","wallet","Address"],["id","id","uuid"],["expiry","expiry","long"],["action","action","Action"],["grant","grant","GrantUse?"],["nonce","nonce","uuid?"]],"plainFieldCount":4,"formats":[1,1,1,1,4,4]},
   "RequestBatch": {"domain":62,"fields":[["root","root","hash"]]},

@@ -111,6 +111,7 @@ function isEntryOfRequest(entry: Posting, { wallet, action }: RequestContent): b
   if (action.kind === "open") return entry.type === "open";
   if (action.kind === "cancel" || action.kind === "multi_transfer") return false;
   if (action.kind === "create_grant" || action.kind === "end_grant") return false;
+  if (action.kind === "announce_key") return false;
   if ("key" in action)
     return (
       entry.type === KEY_ENTRY_TYPES[action.kind] &&

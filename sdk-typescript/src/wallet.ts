@@ -36,6 +36,7 @@ import {
   requireUnusedSigningKey,
   sendOrderedChange,
 } from "./key-changes.js";
+import { announceToLedgers, describeUnconfirmed } from "./key-successions.js";
 import { getKeyInfo, type KeyInfo, type KeyRole, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
 import type { RequestResult } from "./outcome-reader.js";
@@ -135,10 +136,12 @@ function checkRecoveryKey(keys: WalletKeys, expectedKey: string | undefined, isR
 export class Wallet extends WalletReader {
   readonly role: KeyRole;
   readonly #sender: RequestSender;
+  readonly #key: WalletKey;
 
   constructor(client: NetworkClient, key: WalletKey) {
     super(client, key);
     this.role = key.role ?? "signing";
+    this.#key = copyKey(key);
     this.#sender = new RequestSender(client, this.outcomes, key);
   }
 
@@ -147,7 +150,7 @@ export class Wallet extends WalletReader {
     this.#requireRole("signing");
     recoveryKey &&= copyKey(recoveryKey);
     const publicKey = recoveryKey && this.#parseWalletKey(recoveryKey, "recovery");
-    const result = await this.#sendOpen(options);
+    const result = await this.#sendWithWork({ kind: "open" }, options);
     if (!("reason" in result && result.reason === "already_open"))
       requireCompleted(result, `open a wallet on ledger=${this.ledger}`);
     if (!recoveryKey) return;
@@ -467,6 +470,7 @@ export class Wallet extends WalletReader {
    * recovery key, it replaces a lost or stolen key. Store the new key before this call. The status
    * completed means that no other key can override the new one. A repeat sends nothing, and has the nil id.
    * Once the new key has been used, a repeat throws ConflictError, because it would revoke nothing.
+   * It includes announceKey if `key` has its seed; a completed result has that call's `detail`.
    */
   async rotateKey(
     key: WalletKey | KeyInfo,
@@ -489,10 +493,16 @@ export class Wallet extends WalletReader {
         reader = nextReader;
         return readKeys(reader, options);
       });
+    const nextWallet = "seed" in key ? new Wallet(this.client, key) : undefined;
+    const announceKey = async () =>
+      nextWallet
+        ? await nextWallet.announceKey(options)
+        : { detail: describeUnconfirmed("key has no seed, so the ledgers") };
     const confirmRepeat = async (keys: WalletKeys): Promise<RequestResult> => {
+      const announcement = await announceKey();
       checkRecoveryKey(keys, ownRecoveryKey, true);
       await requireUnusedSigningKey(reader, publicKey, options);
-      return { id: NIL, status: "completed", isRepeat: true };
+      return { id: NIL, status: "completed", isRepeat: true, ...announcement };
     };
     const earlierKeys = await readCurrentKeys();
     if (earlierKeys.signingKey === publicKey) return confirmRepeat(earlierKeys);
@@ -516,6 +526,7 @@ export class Wallet extends WalletReader {
       if (keys.signingKey !== publicKey) throw error;
       return confirmRepeat(keys);
     }
+    if (result.status === "completed") result = { ...result, ...(await announceKey()) };
     // An earlier call may have replaced this object's key in the meantime.
     const isReplaced = result.status === "unknown" && hasProblemCode(result.cause, "unauthorized");
     const needsCheck = isReplaced || (result.status === "completed" && !hadRecoveryKey);
@@ -530,6 +541,18 @@ export class Wallet extends WalletReader {
     if (isReplaced) return laterKeys.signingKey === publicKey ? confirmRepeat(laterKeys) : result;
     checkRecoveryKey(laterKeys, ownRecoveryKey, true);
     return result;
+  }
+
+  /**
+   * Tells every ledger that this signing key has succeeded the wallet's earlier ones, which then lose
+   * the grants and holds that name them. `detail` names the ledgers that have not confirmed it.
+   */
+  async announceKey(options: CallOptions = {}): Promise<{ detail?: string }> {
+    this.#requireRole("signing");
+    const sendAction = (action: Action, signal: AbortSignal) =>
+      this.#sendWithWork(action, { signal });
+    const detail = await announceToLedgers(this.client, this.#key, sendAction, options);
+    return detail === undefined ? {} : { detail };
   }
 
   /** Returns the public key. */
@@ -652,8 +675,7 @@ export class Wallet extends WalletReader {
   }
 
   /** A wallet opens only once, so this action alone may be signed under several ids. */
-  #sendOpen(options: CallOptions): Promise<RequestResult> {
-    const action: Action = { kind: "open" };
+  #sendWithWork(action: Action, options: CallOptions): Promise<RequestResult> {
     return runWithOptions(options, async (signal) => {
       for (let index = 0; ; index++) {
         const id = await findWorkId(

@@ -248,6 +248,34 @@ test("a repeated rotation counts a new grant as use, but no capture of an older 
   await assert.rejects(wallet.rotateKey(key), ConflictError);
 });
 
+test("a payee's new key takes over its hold, with the ids of the replaced key", async () => {
+  const { wallet } = await createFundedWallet(0, 1000n);
+  const shop = await createFundedWallet(2);
+  const to = shop.wallet.address;
+  const terms = { key: shop.wallet.publicKey, to, amount: 500n, lifetimeSeconds: 3600 };
+  const grant = { payer: wallet.address, grantId: (await wallet.createHold(terms)).id };
+  const oldHold = new Grantee(client, shop.key, grant);
+  const capture = { id: createRequestId(), to, amount: 100n };
+  assert.equal(await getSummary(oldHold.captureHold(capture)), "completed");
+  await assert.rejects(oldHold.captureHold({ ...capture, isFinal: true }), ConflictError);
+
+  const key = createKeyForWallet(to, "signing");
+  assert.equal(await getSummary(shop.wallet.rotateKey(key)), "completed");
+  await assert.rejects(oldHold.captureHold({ ...capture, id: createRequestId() }), /unauthorized/);
+  const hold = new Grantee(client, key, grant);
+  assert.equal(await getSummary(hold.captureHold(capture)), "completed repeat");
+  await assert.rejects(
+    hold.captureHold({ ...capture, id: hold.deriveId(capture.id) }),
+    FormatError,
+  );
+  assert.equal((await hold.getGrant())?.remainingAmount, 400n);
+  const finalCapture = { ...capture, id: createRequestId(), isFinal: true };
+  assert.equal(await getSummary(hold.captureHold(finalCapture)), "completed");
+  assert.equal(await getSummary(hold.captureHold(finalCapture)), "completed repeat");
+  assert.equal((await hold.getStatus(capture.id)).status, "completed");
+  assert.equal((await wallet.getGrants()).balance, 800n - 2n * fee);
+});
+
 test("a split debits all of its rows or none", async () => {
   const { wallet } = await createFundedWallet(0, 100n);
   const payees = await Promise.all([0, 1, 2].map((ledger) => createFundedWallet(ledger)));

@@ -164,6 +164,7 @@ class GrantsIT {
       checkHoldsForOneKey();
       checkSplit();
       checkDocumentedScripts();
+      checkRecoveryOfThePayee();
       checkFeeChange();
       cluster.requireCleanAudit();
     }
@@ -260,6 +261,10 @@ class GrantsIT {
         createHold(20, "--public-key", shopKey, "--hash-lock", Hashing.hashBytes(preimage))
             .requireSuccess()
             .getString("id");
+    Path network = cluster.processes.getNetworkFile();
+    CommandRun table =
+        CommandRun.runMain("wallet", "hold", "list", "--network", network, "--key", payer);
+    assertThat(table.requireSuccess().toString()).contains(Hashing.hashBytes(preimage).toString());
     cluster
         .runWallet("hold release", shop, "--payer", payerAddress, "--hold", first)
         .requireSuccess();
@@ -279,8 +284,55 @@ class GrantsIT {
             20,
             "--preimage",
             HexFormat.of().formatHex(preimage));
-    assertThat(getAvailable())
-        .isEqualTo(available - 20 - Long.parseLong(capture.requireSuccess().getString("fee")));
+    long expectedAmount =
+        available - 20 - Long.parseLong(capture.requireSuccess().getString("fee"));
+    // The hold reserves its unused fees until the shop's ledger has acknowledged the capture.
+    TestCluster.waitUntil(
+        () -> cluster.runWallet("balance", payer).requireSuccess(),
+        run -> Long.parseLong(run.getString("available")) == expectedAmount);
+  }
+
+  private void checkRecoveryOfThePayee() throws Exception {
+    Path oldKey = directory.resolve("platform.key");
+    Path newKey = directory.resolve("platform-2.key");
+    String address = cluster.createWallet(oldKey, 1);
+    String publicKey = cluster.runWallet("keys", oldKey).requireSuccess().getString("signing_key");
+    String holdId =
+        cluster
+            .runWallet(
+                "hold create", payer, "--to", address, "--amount", 50, "--public-key", publicKey)
+            .requireSuccess()
+            .getString("id");
+    UUID firstId = UUID.randomUUID();
+    UUID finalId = UUID.randomUUID();
+    captureHold(oldKey, holdId, firstId, false).requireSuccess();
+    CommandRun repeatAsFinal = captureHold(oldKey, holdId, firstId, true);
+    assertThat(repeatAsFinal.exitCode()).isNotZero();
+    assertThat(repeatAsFinal.toString()).contains("the hold is still open");
+
+    cluster
+        .runWallet("recover", directory.resolve("platform.key.recovery"), "--output", newKey)
+        .requireSuccess();
+
+    assertThat(captureHold(oldKey, holdId, UUID.randomUUID(), false).exitCode()).isNotZero();
+    captureHold(newKey, holdId, firstId, false).requireSuccess();
+    for (int count = 0; count < 2; count++) {
+      captureHold(newKey, holdId, finalId, true).requireSuccess();
+    }
+    cluster
+        .runWallet("status", newKey, "--payer", payerAddress, "--hold", holdId, "--id", firstId)
+        .requireSuccess();
+    assertThat(cluster.getBalance(newKey)).isEqualTo("20");
+  }
+
+  private CommandRun captureHold(Path key, String holdId, UUID id, boolean isFinal)
+      throws Exception {
+    Stream<Object> options =
+        Stream.of("--payer", payerAddress, "--hold", holdId, "--amount", 10, "--id", id);
+    return cluster.runWallet(
+        "hold capture",
+        key,
+        Stream.concat(options, Stream.ofNullable(isFinal ? "--final" : null)).toArray());
   }
 
   private void checkDocumentedScripts() throws Exception {

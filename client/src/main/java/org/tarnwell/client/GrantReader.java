@@ -8,7 +8,9 @@ import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.HeaderProof;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.verification.GrantChecks;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Grant;
@@ -53,6 +55,33 @@ record GrantReader(LedgerCaller caller) {
               return findCurrent(proven.grant(), proven.header());
             });
     return Scheduler.mapNotFound(grant).thenApply(found -> found.flatMap(Function.identity()));
+  }
+
+  /**
+   * Returns the succession to key that ledger has saved.
+   *
+   * @param waits whether to retry until there is one; otherwise a majority confirms its absence
+   */
+  CompletableFuture<Optional<Result.KeySuccession>> readSuccession(
+      int ledger, Signer key, boolean waits, long deadlineNs) {
+    PublicKey publicKey = key.getPublicKey();
+    AnswerHandler<Result.KeySuccession> handler =
+        answer ->
+            GrantChecks.verifySuccession(
+                caller.getProofs(),
+                ledger,
+                publicKey,
+                AnswerHandler.requireType(Answer.Outcome.class, answer).proof());
+    return Scheduler.mapNotFound(
+        caller.startCall(
+            ledger,
+            new Call.GetKeySuccession(publicKey),
+            new ReadKey(key, ledger),
+            deadlineNs,
+            waits
+                ? handler
+                : handler.withDisposition(
+                    AnswerHandler.Disposition.FAIL_IF_CONFIRMED, ProblemCode.NOT_FOUND)));
   }
 
   private static Optional<Grant> findCurrent(Grant grant, HeaderProof proof) {

@@ -1,26 +1,40 @@
 package org.tarnwell.client;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Grant;
 import org.tarnwell.protocol.wallet.GrantIds;
 import org.tarnwell.protocol.wallet.GrantUse;
+import org.tarnwell.protocol.wallet.Reason;
 
 /**
  * Spends from another wallet under one grant or hold (docs/grants.md). Thread-safe. Each request
  * applies once per id, as {@link Wallet#submitOnce}, and its result has the id of {@link
- * #deriveId}.
+ * #deriveId}. A wallet's new signing key also acts for the keys that it has replaced.
  */
 public final class Grantee {
   private final NetworkClient client;
   private final WalletReader reader;
   private final UUID grantId;
+
+  /** The key that the grant names. */
+  private final PublicKey grantKey;
+
+  /** Equals grantKey if the signer has succeeded that key. */
+  private final @Nullable PublicKey replacedKey;
+
   private final long scope;
   private final RequestSender sender;
   private final RequestSender finalSender;
@@ -28,15 +42,24 @@ public final class Grantee {
   /** Only supplies the fee and its limit. */
   private final Wallet payer;
 
-  Grantee(NetworkClient client, WalletReader reader, UUID grantId, Wallet payer) {
+  Grantee(
+      NetworkClient client,
+      WalletReader reader,
+      UUID grantId,
+      @Nullable PublicKey replacedKey,
+      Wallet payer) {
     this.client = client;
     this.reader = reader;
     this.grantId = grantId;
     this.payer = payer;
     Signer signer = payer.getSigner();
-    scope = GrantIds.computeScope(reader.address().key(), signer.getPublicKey(), grantId);
-    sender = new RequestSender(client, reader, signer, null, new GrantUse(grantId, false));
-    finalSender = new RequestSender(client, reader, signer, null, new GrantUse(grantId, true));
+    this.replacedKey = replacedKey;
+    grantKey = Objects.requireNonNullElse(replacedKey, signer.getPublicKey());
+    scope = GrantIds.computeScope(reader.address().key(), grantKey, grantId);
+    sender =
+        new RequestSender(client, reader, signer, null, new GrantUse(grantId, false, replacedKey));
+    finalSender =
+        new RequestSender(client, reader, signer, null, new GrantUse(grantId, true, replacedKey));
   }
 
   public Address getPayer() {
@@ -49,10 +72,22 @@ public final class Grantee {
 
   /** See {@link Wallet#withMaxFee}. */
   public Grantee withMaxFee(long maxFee) {
-    return new Grantee(client, reader, grantId, payer.withMaxFee(maxFee));
+    return new Grantee(client, reader, grantId, replacedKey, payer.withMaxFee(maxFee));
   }
 
-  /** Returns the id that both histories show for id. Every method accepts either. */
+  /**
+   * Returns a Grantee in the scope of the replaced key whose grant is open or has applied one of
+   * ids, or else this one. The other methods do that by themselves, after a call that finds no
+   * grant.
+   */
+  public CompletableFuture<Grantee> resolveKey(List<UUID> ids) {
+    return resolveKey(ids, client.computeDeadlineNs());
+  }
+
+  /**
+   * Returns the id that both histories show for id. Every method accepts either. If the grant names
+   * a replaced key, call this on the result of {@link #resolveKey}.
+   */
   public UUID deriveId(UUID id) {
     return GrantIds.deriveId(scope, id);
   }
@@ -75,42 +110,170 @@ public final class Grantee {
   /**
    * As {@link #sendPayment}. With a hash lock, memo must start with the preimage in hexadecimal.
    *
-   * @param isFinal whether the debit also ends the hold. A repeat of id keeps its first value.
+   * @param isFinal whether the debit also ends the hold. If id has made a debit that did not, and
+   *     the hold has an amount left, the call fails with {@link ConflictException}.
    */
   public CompletableFuture<RequestResult> captureHold(
       UUID id, Address payee, long amount, String memo, boolean isFinal) {
-    return payer.submitWithFee(
-        isFinal ? finalSender : sender,
-        deriveId(id),
-        amount,
-        limit -> new Action.Transfer(payee, amount, limit, memo));
+    return runRequest(
+        id,
+        grantee ->
+            payer
+                .submitWithFee(
+                    isFinal ? grantee.finalSender : grantee.sender,
+                    grantee.deriveId(id),
+                    amount,
+                    limit -> new Action.Transfer(payee, amount, limit, memo))
+                .thenCompose(
+                    result ->
+                        isFinal
+                            ? grantee.confirmEnd(result)
+                            : CompletableFuture.completedFuture(result)));
   }
 
   /** Ends the grant or hold. The result is REJECTED with NO_GRANT if it is not open. */
   public CompletableFuture<RequestResult> releaseGrant(UUID id) {
-    return sender.sendOnce(deriveId(id), new Action.EndGrant(grantId), client.computeDeadlineNs());
+    return runRequest(
+        id,
+        grantee ->
+            grantee.sender.sendOnce(
+                grantee.deriveId(id), new Action.EndGrant(grantId), client.computeDeadlineNs()));
   }
 
   /** Returns the status of a request of this grant, also after the grant has ended. */
   public CompletableFuture<RequestResult> getStatus(UUID id) {
-    return sender.getStatus(deriveId(id), client.computeDeadlineNs());
+    long deadlineNs = client.computeDeadlineNs();
+    return runInGrantScope(
+            id,
+            deadlineNs,
+            grantee -> grantee.sender.getStatus(grantee.deriveId(id), deadlineNs),
+            result -> result.outcome() == null || result.getReason() == Reason.NO_GRANT)
+        .exceptionally(failure -> RequestTracker.createUnknown(deriveId(id), null, failure));
   }
 
   /** Returns the verified result of id on the payer's ledger, or nothing if it has none yet. */
   public CompletableFuture<Optional<Result>> findOutcome(UUID id) {
     long deadlineNs = client.computeDeadlineNs();
-    return client
-        .runBlocking(
-            () -> client.getRequestTracker().findConfirmedOutcome(reader, deriveId(id), deadlineNs))
-        .thenApply(outcome -> outcome.map(found -> found.proof().result()));
+    return runInGrantScope(
+        id,
+        deadlineNs,
+        grantee -> grantee.findOwnOutcome(id, deadlineNs),
+        outcome ->
+            outcome.isEmpty()
+                || (outcome.get() instanceof Result.Rejection rejection
+                    && rejection.reason() == Reason.NO_GRANT));
   }
 
   /**
    * Returns the verified grant in its current period, or nothing if it is not open for this key.
    */
   public CompletableFuture<Optional<Grant>> readGrant() {
+    long deadlineNs = client.computeDeadlineNs();
+    return runInGrantScope(
+        null, deadlineNs, grantee -> grantee.readOwnGrant(deadlineNs), Optional::isEmpty);
+  }
+
+  /** A debit does not record isFinal, so only the hold shows that a repeat has changed it. */
+  private CompletableFuture<RequestResult> confirmEnd(RequestResult capture) {
+    ResultProof debit = capture.outcome();
+    if (debit == null || capture.getEntry() == null) {
+      return CompletableFuture.completedFuture(capture);
+    }
+    return readOwnGrant(client.computeDeadlineNs())
+        .thenApply(
+            found -> {
+              // A fully captured hold ends by itself.
+              if (found.isPresent()
+                  && !(found.get().terms().isHold() && found.get().getRemainingAmount() == 0)) {
+                throw new ConflictException(
+                    "id=%s has paid, but the hold is still open: that capture was not final, or a declared base has voided the hold's end. Do not capture again; release the hold"
+                        .formatted(capture.id()),
+                    debit);
+              }
+              return capture;
+            })
+        .exceptionally(failure -> RequestTracker.createUnknown(capture.id(), debit, failure));
+  }
+
+  private CompletableFuture<RequestResult> runRequest(
+      UUID id, Function<Grantee, CompletableFuture<RequestResult>> send) {
+    return runInGrantScope(
+            id, client.computeDeadlineNs(), send, result -> result.getReason() == Reason.NO_GRANT)
+        .exceptionally(failure -> RequestTracker.createUnknown(deriveId(id), null, failure));
+  }
+
+  /** Runs call in this scope and, if that lacks the grant, in the scope of a replaced key. */
+  private <T> CompletableFuture<T> runInGrantScope(
+      @Nullable UUID id,
+      long deadlineNs,
+      Function<Grantee, CompletableFuture<T>> call,
+      Predicate<T> lacksGrant) {
+    return call.apply(this)
+        .thenCompose(
+            result ->
+                lacksGrant.test(result)
+                    ? resolveKey(id == null ? List.of() : List.of(id), deadlineNs)
+                        .thenCompose(
+                            resolved ->
+                                resolved.grantKey.equals(grantKey)
+                                    ? CompletableFuture.completedFuture(result)
+                                    : call.apply(resolved))
+                    : CompletableFuture.completedFuture(result));
+  }
+
+  private CompletableFuture<Grantee> resolveKey(List<UUID> ids, long deadlineNs) {
+    if (replacedKey != null) {
+      return CompletableFuture.completedFuture(this);
+    }
+    return client.runBlocking(
+        () -> {
+          Signer signer = payer.getSigner();
+          List<PublicKey> keys =
+              Scheduler.awaitResult(
+                      client
+                          .getGrantReader()
+                          .readSuccession(getPayer().ledger(), signer, false, deadlineNs))
+                  .map(Result.KeySuccession::replacedKeys)
+                  .orElse(List.of());
+          for (PublicKey key : keys) {
+            WalletReader keyReader = client.createGranteeReader(getPayer(), grantId, signer, key);
+            Grantee candidate = new Grantee(client, keyReader, grantId, key, payer);
+            if (candidate.isGrantScope(ids, deadlineNs)) {
+              // Mapped a second time, id would differ from its form before the key change.
+              if (ids.stream().anyMatch(id -> GrantIds.isInScope(scope, id))) {
+                throw new IllegalArgumentException(
+                    "id=%s derives from the new key, but the grant names the replaced key=%s; give the id before its derivation"
+                        .formatted(ids.getFirst(), key));
+              }
+              return candidate;
+            }
+          }
+          return this;
+        });
+  }
+
+  /** A rejection proves nothing, since any key can save one in a scope of its own. */
+  private boolean isGrantScope(List<UUID> ids, long deadlineNs) throws InterruptedException {
+    if (Scheduler.awaitResult(readOwnGrant(deadlineNs)).isPresent()) {
+      return true;
+    }
+    for (UUID id : ids) {
+      Result outcome = Scheduler.awaitResult(findOwnOutcome(id, deadlineNs)).orElse(null);
+      if (outcome != null && !(outcome instanceof Result.Rejection)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private CompletableFuture<Optional<Result>> findOwnOutcome(UUID id, long deadlineNs) {
     return client
-        .getGrantReader()
-        .readGrant(reader, grantId, payer.getSigner().getPublicKey(), client.computeDeadlineNs());
+        .runBlocking(
+            () -> client.getRequestTracker().findConfirmedOutcome(reader, deriveId(id), deadlineNs))
+        .thenApply(outcome -> outcome.map(found -> found.proof().result()));
+  }
+
+  private CompletableFuture<Optional<Grant>> readOwnGrant(long deadlineNs) {
+    return client.getGrantReader().readGrant(reader, grantId, grantKey, deadlineNs);
   }
 }

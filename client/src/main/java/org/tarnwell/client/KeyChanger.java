@@ -83,7 +83,7 @@ record KeyChanger(
     try {
       WalletKeys keys = readKeys(reader, newReader);
       if (keys.signingKey().equals(publicKey)) {
-        return confirmEarlierRotation(newReader, publicKey, expectedRecoveryKey);
+        return confirmEarlierRotation(newReader, newKey, expectedRecoveryKey);
       }
       requireRecoveryKey(keys, publicKey, expectedRecoveryKey);
       try {
@@ -99,14 +99,15 @@ record KeyChanger(
             || !readKeys(reader, newReader).signingKey().equals(publicKey)) {
           throw exception;
         }
-        return confirmEarlierRotation(newReader, publicKey, expectedRecoveryKey);
+        return confirmEarlierRotation(newReader, newKey, expectedRecoveryKey);
       }
       if (result.status() == Status.COMPLETED) {
+        result = result.withDetail(announceKey(newReader, newKey));
         // A thief may have named a recovery key since the first read.
         requireRecoveryKey(readKeys(newReader), publicKey, expectedRecoveryKey);
       } else if (result.status() != Status.UNKNOWN
           && readKeys(reader, newReader).signingKey().equals(publicKey)) {
-        return confirmEarlierRotation(newReader, publicKey, expectedRecoveryKey);
+        return confirmEarlierRotation(newReader, newKey, expectedRecoveryKey);
       }
       return result;
     } catch (ClientException exception) {
@@ -130,8 +131,10 @@ record KeyChanger(
    * grants.
    */
   private RequestResult confirmEarlierRotation(
-      WalletReader newReader, PublicKey newKey, @Nullable PublicKey expectedRecoveryKey)
+      WalletReader newReader, KeyFile newKeyFile, @Nullable PublicKey expectedRecoveryKey)
       throws InterruptedException {
+    PublicKey newKey = newKeyFile.getPublicKey();
+    String detail = announceKey(newReader, newKeyFile);
     requireRecoveryKey(readKeys(newReader), newKey, expectedRecoveryKey);
     Result.WalletEntry newest =
         SigningKeyHistory.readHistory(client, newReader).findUnusedInstallation(newKey);
@@ -141,7 +144,12 @@ record KeyChanger(
           "no key was revoked: key %s is the signing key already, and has been in use. To replace it, rotate to a new key"
               .formatted(newKey));
     }
-    return UNCHANGED.withId(newest.id()).markAsRepeat();
+    return UNCHANGED.withId(newest.id()).withDetail(detail).markAsRepeat();
+  }
+
+  private String announceKey(WalletReader newReader, KeyFile newKey) throws InterruptedException {
+    return new KeyAnnouncer(client, newReader, newKey.createSigner(client.getNetwork().networkId()))
+        .announceKey();
   }
 
   /** A creation leaves no entry. The installation has ended every grant that is no hold. */

@@ -253,6 +253,7 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
   private synchronized boolean needsEscalationPermit() {
     return !((call instanceof Call.GetIncoming
             || call instanceof Call.GetOutcome
+            || call instanceof Call.GetKeySuccession
             || call instanceof Call.GetRowOutcomes)
         && awaitsConfirmation);
   }

@@ -194,9 +194,13 @@ public final class NetworkClient implements AutoCloseable {
   /** Returns the grant or hold that payer has created for key under grantId. Contacts nobody. */
   public Grantee getGrantee(Address payer, UUID grantId, Signer key) {
     requireNetwork(key);
-    WalletReader reader =
-        new WalletReader(caller, payer, new ReadKey(key, payer.ledger(), grantId));
-    return new Grantee(this, reader, grantId, new Wallet(this, reader, key, null));
+    WalletReader reader = createGranteeReader(payer, grantId, key, null);
+    return new Grantee(this, reader, grantId, null, new Wallet(this, reader, key, null));
+  }
+
+  WalletReader createGranteeReader(
+      Address payer, UUID grantId, Signer key, @Nullable PublicKey replacedKey) {
+    return new WalletReader(caller, payer, new ReadKey(key, payer.ledger(), grantId, replacedKey));
   }
 
   /** As above, for a key file with the role GRANT. */

@@ -12,7 +12,8 @@ import org.tarnwell.protocol.wallet.Reason;
  *
  * @param outcome the result on the sender's ledger: its entry or a Rejection
  * @param decision the result on the recipient's ledger: the CREDIT entry or a Refusal
- * @param detail why the status is UNKNOWN or EXPIRED; otherwise empty
+ * @param detail why the status is UNKNOWN or EXPIRED, or which ledgers have not confirmed a
+ *     completed key rotation; otherwise empty
  * @param incoming whether the wallet that asked received this payment, and did not send it
  * @param isRepeat whether this refund, batch row or payment of a payment request was already saved,
  *     so that this call sent nothing. Except for a refund, concurrent calls send one payment
@@ -76,6 +77,10 @@ public record RequestResult(
 
   RequestResult withId(UUID newId) {
     return new RequestResult(newId, status, outcome, decision, detail, incoming, isRepeat, slotFee);
+  }
+
+  RequestResult withDetail(String newDetail) {
+    return new RequestResult(id, status, outcome, decision, newDetail, incoming, isRepeat);
   }
 
   boolean hasFailed() {

@@ -146,9 +146,13 @@ final class RequestSender {
     return Scheduler.awaitResult(client.getHistoryReader().readState(wallet, deadlineNs));
   }
 
-  /** Opens the wallet under a new id, with the work that its ledger demands. */
   CompletableFuture<RequestResult> sendOpening(long deadlineNs) {
-    return sendWithWork(RequestIds.createId(), new Action.Open(), FIRST_WORK_BITS, deadlineNs);
+    return sendWithWork(new Action.Open(), deadlineNs);
+  }
+
+  /** Sends action under a new id, with the work that its ledger demands. */
+  CompletableFuture<RequestResult> sendWithWork(Action action, long deadlineNs) {
+    return sendWithWork(RequestIds.createId(), action, FIRST_WORK_BITS, deadlineNs);
   }
 
   private CompletableFuture<RequestResult> sendWithWork(

@@ -132,7 +132,19 @@ final class Channel {
     return outbox.size();
   }
 
-  /** Returns the credits in the outbox. The peer controls how many other messages it holds. */
+  /** Returns what message counts as in {@link #getCreditCount}. */
+  static int getBacklogWeight(ChannelMessage message) {
+    return switch (message.payload()) {
+      case ChannelMessage.Credit _ -> 1;
+      case ChannelMessage.KeyNotice notice -> notice.replacedKeys().size();
+      case ChannelMessage.Refund _, ChannelMessage.Acknowledgement _ -> 0;
+    };
+  }
+
+  /**
+   * Returns the credits in the outbox, and the keys of its notices. The peer controls how many
+   * other messages it holds.
+   */
   int getCreditCount() {
     return creditCount;
   }
@@ -223,16 +235,12 @@ final class Channel {
     QueuedMessage queued = new QueuedMessage(message);
     outbox.addLast(queued);
     unhashedMessages.addLast(queued);
-    if (message.payload() instanceof ChannelMessage.Credit) {
-      creditCount++;
-    }
+    creditCount += getBacklogWeight(message);
   }
 
   ChannelMessage removeOldest() {
     QueuedMessage oldest = outbox.removeFirst();
-    if (oldest.message.payload() instanceof ChannelMessage.Credit) {
-      creditCount--;
-    }
+    creditCount -= getBacklogWeight(oldest.message);
     acknowledgedSequence++;
     acknowledgedHead = getHeadAfter(oldest);
     return oldest.message;

@@ -1,11 +1,14 @@
 package org.tarnwell.ledger;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.ExecutedUpdate;
@@ -36,6 +39,7 @@ public record ChannelHistory(
   /** The results of one update that concern the channel. */
   private static final class Outcomes {
     private final Set<Request> rejectedRequests = new HashSet<>();
+    private final Map<Request, ChannelMessage.KeyNotice> notices = new HashMap<>();
     private final Set<Long> refusedSequences = new HashSet<>();
 
     /** That of a credit, which is 0 in format 1. */
@@ -55,6 +59,8 @@ public record ChannelHistory(
           headSequence = head.sequence();
         } else if (result instanceof Result.Refusal refusal && refusal.source() == peer) {
           refusedSequences.add(refusal.channelSequence());
+        } else if (result instanceof Result.SentKeyNotice sent) {
+          notices.put(sent.request(), sent.notice());
         } else if (result instanceof Result.Rejection rejection) {
           rejectedRequests.add(rejection.request());
         } else if (result instanceof Result.WalletEntry entry
@@ -141,6 +147,12 @@ public record ChannelHistory(
     return switch (entry) {
       case Entry.Acknowledge(int source) when source == peer ->
           List.of(new Unnumbered(inboundSequence, new ChannelMessage.Acknowledgement()));
+      case Entry.Submission(SignedRequest signed)
+          when signed.request().action() instanceof Action.AnnounceKey(int ledger)
+              && ledger == peer ->
+          Stream.ofNullable(outcomes.notices.get(signed.request().removeNonce()))
+              .map(notice -> new Unnumbered(inboundSequence, notice))
+              .toList();
       case Entry.Submission(SignedRequest signed) ->
           listCredits(signed.request(), peer, outcomes).stream()
               .map(credit -> new Unnumbered(inboundSequence, credit))

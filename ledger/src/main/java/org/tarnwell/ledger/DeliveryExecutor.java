@@ -79,6 +79,9 @@ final class DeliveryExecutor {
     // The refund precedes the message's acknowledgement, which covers the refused credit.
     if (message.payload() instanceof ChannelMessage.Refund refund) {
       applyRefund(channel, refund.creditSequence());
+    } else if (message.payload() instanceof ChannelMessage.KeyNotice notice) {
+      channel.oweAcknowledgement(0, state.chainHeight);
+      context.log.appendResult(state.successions.applyNotice(channel.peer, notice));
     }
     releaseAcknowledged(channel, message.acknowledged());
   }

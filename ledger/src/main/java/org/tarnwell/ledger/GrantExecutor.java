@@ -37,6 +37,8 @@ final class GrantExecutor {
                   ? request.id().getMostSignificantBits()
                   : Objects.requireNonNull(GrantRules.findOpenGrant(state, walletIndex, grantId))
                       .computeScope());
+      case Action.AnnounceKey _ ->
+          throw new IllegalArgumentException("change affects no grant row");
     }
   }
 

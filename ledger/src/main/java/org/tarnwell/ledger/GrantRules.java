@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.FeeSchedule;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Grant;
 import org.tarnwell.protocol.wallet.GrantIds;
@@ -44,10 +45,21 @@ final class GrantRules {
     GrantRow row = findRow(state, request, request.id());
     GrantUse use = request.grant();
     // A wallet can find two grant ids with one scope in 2^30 hashes, so the scope does not suffice.
-    return row == null
-        || (use != null
-            && use.grantId().equals(row.grant().id())
-            && signed.getSigner().equals(row.grant().terms().key()));
+    if (row != null) {
+      return use != null
+          && use.grantId().equals(row.grant().id())
+          && use.getGrantKey(signed.getSigner()).equals(row.grant().terms().key())
+          && state.successions.canSign(row.grant().terms(), signed.getSigner());
+    }
+    return use == null
+        || use.replacedKey() == null
+        || state.successions.isSuccessor(use.replacedKey(), signed.getSigner());
+  }
+
+  /** Returns whether wallet has a grant with scope for which a key succession excludes signer. */
+  static boolean isKeyRefused(LedgerState state, PublicKey wallet, long scope, PublicKey signer) {
+    GrantRow row = state.grants.findRow(state.wallets.findIndex(wallet), new UUID(scope, 0));
+    return row != null && !state.successions.canSign(row.grant().terms(), signer);
   }
 
   /** Returns the grant, in its current period, under which an authorized request is signed. */

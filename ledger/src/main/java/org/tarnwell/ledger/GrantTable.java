@@ -19,9 +19,12 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerkleTree;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.GrantTree;
+import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Grant;
 import org.tarnwell.protocol.wallet.GrantIds;
+import org.tarnwell.protocol.wallet.GrantTerms;
 
 /** The grants and holds of all wallets, by wallet index and scope, and their {@link GrantTree}. */
 final class GrantTable {
@@ -94,6 +97,9 @@ final class GrantTable {
   private final SparseTree tree = new SparseTree(GrantTree.DEPTH);
   private int rowCount;
 
+  /** The number of rows by the key that they name, and then by their payee, which may be null. */
+  private final Map<PublicKey, Map<@Nullable Address, Integer>> countsByKey = new HashMap<>();
+
   /** The rows that had expired at countedMillis, the time of the last {@link #removeExpired}. */
   private int expiredCount;
 
@@ -116,6 +122,14 @@ final class GrantTable {
 
   boolean containsScope(int walletIndex, long scope) {
     return getRows(walletIndex).containsKey(scope);
+  }
+
+  boolean containsKey(PublicKey key) {
+    return countsByKey.containsKey(key);
+  }
+
+  boolean containsKeyAndPayee(PublicKey key, Address payee) {
+    return countsByKey.getOrDefault(key, Map.of()).containsKey(payee);
   }
 
   List<GrantRow> listRows(int walletIndex) {
@@ -150,6 +164,7 @@ final class GrantTable {
         rowsByWallet.computeIfAbsent(walletIndex, _ -> LinkedHashMap.newLinkedHashMap(1));
     if (rows.put(scope, new HashedRow(row)) == null) {
       rowCount++;
+      changeKeyCount(row.grant().terms(), 1);
       expiredCount += row.grant().isOpenAt(countedMillis) ? 0 : 1;
       grantors.set(walletIndex);
       expiries.add(new Expiry(row.grant().getExpiryMillis(), walletIndex, scope));
@@ -162,6 +177,7 @@ final class GrantTable {
     Map<Long, HashedRow> rows = getRows(walletIndex);
     Grant grant = Objects.requireNonNull(rows.remove(scope)).row.grant();
     rowCount--;
+    changeKeyCount(grant.terms(), -1);
     expiredCount -= grant.isOpenAt(countedMillis) ? 0 : 1;
     expiries.remove(new Expiry(grant.getExpiryMillis(), walletIndex, scope));
     if (rows.isEmpty()) {
@@ -169,6 +185,17 @@ final class GrantTable {
       grantors.clear(walletIndex);
     }
     dirtyWallets.add(walletIndex);
+  }
+
+  private void changeKeyCount(GrantTerms terms, int change) {
+    Map<@Nullable Address, Integer> counts =
+        countsByKey.computeIfAbsent(terms.key(), _ -> HashMap.newHashMap(1));
+    if (counts.merge(terms.payee(), change, Integer::sum) == 0) {
+      counts.remove(terms.payee());
+    }
+    if (counts.isEmpty()) {
+      countsByKey.remove(terms.key());
+    }
   }
 
   void removeExpired(long timeMillis) {

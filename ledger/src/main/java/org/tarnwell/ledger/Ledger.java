@@ -281,6 +281,11 @@ public final class Ledger {
     return state.isAuthorized(signed);
   }
 
+  /** See {@link GrantRules#isKeyRefused}. */
+  public boolean isGrantKeyRefused(PublicKey wallet, long scope, PublicKey key) {
+    return GrantRules.isKeyRefused(state, wallet, scope, key);
+  }
+
   /** Returns whether key is one of the wallet's keys, or a view key of the whole ledger. */
   public boolean canRead(PublicKey wallet, PublicKey key) {
     return state.wallets.getKeys(wallet).canRead(key) || state.feeds.isLedgerViewKey(key);

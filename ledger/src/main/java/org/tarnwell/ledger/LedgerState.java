@@ -47,7 +47,10 @@ final class LedgerState {
       @Since(4) @Nullable Hash heldChannelsDigest,
       @Since(4) @Nullable Hash advancesDigest,
       @Since(4) @Nullable Hash lostScopesDigest,
-      @Since(4) @Nullable Hash feedSlotsDigest) {}
+      @Since(4) @Nullable Hash feedSlotsDigest,
+      @Since(5) @Nullable Hash provenKeysRoot,
+      @Since(5) @Nullable Hash successionsRoot,
+      @Since(5) int successionScanIndex) {}
 
   final int ledgerId;
   final WalletTable wallets = new WalletTable();
@@ -61,6 +64,8 @@ final class LedgerState {
   final Advances advances = new Advances();
   final Feeds feeds = new Feeds();
   final GrantTable grants = new GrantTable();
+  final ProvenKeys provenKeys = new ProvenKeys();
+  final KeySuccessions successions = new KeySuccessions(grants);
 
   /** See {@link GrantExecutor#recordLostScope}. */
   final WalletMarks lostScopes = new WalletMarks();
@@ -225,7 +230,10 @@ final class LedgerState {
                 heldChannels.computeDigest(),
                 advances.computeDigest(),
                 lostScopes.findDigest(),
-                feeds.walletSlots.findDigest()));
+                feeds.walletSlots.findDigest(),
+                provenKeys.computeRoot(),
+                successions.computeRoot(),
+                successions.scanIndex));
     Hash feedRoot = feeds.computeRoot();
     summaryHash = feedRoot == null ? summaryLeaf : Hashing.combineHashes(summaryLeaf, feedRoot);
     rightChild =

@@ -73,7 +73,8 @@ final class Quotas {
     if (!(request.action() instanceof Action.SetRecoveryKey
         || request.action() instanceof Action.AddViewKey)) {
       return request.action() instanceof Action.KeyChange
-          || request.action() instanceof Action.CreateGrant;
+          || request.action() instanceof Action.CreateGrant
+          || request.action() instanceof Action.AnnounceKey;
     }
     WalletState wallet = state.wallets.findState(request.wallet().key());
     return !state.hasFormatFourRules() || wallet == null || wallet.sequence() >= SETUP_ENTRIES;

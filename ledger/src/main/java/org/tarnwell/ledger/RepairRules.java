@@ -117,6 +117,9 @@ final class RepairRules {
   static boolean awaitsRepair(LedgerState state, Request request) {
     boolean hasDeficit = state.advances.getDeficit() > 0;
     Action action = request.action();
+    if (action instanceof Action.AnnounceKey(int peer)) {
+      return state.heldChannels.isHeld(peer);
+    }
     if (action instanceof Action.Cancel) {
       return state.heldChannels.mayRepeatDebit(state.chainHeight);
     }
@@ -297,7 +300,8 @@ final class RepairRules {
     }
     return switch (nextSent.payload()) {
       case ChannelMessage.Refund _ -> true;
-      case ChannelMessage.Acknowledgement _ -> AcknowledgementPolicy.canAnswer(state, channel);
+      case ChannelMessage.Acknowledgement _, ChannelMessage.KeyNotice _ ->
+          AcknowledgementPolicy.canAnswer(state, channel);
       case ChannelMessage.Credit credit ->
           AcknowledgementPolicy.canAnswer(state, channel)
               && credit.chainHeight() <= state.chainHeight

@@ -42,8 +42,12 @@ final class RequestExecutor {
       chargeRows(signed);
     }
     state.consumeId(request, fingerprint);
+    if (reason == null && request.action() instanceof Action.AddLedgerViewKey) {
+      context.revokeFormerLedgerViewKeys(request.wallet().key());
+    }
     UUID nonce = signed.request().nonce();
     log.appendNonce(nonce);
+    recordProvenKey(signed);
     if (reason != null) {
       log.appendResult(new Result.Rejection(request, reason));
       return;
@@ -64,11 +68,39 @@ final class RequestExecutor {
       case Action.Enroll enrollment -> applyEnrollment(request, walletIndex, enrollment);
       case Action.ReleaseLiquidity release -> applyRelease(request, walletIndex, release.amount());
       case Action.KeyChange change -> applyKeyChange(signed, walletIndex, change);
+      case Action.AnnounceKey(int peer) ->
+          announceKey(request, walletIndex, signed.getSigner(), peer);
       case Action.GrantChange change -> {
         GrantExecutor.applyChange(state, walletIndex, request, change, context.fees);
         log.appendResult(new Result.GrantOutcome(request));
       }
       case Action.Cancel _ -> throw new IllegalStateException("a cancellation must be rejected");
+    }
+  }
+
+  private void recordProvenKey(SignedRequest signed) {
+    PublicKey wallet = signed.request().wallet().key();
+    PublicKey signer = signed.signer();
+    // Under a grant, a key signs for a wallet that is not its own.
+    if (signer != null
+        && signed.request().grant() == null
+        && state.hasFormatFiveRules()
+        && signer.equals(wallets.getKeys(wallet).signingKey())) {
+      state.provenKeys.recordKey(wallets.findIndex(wallet), signer, state.timeMillis);
+    }
+  }
+
+  private void announceKey(Request request, int walletIndex, PublicKey signingKey, int peer) {
+    PublicKey wallet = request.wallet().key();
+    ChannelMessage.KeyNotice notice =
+        new ChannelMessage.KeyNotice(
+            wallet, signingKey, state.provenKeys.listReplacedKeys(walletIndex, wallet, signingKey));
+    log.appendResult(new Result.GrantOutcome(request));
+    if (peer == state.ledgerId) {
+      log.appendResult(state.successions.applyNotice(peer, notice));
+    } else {
+      context.sendMessage(peer, notice);
+      log.appendResult(new Result.SentKeyNotice(request, notice));
     }
   }
 

@@ -42,7 +42,8 @@ final class RequestRules {
   Admission checkRequest(SignedRequest signed, UUID fingerprint) {
     Request request = signed.request();
     if (request.wallet().ledger() != state.ledgerId
-        || (request.action() instanceof Action.AddLedgerViewKey && !state.hasFormatFourRules())) {
+        || (request.action() instanceof Action.AddLedgerViewKey && !state.hasFormatFourRules())
+        || (needsFormatFive(request) && !state.hasFormatFiveRules())) {
       return Admission.INVALID;
     }
     if (state.replayWindow.containsFingerprint(fingerprint)) {
@@ -77,6 +78,11 @@ final class RequestRules {
       return Admission.DESTINATION_UNAVAILABLE;
     }
     return isWithinQuotas(signed, fingerprint) ? Admission.APPLIED : Admission.RATIONED;
+  }
+
+  private static boolean needsFormatFive(Request request) {
+    return request.action() instanceof Action.AnnounceKey
+        || (request.grant() != null && request.grant().replacedKey() != null);
   }
 
   /**
@@ -158,6 +164,12 @@ final class RequestRules {
               : Reason.NOT_PERMITTED;
       case Action.CreateGrant creation -> checkGrantCreation(index, signed.request(), creation);
       case Action.EndGrant(UUID grantId) -> GrantRules.checkRevocation(state, index, grantId);
+      case Action.AnnounceKey(int peer) -> {
+        if (state.provenKeys.listReplacedKeys(index, wallet, signed.getSigner()).isEmpty()) {
+          yield Reason.NOT_PERMITTED;
+        }
+        yield peer == state.ledgerId ? null : checkDestination(peer);
+      }
       case Action.Cancel _ -> Reason.EXPIRED;
     };
   }
@@ -170,6 +182,10 @@ final class RequestRules {
     }
     if (!(request.action() instanceof Action.Transfer transfer)) {
       return null;
+    }
+    if (!state.successions.allowsPayments(grant.terms())
+        || (transfer.terms() != null && state.hasFormatFiveRules())) {
+      return Reason.NOT_PERMITTED;
     }
     // Waiting would let any stalled ledger block the request.
     if (GrantRules.mayHaveLostPayment(state, request)) {
@@ -205,6 +221,9 @@ final class RequestRules {
     if (request.action() instanceof Action.Transfer transfer) {
       int peer = transfer.recipient().ledger();
       return peer == state.ledgerId ? 0 : state.channels.getChannel(peer).getCreditCount() + 1;
+    }
+    if (request.action() instanceof Action.AnnounceKey(int peer) && peer != state.ledgerId) {
+      return state.channels.getChannel(peer).getCreditCount() + Limits.MAX_REPLACED_KEYS;
     }
     Map<Integer, Integer> addedCounts = new HashMap<>();
     int maxCount = 0;
@@ -321,7 +340,11 @@ final class RequestRules {
           ? Reason.UNKNOWN_RECIPIENT
           : null;
     }
-    LedgerRecord destination = chain.findLedger(recipient.ledger());
+    return checkDestination(recipient.ledger());
+  }
+
+  private @Nullable Reason checkDestination(int ledgerId) {
+    LedgerRecord destination = chain.findLedger(ledgerId);
     return destination == null || destination.createdAt() > state.chainHeight
         ? Reason.UNKNOWN_LEDGER
         : null;

@@ -6,6 +6,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.FeedState;
+import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.RunningTotals;
 import org.tarnwell.protocol.wallet.WalletState;
 
@@ -72,6 +73,18 @@ record SnapshotChunk(int version, List<Item> items) {
 
   @Tag(21)
   record LostScope(WalletMarks.Mark mark) implements Item {}
+
+  /** Follows the {@link Wallet} that it names. */
+  @Tag(22)
+  record WalletProvenKeys(ProvenKeys.Row row) implements Item {}
+
+  /** The next slot of {@link KeySuccessions}. */
+  @Tag(23)
+  record Succession(Result.KeySuccession value) implements Item {}
+
+  /** Absent while it is 0. */
+  @Tag(24)
+  record SuccessionScanIndex(int value) implements Item {}
 
   @Tag(30)
   record Feed(FeedState state) implements Item {}

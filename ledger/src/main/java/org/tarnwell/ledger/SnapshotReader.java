@@ -8,6 +8,7 @@ import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.update.Result;
 
 /**
  * Rebuilds a ledger's state from untrusted chunks, with work in proportion to one chunk per call.
@@ -53,6 +54,8 @@ public final class SnapshotReader {
     state.feeds.computeRoot();
     state.idHorizon.computeDigest();
     state.grants.computeRoot();
+    state.provenKeys.computeRoot();
+    state.successions.computeRoot();
     state.replayWindow.computeDigest();
   }
 
@@ -120,6 +123,9 @@ public final class SnapshotReader {
       }
       case SnapshotChunk.StoredGrant(GrantRow row) -> readGrant(row);
       case SnapshotChunk.LostScope lost -> readMark(state.lostScopes, lost.mark());
+      case SnapshotChunk.WalletProvenKeys(ProvenKeys.Row row) -> readProvenKeys(row);
+      case SnapshotChunk.Succession succession -> readSuccession(succession.value());
+      case SnapshotChunk.SuccessionScanIndex index -> state.successions.scanIndex = index.value();
       case SnapshotChunk.PaidRows paid -> readPaidRows(paid);
       case SnapshotChunk.Debt debt -> state.accounting.setDebt(debt.provider(), debt.amount());
       case SnapshotChunk.Wallet wallet -> readWallet(wallet);
@@ -163,13 +169,36 @@ public final class SnapshotReader {
     if (walletIndex == WalletTable.ABSENT
         || state.grants.containsScope(walletIndex, row.grant().computeScope())
         || state.grants.listRows(walletIndex).size() == GrantRules.MAX_WALLET_ROWS
-        || state.grants.getRowCount()
-            >= GrantRules.SHARED_ROWS
-                + 2L * GrantRules.MIN_WALLET_GRANTS * state.wallets.getWalletCount()) {
+        || state.grants.getRowCount() >= computeMaxGrantCount()) {
       throw new MalformedException(
           "snapshot has a repeated, excess or ownerless grant id=" + row.grant().id());
     }
     state.grants.putRow(walletIndex, row);
+  }
+
+  private long computeMaxGrantCount() {
+    return GrantRules.SHARED_ROWS
+        + 2L * GrantRules.MIN_WALLET_GRANTS * state.wallets.getWalletCount();
+  }
+
+  private void readProvenKeys(ProvenKeys.Row row) {
+    if (row.walletIndex() < 0
+        || row.walletIndex() >= state.wallets.getWalletCount()
+        || row.keys().size() > Limits.MAX_REPLACED_KEYS) {
+      throw new MalformedException(
+          "snapshot has excess or ownerless keys of walletIndex=" + row.walletIndex());
+    }
+    state.provenKeys.putRow(row);
+  }
+
+  private void readSuccession(Result.KeySuccession succession) {
+    if (succession.replacedKeys().size() > KeySuccessions.MAX_KEYS
+        || state.successions.getSlotCount()
+            >= KeySuccessions.MIN_SLOTS + KeySuccessions.SLOTS_PER_GRANT * computeMaxGrantCount()
+        || !state.successions.restoreSlot(succession)) {
+      throw new MalformedException(
+          "snapshot has a repeated or excess succession of wallet=" + succession.wallet());
+    }
   }
 
   private void readMark(WalletMarks marks, WalletMarks.Mark mark) {

@@ -62,6 +62,11 @@ public final class SnapshotWriter {
               .map(SnapshotChunk.LedgerViewKeys::new));
       addSource(state.grants.streamAllRows().map(SnapshotChunk.StoredGrant::new));
       addSource(state.lostScopes.listMarks().stream().map(SnapshotChunk.LostScope::new));
+      addSource(state.provenKeys.listRows().stream().map(SnapshotChunk.WalletProvenKeys::new));
+      addSource(state.successions.listSlots().stream().map(SnapshotChunk.Succession::new));
+      if (state.successions.scanIndex != 0) {
+        addSource(Stream.of(new SnapshotChunk.SuccessionScanIndex(state.successions.scanIndex)));
+      }
       if (state.advances.getDeficit() != 0) {
         addSource(Stream.of(new SnapshotChunk.Deficit(state.advances.getDeficit())));
       }
@@ -137,6 +142,7 @@ public final class SnapshotWriter {
           SnapshotChunk.Feed _,
           SnapshotChunk.FeedSlot _,
           SnapshotChunk.LostScope _,
+          SnapshotChunk.SuccessionScanIndex _,
           SnapshotChunk.UpgradeFormat _ ->
           ROW_BYTES;
       case SnapshotChunk.LedgerViewKeys keys ->
@@ -152,7 +158,12 @@ public final class SnapshotWriter {
           CHANNEL_ITEM_BYTES + row.firstDebits().size() * 2 * Long.BYTES;
       case SnapshotChunk.PaidRows paid ->
           ROW_BYTES + paid.rows().size() * SnapshotChunk.PAID_ROW_BYTES;
-      case SnapshotChunk.ChannelStart _, SnapshotChunk.Message _ -> CHANNEL_ITEM_BYTES;
+      case SnapshotChunk.WalletProvenKeys proven -> ROW_BYTES * (1 + proven.row().keys().size());
+      case SnapshotChunk.Succession succession ->
+          ROW_BYTES * (1 + succession.value().replacedKeys().size());
+      case SnapshotChunk.ChannelStart _ -> CHANNEL_ITEM_BYTES;
+      case SnapshotChunk.Message queued ->
+          CHANNEL_ITEM_BYTES * Math.max(1, Channel.getBacklogWeight(queued.message()));
       case SnapshotChunk.Fingerprints fingerprints ->
           ROW_BYTES + fingerprints.values().size() * SnapshotChunk.FINGERPRINT_BYTES;
     };

@@ -48,7 +48,13 @@ final class UpdateContext {
     fees = ledger.getFees();
     operatorId = epoch.operator();
     operatorIndex = state.wallets.openIfAbsent(epoch.getAccountKey());
-    revokeFormerLedgerViewKeys(epoch.getAccountKey());
+    // The operator's wallet before a separate account key keeps its keys until the new one adds
+    // any.
+    Feeds.LedgerViewKeys viewKeys = state.feeds.findLedgerViewKeys();
+    if (viewKeys != null
+        && !(state.hasFormatFiveRules() && viewKeys.operator().equals(epoch.operatorKey()))) {
+      revokeFormerLedgerViewKeys(epoch.getAccountKey());
+    }
     rules = new RequestRules(state, chain, ledger, epoch);
     advances = new AdvanceExecutor(state, log);
     openingBalances = state.accounting.getTotals().balances();
@@ -58,7 +64,7 @@ final class UpdateContext {
   /**
    * Each key gets an entry, so that its follower learns that the feed no longer has every wallet.
    */
-  private void revokeFormerLedgerViewKeys(PublicKey operator) {
+  void revokeFormerLedgerViewKeys(PublicKey operator) {
     Feeds.LedgerViewKeys former = state.feeds.findLedgerViewKeys();
     if (former == null || former.operator().equals(operator)) {
       return;

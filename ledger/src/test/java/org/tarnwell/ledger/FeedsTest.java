@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -180,6 +182,23 @@ final class FeedsTest {
         .containsExactly(EntryType.VIEW_KEY_ADDED, EntryType.VIEW_KEY_REMOVED);
     assertThat(ledger.member.canRead(former.key(), VIEW_KEY)).isFalse();
     assertThat(ledger.member.canRead(ledger.getAddress(0).key(), VIEW_KEY)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void separateAccountKeyKeepsTheLedgerViewKeysUntilItAddsOne(int format) {
+    ledger.format = format;
+    Address former = ledger.getOperatorAddress();
+    Address account = ledger.getAddress(5);
+    applyEntries(ledger.createRequest(former, new Action.AddLedgerViewKey(VIEW_KEY)));
+    chain.separateAccountKey(0, account.key());
+    applyEntries();
+    assertThat(ledger.member.canRead(account.key(), VIEW_KEY)).isEqualTo(format == 5);
+
+    applyEntries(
+        ledger.createRequest(account, new Action.AddLedgerViewKey(TestChain.createKey("next"))));
+    assertThat(ledger.member.canRead(account.key(), VIEW_KEY)).isFalse();
+    assertThat(getFeed(VIEW_KEY).getLast().type()).isEqualTo(EntryType.VIEW_KEY_REMOVED);
   }
 
   @Test

@@ -115,6 +115,28 @@ final class TestChain implements ChainReader {
     epochs.get(ledger).add(createEpoch(ledger, epoch, EpochRecord.State.ACTIVE, height, 0));
   }
 
+  /** Starts an epoch of the same operator, whose wallet is now that of accountKey. */
+  void separateAccountKey(int ledger, PublicKey accountKey) {
+    EpochRecord last = epochs.get(ledger).getLast();
+    epochs
+        .get(ledger)
+        .add(
+            new EpochRecord(
+                ledger,
+                last.epoch() + 1,
+                last.operator(),
+                last.operatorKey(),
+                List.of(),
+                EpochRecord.State.ACTIVE,
+                height,
+                0,
+                Hash.ZERO,
+                null,
+                null,
+                accountKey,
+                0));
+  }
+
   int getCurrentEpoch(int ledger) {
     return epochs.get(ledger).size();
   }

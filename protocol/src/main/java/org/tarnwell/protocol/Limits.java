@@ -59,4 +59,7 @@ public final class Limits {
   public static final int ENDED_EPOCH_BLOCKS = 30;
 
   private Limits() {}
+
+  /** The most replaced signing keys that one wallet announces. */
+  public static final int MAX_REPLACED_KEYS = 16;
 }

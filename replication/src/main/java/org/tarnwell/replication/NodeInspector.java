@@ -38,6 +38,13 @@ record NodeInspector(
   }
 
   @Override
+  public boolean isGrantKeyRefused(int ledger, PublicKey wallet, long scope, PublicKey key) {
+    Replica replica = replicas.apply(ledger);
+    Ledger state = replica == null ? null : replica.findReadableLedger();
+    return state != null && state.isGrantKeyRefused(wallet, scope, key);
+  }
+
+  @Override
   public boolean hasIdentity(Hash networkId, PublicKey nodeKey) {
     return chain.hasIdentity(networkId, nodeKey);
   }

@@ -129,6 +129,11 @@ final class StubNode implements NodeEvents, NodeQueries {
     return readPolicy.apply(wallet, key);
   }
 
+  @Override
+  public boolean isGrantKeyRefused(int ledger, PublicKey wallet, long scope, PublicKey key) {
+    return false;
+  }
+
   /** The stub also stands in for operators 0 to 2. */
   @Override
   public boolean hasIdentity(Hash networkId, PublicKey nodeKey) {

@@ -40,11 +40,14 @@ public final class IdOption {
 
   /** Returns id, or the id of the request that a gateway has sent with id as its key. */
   public static UUID resolveGatewayId(Resolver resolver, UUID id) {
-    List<UUID> aliases =
-        Stream.of(id.toString(), id.toString().toUpperCase(Locale.ROOT))
-            .map(RequestIds::deriveGatewayId)
-            .toList();
-    return resolver.resolveId(id, aliases).join();
+    return resolver.resolveId(id, listGatewayIds(id)).join();
+  }
+
+  /** Returns the ids that a gateway derives from id as its key. */
+  public static List<UUID> listGatewayIds(UUID id) {
+    return Stream.of(id.toString(), id.toString().toUpperCase(Locale.ROOT))
+        .map(RequestIds::deriveGatewayId)
+        .toList();
   }
 
   public UUID getId() {

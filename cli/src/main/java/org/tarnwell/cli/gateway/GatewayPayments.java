@@ -178,22 +178,14 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
   Outcome captureHold(Input input) {
     NewCapture body = input.getBody(NewCapture.class);
     boolean isFinal = Objects.requireNonNullElse(body.isFinal(), false);
-    Grantee hold = getGrantee(input);
-    Outcome outcome =
-        awaitOutcome(
-            hold.captureHold(
+    return awaitOutcome(
+        getGrantee(input)
+            .captureHold(
                 resolveGranteeId(input),
                 getPayee(input, body.to()),
                 body.amount(),
                 getMemo(body.memo()),
                 isFinal));
-    // A debit does not record is_final, so only the hold shows that a repeat has changed it.
-    if (isFinal && outcome.amount() != null && hold.readGrant().join().isPresent()) {
-      throw new ApiException(
-          ProblemCode.CONFLICT,
-          "the capture with this Idempotency-Key has applied, and its hold is open: it was not final, or a declared base has voided the hold's end. Do not capture again; release the hold to end it");
-    }
-    return outcome;
   }
 
   Outcome releaseHold(Input input) {

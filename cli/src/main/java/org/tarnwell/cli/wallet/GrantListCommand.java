@@ -65,7 +65,8 @@ abstract class GrantListCommand extends WalletSubcommand {
             .map(GrantListCommand::createRow)
             .toList();
     TextTable table =
-        new TextTable("ID", "LIMIT", "REMAINING", "PER PAYMENT", "RENEWS", "EXPIRES", "PAYEE");
+        new TextTable(
+            "ID", "LIMIT", "REMAINING", "PER PAYMENT", "RENEWS", "EXPIRES", "PAYEE", "HASH LOCK");
     rows.forEach(
         row ->
             table.addRow(
@@ -75,7 +76,8 @@ abstract class GrantListCommand extends WalletSubcommand {
                 row.maxAmount,
                 row.periodEnd,
                 row.expires,
-                row.payee));
+                row.payee,
+                row.hashLock));
     return printResult(listsHolds() ? new Holds(rows) : new Grants(rows), table.toString());
   }
 

@@ -2,8 +2,11 @@ package org.tarnwell.cli.wallet;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.cli.common.IdOption;
 import org.tarnwell.cli.common.UsageException;
 import org.tarnwell.client.Grantee;
 import org.tarnwell.client.KeyFiles;
@@ -26,6 +29,16 @@ final class GranteeOptions {
       paramLabel = "ID",
       description = "The id of that grant or hold.")
   private @Nullable UUID grantId;
+
+  /** Returns grantee in the scope of requestId, which may be that of a key that wallet replaced. */
+  Grantee resolveKey(Grantee grantee, Wallet wallet, UUID requestId) {
+    if (payer == null || wallet.getSigner().getPublicKey().equals(wallet.getAddress().key())) {
+      return grantee;
+    }
+    List<UUID> ids =
+        Stream.concat(Stream.of(requestId), IdOption.listGatewayIds(requestId).stream()).toList();
+    return grantee.resolveKey(ids).join();
+  }
 
   /** Returns null if the key acts for its own wallet. */
   @Nullable Grantee findGrantee(NetworkClient client, Wallet wallet, Path keyFile)

@@ -2,6 +2,7 @@ package org.tarnwell.cli.wallet;
 
 import java.io.IOException;
 import java.util.Set;
+import org.tarnwell.cli.common.IdOption;
 import org.tarnwell.client.Grantee;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.NetworkClient;
@@ -11,6 +12,7 @@ import picocli.CommandLine.Mixin;
 /** A command of the key that spends a grant or hold. */
 abstract class GranteeSubcommand extends WalletSubcommand {
   @Mixin private GranteeOptions options;
+  @Mixin IdOption id;
 
   abstract int runCommand(Grantee grantee) throws IOException;
 
@@ -27,6 +29,7 @@ abstract class GranteeSubcommand extends WalletSubcommand {
           key.getFile()
               + " is not the key file of a hold. Give that file, or add --payer and --hold if the hold names this key.");
     }
-    return runCommand(grantee);
+    return runInGrantScope(
+        id.getId(), () -> options.resolveKey(grantee, wallet, id.getId()), this::runCommand);
   }
 }

@@ -7,7 +7,6 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.cli.common.AmountOption;
 import org.tarnwell.cli.common.CommandException;
-import org.tarnwell.cli.common.IdOption;
 import org.tarnwell.cli.common.Subcommands;
 import org.tarnwell.cli.common.TextArgument;
 import org.tarnwell.client.Grantee;
@@ -107,7 +106,6 @@ final class HoldCommand {
         description = "Up to 128 bytes of UTF-8, or 63 with --preimage.")
     private String memo = "";
 
-    @Mixin private IdOption id;
     @Mixin private FeeOption feeLimit;
     @Mixin private ReceiptOption receipt;
 
@@ -166,7 +164,6 @@ final class HoldCommand {
 
   @Command(name = "release", description = "End the hold, which frees what is not captured.")
   static final class ReleaseCommand extends GranteeSubcommand {
-    @Mixin private IdOption id;
 
     @Override
     int runCommand(Grantee grantee) {

@@ -128,8 +128,12 @@ final class PaymentCommands {
     int runCommand(NetworkClient client, Wallet unlimited) throws IOException {
       Grantee grantee = granteeOptions.findGrantee(client, unlimited, key.getFile());
       return grantee != null
-          ? runWithResolvedId(
-              id, grantee::resolveId, () -> payUnderGrant(feeLimit.applyLimit(grantee)))
+          ? runInGrantScope(
+              id.getId(),
+              () -> granteeOptions.resolveKey(grantee, unlimited, id.getId()),
+              resolved ->
+                  runWithResolvedId(
+                      id, resolved::resolveId, () -> payUnderGrant(feeLimit.applyLimit(resolved))))
           : runWithResolvedId(id, unlimited::resolveId, () -> payFromWallet(client, unlimited));
     }
 
@@ -268,7 +272,20 @@ final class PaymentCommands {
     int runCommand(NetworkClient client, Wallet wallet) throws IOException {
       receipt.checkPath();
       Grantee grantee = granteeOptions.findGrantee(client, wallet, key.getFile());
-      RequestResult result = (grantee == null ? getStatus(wallet) : getStatus(grantee)).join();
+      UUID requestId = id;
+      if (grantee == null) {
+        return printStatus(getStatus(wallet).join());
+      }
+      if (requestId == null || request != null || payer != null) {
+        throw createUsageError("with a grant's key, give --id without --request and --from");
+      }
+      return runInGrantScope(
+          requestId,
+          () -> granteeOptions.resolveKey(grantee, wallet, requestId),
+          resolved -> printStatus(getStatus(resolved, requestId).join()));
+    }
+
+    private int printStatus(RequestResult result) throws IOException {
       receipt.saveReceipt(result);
       return printReport(
           RequestReport.createReport(result),
@@ -298,10 +315,7 @@ final class PaymentCommands {
           : lookup.apply(usedId);
     }
 
-    private CompletableFuture<RequestResult> getStatus(Grantee grantee) {
-      if (id == null || request != null || payer != null) {
-        throw createUsageError("with a grant's key, give --id without --request and --from");
-      }
+    private CompletableFuture<RequestResult> getStatus(Grantee grantee, UUID id) {
       return getOwnStatus(id, grantee::resolveId, grantee::getStatus);
     }
 

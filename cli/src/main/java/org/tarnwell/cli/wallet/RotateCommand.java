@@ -93,6 +93,9 @@ final class RotateCommand extends KeyCommands.NewKeyCommand {
       throw failure;
     }
     if (result.status() == RequestResult.Status.COMPLETED) {
+      if (!result.detail().isEmpty()) {
+        printDiagnostic(result.detail() + ".");
+      }
       return printChanged(
           wallet,
           newKey,

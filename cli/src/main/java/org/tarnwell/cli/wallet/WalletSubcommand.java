@@ -4,12 +4,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.tarnwell.cli.common.BaseCommand;
 import org.tarnwell.cli.common.CommandException;
 import org.tarnwell.cli.common.NetworkOptions;
 import org.tarnwell.cli.common.Passphrases;
 import org.tarnwell.client.ClientException;
+import org.tarnwell.client.Grantee;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.ReservedIdException;
@@ -78,5 +82,26 @@ abstract class WalletSubcommand extends BaseCommand {
       }
       throw failure;
     }
+  }
+
+  /** Returns an exit code. */
+  @FunctionalInterface
+  interface GranteeCommand {
+    int runCommand(Grantee grantee) throws IOException;
+  }
+
+  /** Runs command with the result of resolveKey, whose timeout is an unknown result for id. */
+  final int runInGrantScope(UUID id, Supplier<Grantee> resolveKey, GranteeCommand command)
+      throws IOException {
+    AtomicReference<Grantee> resolved = new AtomicReference<>();
+    int exitCode =
+        reportTimeoutAsUnknown(
+            id,
+            () -> {
+              resolved.set(resolveKey.get());
+              return EXIT_SUCCESS;
+            });
+    Grantee grantee = resolved.get();
+    return grantee == null ? exitCode : command.runCommand(grantee);
   }
 }

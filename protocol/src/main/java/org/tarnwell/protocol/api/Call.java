@@ -169,6 +169,13 @@ public sealed interface Call {
   record GetGrant(PublicKey wallet, UUID grantId, UUID nonce) implements Call {}
 
   /**
+   * Answered to key with the {@link Answer.Outcome} of the first KeySuccession that names it as the
+   * signing key, or with NOT_FOUND, which proves nothing.
+   */
+  @Tag(21)
+  record GetKeySuccession(PublicKey key) implements Call {}
+
+  /**
    * A linearizable read of a view key's feed, answered with an {@link Answer.FeedHead}, or with
    * NOT_FOUND if that key has none.
    */

@@ -38,10 +38,16 @@ public sealed interface Credential {
    * @param expiry the last chain height at which that node accepts it
    * @param signature by key, over the {@link ReadGrant}
    * @param grantId with it, key reads only the outcomes of the ids in the scope of that grant
+   * @param replacedKey the key that this grant names, if key has succeeded it
    */
   @Tag(1)
   record Reader(
-      PublicKey key, int node, long expiry, Signature signature, @Since(4) @Nullable UUID grantId)
+      PublicKey key,
+      int node,
+      long expiry,
+      Signature signature,
+      @Since(4) @Nullable UUID grantId,
+      @Since(5) @Nullable PublicKey replacedKey)
       implements Credential {
     private static final int PERIOD_BLOCKS = 180;
 
@@ -49,11 +55,15 @@ public sealed interface Credential {
     public static final int MAX_LIFETIME_BLOCKS = 3 * PERIOD_BLOCKS;
 
     public Reader(PublicKey key, int node, long expiry, Signature signature) {
-      this(key, node, expiry, signature, null);
+      this(key, node, expiry, signature, null, null);
     }
 
     public Reader withGrantId(@Nullable UUID id) {
-      return new Reader(key, node, expiry, signature, id);
+      return new Reader(key, node, expiry, signature, id, replacedKey);
+    }
+
+    public Reader withReplacedKey(@Nullable PublicKey grantKey) {
+      return new Reader(key, node, expiry, signature, grantId, grantKey);
     }
 
     /** Rounds, so that separate processes sign the same bytes and a node checks them once. */

@@ -1,7 +1,9 @@
 package org.tarnwell.protocol.update;
 
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Domain;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Since;
@@ -61,4 +63,22 @@ public record ChannelMessage(long sequence, long acknowledged, Payload payload) 
 
   @Tag(3)
   public record Acknowledgement() implements Payload {}
+
+  /**
+   * The effect of an AnnounceKey request.
+   *
+   * @param replacedKeys oldest first; each is the key of the wallet's address or has signed for it
+   */
+  @Tag(4)
+  public record KeyNotice(PublicKey wallet, PublicKey signingKey, List<PublicKey> replacedKeys)
+      implements Payload {
+    public KeyNotice {
+      if (replacedKeys.isEmpty() || replacedKeys.size() > Limits.MAX_REPLACED_KEYS) {
+        throw new IllegalArgumentException(
+            "replacedKeys has %d items, expected 1..%d"
+                .formatted(replacedKeys.size(), Limits.MAX_REPLACED_KEYS));
+      }
+      replacedKeys = List.copyOf(replacedKeys);
+    }
+  }
 }

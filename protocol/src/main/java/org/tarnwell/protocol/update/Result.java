@@ -227,7 +227,7 @@ public sealed interface Result {
    */
   record RowOutcome(@Nullable Reason reason, long channelSequence) {}
 
-  /** A request that has created or ended a grant. It is in no history. */
+  /** An applied request that affects only grants. It is in no history. */
   @Tag(8)
   @Domain(173)
   record GrantOutcome(Request request) implements Result {}
@@ -239,6 +239,17 @@ public sealed interface Result {
   @Tag(9)
   @Domain(97)
   record RequestNonce(UUID nonce) implements Result {}
+
+  /** The channel message of an AnnounceKey request. It follows that request's outcome. */
+  @Tag(10)
+  @Domain(176)
+  record SentKeyNotice(Request request, ChannelMessage.KeyNotice notice) implements Result {}
+
+  /** This ledger has learned that signingKey has succeeded replacedKeys as wallet's key. */
+  @Tag(11)
+  @Domain(177)
+  record KeySuccession(Address wallet, PublicKey signingKey, List<PublicKey> replacedKeys)
+      implements Result {}
 
   /**
    * Consecutive entries of a view key's feed. It follows all entries of their update.

@@ -8,6 +8,8 @@ import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.GrantTree;
+import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.Grant;
 
 /** Verifies reads of grants and holds. Failures throw {@link VerificationException}. */
@@ -47,5 +49,16 @@ public final class GrantChecks {
         answer.grantsPath().computeRoot(answer.grantPath().computeRoot(Hashing.hashRecord(grant))));
     PageChecks.verifyNonce(call.nonce(), answer.noncePath(), answer.header());
     proofs.verifyHeader(ledger, answer.header());
+  }
+
+  /** Verifies that proof is a saved succession of ledger to key, and returns it. */
+  public static Result.KeySuccession verifySuccession(
+      ProofVerifier proofs, int ledger, PublicKey key, ResultProof proof) {
+    if (!(proof.result() instanceof Result.KeySuccession succession)) {
+      throw new VerificationException("result is not a succession to key=" + key);
+    }
+    requireEqual("succession.signingKey", key, succession.signingKey());
+    proofs.verifyResult(ledger, proof);
+    return succession;
   }
 }

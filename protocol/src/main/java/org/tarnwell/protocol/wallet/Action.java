@@ -192,7 +192,7 @@ public sealed interface Action {
     }
   }
 
-  /** Creates or ends a {@link Grant}. It changes no balance, so it has no history entry. */
+  /** Affects only grants. It changes no balance, so it has no history entry. */
   sealed interface GrantChange extends Action {}
 
   /**
@@ -210,6 +210,19 @@ public sealed interface Action {
   /** Ends a grant. Its own key may sign this, and the signing key unless it is a hold. */
   @Tag(13)
   record EndGrant(UUID grantId) implements GrantChange {}
+
+  /**
+   * Tells ledger, which may be the wallet's own, that the signer has succeeded the wallet's earlier
+   * signing keys. They then lose the grants and holds that name them there.
+   */
+  @Tag(14)
+  record AnnounceKey(int ledger) implements GrantChange {
+    public AnnounceKey {
+      if (ledger < 0) {
+        throw new IllegalArgumentException("ledger=" + ledger + " must not be negative");
+      }
+    }
+  }
 
   /** One transfer of a {@link MultiTransfer}. */
   record Row(UUID id, Address recipient, long amount, String memo) {

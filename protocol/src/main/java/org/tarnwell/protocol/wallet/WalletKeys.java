@@ -23,13 +23,18 @@ public record WalletKeys(
     return new UUID(id.getMostSignificantBits() | RECOVERY_ID_PREFIX, id.getLeastSignificantBits());
   }
 
-  /** Any key may sign in a scope of its own. The ledger rejects that if there is no such grant. */
+  /**
+   * Any key may sign in a scope of its own. The ledger rejects that if there is no such grant, and
+   * checks whether key has been replaced or has succeeded the grant's key.
+   */
   public boolean canSign(PublicKey key, Request request) {
     GrantUse grant = request.grant();
     if (grant != null) {
       return canGranteeSign(grant.grantId(), request.action())
           && GrantIds.isInScope(
-              GrantIds.computeScope(request.wallet().key(), key, grant.grantId()), request.id());
+              GrantIds.computeScope(
+                  request.wallet().key(), grant.getGrantKey(key), grant.grantId()),
+              request.id());
     }
     if (key.equals(recoveryKey)) {
       return request.action() instanceof Action.SetSigningKey

@@ -18,6 +18,7 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.GrantIds;
+import org.tarnwell.protocol.wallet.GrantUse;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletState;
@@ -144,6 +145,8 @@ public final class Escalations {
         } else if (result instanceof Result.GrantOutcome(Request request)
             && request.action() instanceof Action.CreateGrant) {
           restartUnauthorizedTimers(request);
+        } else if (result instanceof Result.KeySuccession succession) {
+          restartGranteeTimers(succession);
         }
       }
     }
@@ -169,6 +172,18 @@ public final class Escalations {
                 : micros);
   }
 
+  /** Restarts the timers of the requests under the grants of succession's replaced keys. */
+  private void restartGranteeTimers(Result.KeySuccession succession) {
+    requests.replaceAll(
+        (signed, micros) -> {
+          GrantUse use = signed.request().grant();
+          return use != null
+                  && succession.replacedKeys().contains(use.getGrantKey(signed.getSigner()))
+              ? 0L
+              : micros;
+        });
+  }
+
   /**
    * Restarts the timers of the requests whose id the new grant has taken into its scope. The leader
    * rightly dropped them, even if the grant ends before the next tick.
@@ -182,7 +197,7 @@ public final class Escalations {
           boolean isOwn =
               request.grant() != null
                   && request.grant().grantId().equals(creation.id())
-                  && signed.getSigner().equals(key);
+                  && request.grant().getGrantKey(signed.getSigner()).equals(key);
           return !isOwn
                   && request.wallet().equals(creation.wallet())
                   && request.listIds().stream().anyMatch(id -> GrantIds.isInScope(scope, id))

@@ -87,6 +87,8 @@ final class QueryHandler {
                   index.findCredit(new CreditKey(get.source(), get.channelSequence())));
       case Call.GetIncoming get -> pendingCalls.findOutcome(index.findIncoming(get));
       case Call.GetRowOutcomes get -> pendingCalls.findOutcome(findRowOutcomes(get));
+      case Call.GetKeySuccession get ->
+          pendingCalls.findOutcome(index.findKeySuccession(get.key()));
       case Call.GetAbsence get -> statements.getAbsence(get);
       case Call.GetCommit get -> statements.getCommit(get);
       case Call.GetFeedPage get -> pendingCalls.getFeeds().findPage(get);
@@ -113,6 +115,11 @@ final class QueryHandler {
       }
       case Call.GetIncoming get -> reply.accept(getIncoming(get));
       case Call.GetRowOutcomes get -> reply.accept(getRowOutcomes(get));
+      case Call.GetKeySuccession get ->
+          reply.accept(
+              log.getStorage().getIndex().findKeySuccession(get.key()) != null
+                  ? NO_CERTIFICATE
+                  : createNotFound("this node holds no succession to key=" + get.key()));
       case Call.GetFeedPage get -> pendingCalls.getFeeds().awaitPage(get, reply);
       case Call.GetFeedHead get -> {
         pendingCalls.getFeeds().awaitHead(get, reply);

@@ -3,6 +3,7 @@ package org.tarnwell.replication.call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
@@ -14,6 +15,7 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.GrantIds;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeQueries.ReadAccess;
 
@@ -72,6 +74,18 @@ public final class ReadAuthorizer {
       case Call.GetFeedPage get -> readFeed(client, call, verifier, get.key(), reply);
       case Call.GetCredit _ -> readCredit(client, call, reply);
       case Call.GetGrant get -> readGrant(client, call, verifier, get, reply);
+      case Call.GetKeySuccession get ->
+          verifyReader(
+              call,
+              verifier,
+              reply,
+              key -> {
+                if (key.equals(get.key())) {
+                  node.onCall(client, call, reply);
+                } else {
+                  reply.accept(DENIED);
+                }
+              });
       case Call.GetUpdates _ -> readUpdates(client, call, verifier, reply);
     }
   }
@@ -162,9 +176,58 @@ public final class ReadAuthorizer {
         call,
         verifier,
         reply,
-        key ->
-            node.onCall(
-                client, read, page -> reply.accept(GranteeReads.extractGrant(get, key, page))));
+        _ ->
+            authorizeGrantee(
+                client,
+                call,
+                get.wallet(),
+                get.grantId(),
+                reply,
+                key ->
+                    node.onCall(
+                        client,
+                        read,
+                        page -> reply.accept(GranteeReads.extractGrant(get, key, page)))));
+  }
+
+  /**
+   * Passes onGranted the key that the grant names, if the call's verified reader acts for that key.
+   * A saved succession proves that also after the grant has ended.
+   */
+  private void authorizeGrantee(
+      Object client,
+      LedgerCall call,
+      PublicKey wallet,
+      UUID grantId,
+      Consumer<Answer> reply,
+      Consumer<PublicKey> onGranted) {
+    Credential.Reader reader = (Credential.Reader) Objects.requireNonNull(call.credential());
+    PublicKey grantKey = Objects.requireNonNullElse(reader.replacedKey(), reader.key());
+    long scope = GrantIds.computeScope(wallet, grantKey, grantId);
+    Runnable checkState =
+        () -> {
+          if (node.getQueries().isGrantKeyRefused(call.ledger(), wallet, scope, reader.key())) {
+            reply.accept(DENIED);
+          } else {
+            onGranted.accept(grantKey);
+          }
+        };
+    if (reader.replacedKey() == null) {
+      checkState.run();
+      return;
+    }
+    node.onCall(
+        client,
+        new LedgerCall(call.ledger(), call.escalate(), new Call.GetKeySuccession(reader.key())),
+        answer -> {
+          if (answer instanceof Answer.Outcome outcome
+              && outcome.proof().result() instanceof Result.KeySuccession succession
+              && succession.replacedKeys().contains(grantKey)) {
+            checkState.run();
+          } else {
+            reply.accept(DenialCheck.isUnanswered(answer) ? answer : DENIED);
+          }
+        });
   }
 
   /** Checks the key again for the answer, so that a revocation also ends the calls that wait. */
@@ -180,8 +243,15 @@ public final class ReadAuthorizer {
         reply,
         key -> {
           if (call.credential() instanceof Credential.Reader reader && reader.grantId() != null) {
-            if (GranteeReads.isInScope(call.call(), wallet, key, reader.grantId())) {
-              node.onCall(client, call, reply);
+            PublicKey grantKey = Objects.requireNonNullElse(reader.replacedKey(), key);
+            if (GranteeReads.isInScope(call.call(), wallet, grantKey, reader.grantId())) {
+              authorizeGrantee(
+                  client,
+                  call,
+                  wallet,
+                  reader.grantId(),
+                  reply,
+                  _ -> node.onCall(client, call, reply));
             } else {
               reply.accept(DENIED);
             }

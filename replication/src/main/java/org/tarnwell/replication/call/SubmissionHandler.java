@@ -292,7 +292,13 @@ final class SubmissionHandler {
     boolean isOutcomeUnknown =
         log.getStorage().getState().backfillHeight() > 0
             || (location != null && pendingCalls.findOutcome(location) == null);
-    return isOutcomeUnknown || keys.canSign(signed.getSigner(), request)
+    // The page does not show who has succeeded a grant's key.
+    Ledger ledger = log.findUnhashedLedger();
+    boolean canSign =
+        (request.grant() != null && ledger != null)
+            ? ledger.isAuthorized(signed)
+            : keys.canSign(signed.getSigner(), request);
+    return isOutcomeUnknown || canSign
         ? CallGate.createUnavailable(
             "this node lacks committed updates of ledger=" + log.getLedgerId())
         : Answer.Problem.createProblem(

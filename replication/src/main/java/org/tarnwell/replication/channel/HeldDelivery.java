@@ -84,7 +84,7 @@ final class HeldDelivery {
                   case ChannelMessage.Credit credit ->
                       credit.chainHeight() + LATE_BLOCKS <= chainHeight;
                   case ChannelMessage.Refund _ -> true;
-                  case ChannelMessage.Acknowledgement _ -> false;
+                  case ChannelMessage.Acknowledgement _, ChannelMessage.KeyNotice _ -> false;
                 });
   }
 

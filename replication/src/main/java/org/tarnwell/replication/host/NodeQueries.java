@@ -23,6 +23,9 @@ public interface NodeQueries {
   /** Answers as of the ledger's head. */
   ReadAccess getReadAccess(int ledger, PublicKey wallet, PublicKey key);
 
+  /** Returns whether this node knows a key succession that excludes key from the grant in scope. */
+  boolean isGrantKeyRefused(int ledger, PublicKey wallet, long scope, PublicKey key);
+
   /** Returns whether the network names key as an auditor. */
   boolean isAuditor(PublicKey key);
 

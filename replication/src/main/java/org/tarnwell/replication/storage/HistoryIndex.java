@@ -34,7 +34,8 @@ public final class HistoryIndex {
     REQUEST,
     CREDIT,
     REFUND,
-    FEED
+    FEED,
+    SUCCESSION
   }
 
   private interface EntrySink {
@@ -147,6 +148,10 @@ public final class HistoryIndex {
         sink.addEntry(createCreditKey(credit), 0, location);
         entryCount++;
       }
+      if (result instanceof Result.KeySuccession succession) {
+        sink.addEntry(createSequenceKey(succession.signingKey(), 0, Role.SUCCESSION), 0, location);
+        entryCount++;
+      }
       if (result instanceof Result.FeedSegment segment) {
         FeedState feed = segment.state();
         for (int offset = 0; offset < segment.resultIndexes().size(); offset++) {
@@ -226,6 +231,16 @@ public final class HistoryIndex {
                 && segment.state().key().equals(viewKey)
                 && segment.state().sequence() >= sequence
                 && segment.state().sequence() - segment.resultIndexes().size() < sequence);
+  }
+
+  /** Returns the earliest KeySuccession to signingKey. */
+  public @Nullable Location findKeySuccession(PublicKey signingKey) {
+    return findEarliest(
+        createSequenceKey(signingKey, 0, Role.SUCCESSION),
+        _ -> true,
+        result ->
+            result instanceof Result.KeySuccession succession
+                && succession.signingKey().equals(signingKey));
   }
 
   public @Nullable Location findCredit(CreditKey credit) {

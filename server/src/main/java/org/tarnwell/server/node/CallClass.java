@@ -21,6 +21,7 @@ enum CallClass {
       case Call.GetAbsence _ -> ESCALATION;
       case Call.Read _,
           Call.GetGrant _,
+          Call.GetKeySuccession _,
           Call.GetRowOutcomes _,
           Call.GetUpdates _,
           Call.GetFeedHead _,

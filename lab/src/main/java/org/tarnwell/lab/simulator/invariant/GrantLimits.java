@@ -16,6 +16,7 @@ import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Update;
@@ -32,7 +33,8 @@ import org.tarnwell.protocol.wallet.SignedRequest;
 
 /**
  * Follows grants and holds through the committed results alone. No payment exceeds its grant's
- * terms, nobody else spends held money or uses a grant's ids, and a payee gets what is held.
+ * terms, nobody else spends held money or uses a grant's ids, and a payee gets what is held. A key
+ * that a succession has replaced does nothing under a grant.
  */
 final class GrantLimits implements CommittedUpdateListener {
   private static final int GUARANTEED_PAYMENT_COUNT = 4;
@@ -88,6 +90,9 @@ final class GrantLimits implements CommittedUpdateListener {
 
   private final Map<Address, Map<UUID, OpenGrant>> grantsByWallet = new HashMap<>();
   private final Map<Address, Long> balances = new HashMap<>();
+
+  /** By the ledger that has saved them, and then by wallet. */
+  private final Map<Integer, Map<Address, Result.KeySuccession>> successions = new HashMap<>();
 
   /** A repair has repeated a debit or withdrawal of each, which may have taken held money. */
   private final Set<Address> repairedWallets = new HashSet<>();
@@ -145,6 +150,10 @@ final class GrantLimits implements CommittedUpdateListener {
                 ? requests.get(new RequestKey(entry.wallet(), entry.id()))
                 : null;
         addEntry(new Address(ledger, entry.wallet()), entry, signed);
+      } else if (result instanceof Result.KeySuccession succession) {
+        successions
+            .computeIfAbsent(ledger, _ -> new HashMap<>())
+            .put(succession.wallet(), succession);
       } else if (request != null) {
         SignedRequest signed =
             Objects.requireNonNull(
@@ -167,6 +176,7 @@ final class GrantLimits implements CommittedUpdateListener {
     commits.removeLast();
     Stream.of(grantsByWallet.keySet(), balances.keySet(), repairedWallets)
         .forEach(wallets -> wallets.removeIf(wallet -> wallet.ledger() == ledger));
+    successions.remove(ledger);
     staleLedgers.add(ledger);
   }
 
@@ -199,7 +209,8 @@ final class GrantLimits implements CommittedUpdateListener {
         OpenGrant grant = findGrant(grants, signed);
         if (grant == null
             || !(signed.request().action() instanceof Action.Transfer transfer)
-            || !grant.allowsTransfer(transfer, timeMillis)) {
+            || !grant.allowsTransfer(transfer, timeMillis)
+            || !canPay(grant, signed)) {
           throw new InvariantViolation(
               "GrantsKeepTheirTerms", "request=%s has entry=%s", signed, entry);
         }
@@ -231,8 +242,7 @@ final class GrantLimits implements CommittedUpdateListener {
       checkHeldAmount(request.wallet(), timeMillis);
     } else if (request.action() instanceof Action.EndGrant(UUID grantId)) {
       OpenGrant grant = grants.remove(grantId);
-      if (grant == null
-          || (grant.terms.isHold() && !grant.terms.key().equals(signed.getSigner()))) {
+      if (grant == null || (grant.terms.isHold() && !canSign(grant, signed))) {
         throw new InvariantViolation(
             "HoldsAreHonored", "request=%s has ended a hold, or no grant", signed);
       }
@@ -263,6 +273,7 @@ final class GrantLimits implements CommittedUpdateListener {
     boolean isRepaired = repairedWallets.contains(signed.request().wallet());
     OpenGrant grant = findGrant(grants, signed);
     if (grant != null
+        && canPay(grant, signed)
         && grant.debitCount < GUARANTEED_PAYMENT_COUNT
         && signed.request().action() instanceof Action.Transfer transfer
         && grant.allowsTransfer(transfer, timeMillis)
@@ -274,22 +285,48 @@ final class GrantLimits implements CommittedUpdateListener {
     }
   }
 
-  private static void checkScope(Map<UUID, OpenGrant> grants, SignedRequest signed, UUID id) {
+  private void checkScope(Map<UUID, OpenGrant> grants, SignedRequest signed, UUID id) {
     grants.forEach(
         (grantId, grant) -> {
           long scope =
               GrantIds.computeScope(signed.request().wallet().key(), grant.terms.key(), grantId);
-          if (id.getMostSignificantBits() == scope
-              && !signed.getSigner().equals(grant.terms.key())) {
+          if (id.getMostSignificantBits() == scope && !canSign(grant, signed)) {
             throw new InvariantViolation(
                 "GrantsKeepTheirTerms", "request=%s has used an id of grant=%s", signed, grantId);
           }
         });
   }
 
-  private static @Nullable OpenGrant findGrant(Map<UUID, OpenGrant> grants, SignedRequest signed) {
+  private @Nullable OpenGrant findGrant(Map<UUID, OpenGrant> grants, SignedRequest signed) {
     GrantUse use = signed.request().grant();
     OpenGrant grant = use == null ? null : grants.get(use.grantId());
-    return grant != null && grant.terms.key().equals(signed.getSigner()) ? grant : null;
+    return grant != null
+            && use != null
+            && grant.terms.key().equals(use.getGrantKey(signed.getSigner()))
+            && canSign(grant, signed)
+        ? grant
+        : null;
+  }
+
+  /** Returns the successions that have replaced the grant's key; only its payee's if that has. */
+  private List<Result.KeySuccession> listSuccessions(OpenGrant grant, SignedRequest signed) {
+    List<Result.KeySuccession> all =
+        successions.getOrDefault(signed.request().wallet().ledger(), Map.of()).values().stream()
+            .filter(succession -> succession.replacedKeys().contains(grant.terms.key()))
+            .toList();
+    List<Result.KeySuccession> ofPayee =
+        all.stream().filter(succession -> succession.wallet().equals(grant.terms.payee())).toList();
+    return ofPayee.isEmpty() ? all : ofPayee;
+  }
+
+  private boolean canSign(OpenGrant grant, SignedRequest signed) {
+    List<PublicKey> successors =
+        listSuccessions(grant, signed).stream().map(Result.KeySuccession::signingKey).toList();
+    return (successors.isEmpty() ? List.of(grant.terms.key()) : successors)
+        .contains(signed.getSigner());
+  }
+
+  private boolean canPay(OpenGrant grant, SignedRequest signed) {
+    return listSuccessions(grant, signed).size() <= (grant.terms.payee() == null ? 0 : 1);
   }
 }

@@ -1,0 +1,165 @@
+package org.tarnwell.ledger;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.crypto.Hash;
+import org.tarnwell.protocol.crypto.Hashing;
+import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.update.ChannelMessage;
+import org.tarnwell.protocol.update.GrantTree;
+import org.tarnwell.protocol.update.Result.KeySuccession;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.GrantTerms;
+
+/**
+ * The newest key succession of each wallet, of any ledger, that has announced one here. They decide
+ * who acts for a grant's key (journal/bugs/replaced-key-charges-mandates.md). A wallet that lists a
+ * replaced key is a claimant of that key. A thief of the key can make further wallets claimants.
+ */
+final class KeySuccessions {
+  /** From this count on, a new succession takes the slot of one on which no grant depends. */
+  static final int MIN_SLOTS = 8192;
+
+  /** A grant depends on the succession of its payee, and on at most two others. */
+  static final int SLOTS_PER_GRANT = 3;
+
+  static final int MAX_KEYS = 64;
+  private static final int SCAN_LENGTH = 256;
+
+  private final GrantTable grants;
+  private final List<KeySuccession> slots = new ArrayList<>();
+  private final Map<Address, Integer> slotsByWallet = new HashMap<>();
+
+  /** The signing key of each claimant, by replaced key. No decision depends on their order. */
+  private final Map<PublicKey, Map<Address, PublicKey>> claimsByKey = new HashMap<>();
+
+  private final SparseTree tree = new SparseTree(GrantTree.DEPTH);
+
+  /** The last slot that was examined for reuse. */
+  int scanIndex;
+
+  KeySuccessions(GrantTable grants) {
+    this.grants = grants;
+  }
+
+  /** Returns whether signer may end the grant, read it and use the ids of its scope. */
+  boolean canSign(GrantTerms terms, PublicKey signer) {
+    Map<Address, PublicKey> claims = getClaims(terms.key());
+    PublicKey payeeKey = terms.payee() == null ? null : claims.get(terms.payee());
+    if (payeeKey != null) {
+      return signer.equals(payeeKey);
+    }
+    return claims.isEmpty() ? signer.equals(terms.key()) : claims.containsValue(signer);
+  }
+
+  /**
+   * Returns false if a claimant may only end the grant. Only the payee's claim is certain, so any
+   * other one must be undisputed, and cannot direct the money.
+   */
+  boolean allowsPayments(GrantTerms terms) {
+    Map<Address, PublicKey> claims = getClaims(terms.key());
+    return claims.isEmpty()
+        || (terms.payee() != null && (claims.size() == 1 || claims.containsKey(terms.payee())));
+  }
+
+  boolean isSuccessor(PublicKey replacedKey, PublicKey signer) {
+    return getClaims(replacedKey).containsValue(signer);
+  }
+
+  /** Keeps the wallet's claims on the keys of existing grants, or those keys would work again. */
+  KeySuccession applyNotice(int source, ChannelMessage.KeyNotice notice) {
+    Address wallet = new Address(source, notice.wallet());
+    Integer slot = slotsByWallet.get(wallet);
+    List<PublicKey> earlierKeys = slot == null ? List.of() : slots.get(slot).replacedKeys();
+    List<PublicKey> keys =
+        Stream.concat(
+                earlierKeys.stream().filter(grants::containsKey), notice.replacedKeys().stream())
+            .distinct()
+            .limit(MAX_KEYS)
+            .toList();
+    KeySuccession succession = new KeySuccession(wallet, notice.signingKey(), keys);
+    setSlot(slot == null ? findFreeSlot() : slot, succession);
+    return succession;
+  }
+
+  /** Returns false, without effect, if the wallet has a slot or a key is repeated. */
+  boolean restoreSlot(KeySuccession succession) {
+    List<PublicKey> keys = succession.replacedKeys();
+    if (slotsByWallet.containsKey(succession.wallet())
+        || keys.stream().distinct().count() != keys.size()) {
+      return false;
+    }
+    setSlot(slots.size(), succession);
+    return true;
+  }
+
+  List<KeySuccession> listSlots() {
+    return List.copyOf(slots);
+  }
+
+  int getSlotCount() {
+    return slots.size();
+  }
+
+  /** Returns null if there is no slot. */
+  @Nullable Hash computeRoot() {
+    return slots.isEmpty() ? null : tree.computeRoot();
+  }
+
+  /** From maxCount on, some slot is free, so the scan ends. */
+  private int findFreeSlot() {
+    long maxCount = MIN_SLOTS + (long) SLOTS_PER_GRANT * grants.getRowCount();
+    for (int count = 0;
+        slots.size() >= MIN_SLOTS && (count < SCAN_LENGTH || slots.size() >= maxCount);
+        count++) {
+      scanIndex = Math.floorMod(scanIndex + 1, slots.size());
+      if (!isNeeded(slots.get(scanIndex))) {
+        return scanIndex;
+      }
+    }
+    return slots.size();
+  }
+
+  /** Two claimants already dispute a key, so a third matters only as a payee. */
+  private boolean isNeeded(KeySuccession succession) {
+    return succession.replacedKeys().stream()
+        .anyMatch(
+            key ->
+                grants.containsKeyAndPayee(key, succession.wallet())
+                    || (grants.containsKey(key) && getClaims(key).size() <= 2));
+  }
+
+  private void setSlot(int slot, KeySuccession succession) {
+    if (slot == slots.size()) {
+      slots.add(succession);
+    } else {
+      removeClaims(slots.set(slot, succession));
+    }
+    slotsByWallet.put(succession.wallet(), slot);
+    for (PublicKey key : succession.replacedKeys()) {
+      claimsByKey
+          .computeIfAbsent(key, _ -> HashMap.newHashMap(1))
+          .put(succession.wallet(), succession.signingKey());
+    }
+    tree.setLeaf(slot, Hashing.hashRecord(succession));
+  }
+
+  private void removeClaims(KeySuccession succession) {
+    slotsByWallet.remove(succession.wallet());
+    for (PublicKey key : succession.replacedKeys()) {
+      Map<Address, PublicKey> claims = getClaims(key);
+      claims.remove(succession.wallet());
+      if (claims.isEmpty()) {
+        claimsByKey.remove(key);
+      }
+    }
+  }
+
+  private Map<Address, PublicKey> getClaims(PublicKey key) {
+    return claimsByKey.getOrDefault(key, Map.of());
+  }
+}
