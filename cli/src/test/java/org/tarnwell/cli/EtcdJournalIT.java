@@ -171,6 +171,20 @@ class EtcdJournalIT {
   }
 
   @Test
+  void memberThatHasLostItsDataDoesNotStart() throws Exception {
+    Path member = genesis.resolve("etcd-0");
+    while (!Files.exists(member.resolve("data/member"))) {
+      Thread.sleep(50);
+    }
+    killProcess(members[0]);
+    FileTrees.deleteTree(member.resolve("data"));
+    startMember(0);
+    assertThat(members[0].waitFor()).isOne();
+    assertThat(member.resolve("data")).doesNotExist();
+    assertThat(member.resolve("etcd.yml")).content().contains("snapshot-count: 1000");
+  }
+
+  @Test
   void etcdRefusesTheCertificateOfAnOperator() throws Exception {
     Path host = createChainHost("impostor");
     for (String name : List.of("certificate.pem", "key.pem")) {

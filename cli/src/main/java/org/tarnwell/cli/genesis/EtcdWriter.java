@@ -18,6 +18,27 @@ import org.tarnwell.server.config.TlsConfig;
  */
 final class EtcdWriter {
   static final String CONFIG_FILE = "etcd.yml";
+  private static final String START_FILE = "start.sh";
+  private static final String START_SCRIPT =
+      """
+      # Starts the member in the working directory.
+      set -eu
+      if [ ! -d data/member ]; then
+        # Under its former id it would vote without the blocks that it has acknowledged.
+        if [ -e started ]; then
+          echo "This member has lost data/, so replace it. If it has never joined, delete the file 'started'." >&2
+          exit 1
+        fi
+        # etcd ignores the variables of 'member add' beside a configuration file.
+        [ -z "${ETCD_INITIAL_CLUSTER_STATE:-}" ] ||
+          sed -i "s|^initial-cluster-state:.*|initial-cluster-state: $ETCD_INITIAL_CLUSTER_STATE|" etcd.yml
+        [ -z "${ETCD_INITIAL_CLUSTER:-}" ] ||
+          sed -i "s|^initial-cluster:.*|initial-cluster: $ETCD_INITIAL_CLUSTER|" etcd.yml
+      fi
+      touch started
+      sync .
+      exec etcd --config-file etcd.yml
+      """;
   private static final String CLIENT_AUTHORITY_FILE = "etcd-ca.pem";
   private static final TlsConfig CLIENT_TLS = new TlsConfig("etcd-certificate.pem", "etcd-key.pem");
 
@@ -64,6 +85,7 @@ final class EtcdWriter {
     Files.writeString(
         directory.resolve(NetworkWriter.AUTHORITY_FILE), authority.getCertificatePem());
     Files.writeString(directory.resolve(CONFIG_FILE), formatConfig(index));
+    Files.writeString(directory.resolve(START_FILE), START_SCRIPT);
     return new NetworkWriter.ProcessRow(
         host.name(), List.of(host.port(), host.getNextPort().port()), directory.toString());
   }
@@ -94,6 +116,8 @@ final class EtcdWriter {
         initial-cluster-state: new
         enable-grpc-gateway: true
         quota-backend-bytes: %s
+        # A member keeps this many blocks in memory, and 5,000 more.
+        snapshot-count: 1000
         auto-compaction-mode: periodic
         auto-compaction-retention: 1h
         client-transport-security: %s

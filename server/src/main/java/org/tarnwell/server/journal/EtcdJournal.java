@@ -120,11 +120,7 @@ public final class EtcdJournal implements BlockJournal {
   public List<Block> readBlocks(long fromHeight) {
     List<Block> blocks = new ArrayList<>();
     try {
-      Map<String, byte[]> values =
-          gateway.readRange(
-              createKey("blocks", fromHeight),
-              createKey("blocks", fromHeight + pageBlockCount),
-              pageBlockCount);
+      Map<String, byte[]> values = readPage(fromHeight);
       boolean isSmall =
           values.values().stream().mapToInt(value -> value.length).sum() < PART_BYTES / 2;
       pageBlockCount =
@@ -148,6 +144,22 @@ public final class EtcdJournal implements BlockJournal {
       }
     } catch (IOException | MalformedException exception) {
       throw wrapFailure("read", exception);
+    }
+  }
+
+  /** Large blocks can follow small ones, so a page that fails is read again as a single block. */
+  private Map<String, byte[]> readPage(long fromHeight) throws IOException {
+    try {
+      return gateway.readRange(
+          createKey("blocks", fromHeight),
+          createKey("blocks", fromHeight + pageBlockCount),
+          pageBlockCount);
+    } catch (IOException failure) {
+      if (pageBlockCount == 1) {
+        throw failure;
+      }
+      pageBlockCount = 1;
+      return readPage(fromHeight);
     }
   }
 

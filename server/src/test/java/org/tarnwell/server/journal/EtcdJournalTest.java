@@ -11,6 +11,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -96,10 +98,9 @@ class EtcdJournalTest extends BlockJournalContract {
     }
   }
 
-  @Test
-  void appendWhoseResponseIsLostSucceeds() throws IOException {
+  /** Forwards each request to a member, and its response only if isDelivered accepts the body. */
+  private static HttpServer startProxy(Predicate<String> isDelivered) throws IOException {
     String member = etcd.getConfig().endpoints().getFirst();
-    AtomicInteger forwardedCount = new AtomicInteger();
     HttpServer proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     proxy.createContext(
         "/",
@@ -115,10 +116,45 @@ class EtcdJournalTest extends BlockJournalContract {
                   HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
             String body =
                 client.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join().body();
-            forwardedCount.addAndGet(body.contains("\"succeeded\":true") ? 1 : 0);
+            if (isDelivered.test(body)) {
+              exchange.sendResponseHeaders(200, 0);
+              exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+            }
           }
         });
     proxy.start();
+    return proxy;
+  }
+
+  @Test
+  void pageThatALinkCannotCarryIsReadBlockByBlock() throws IOException {
+    HttpServer proxy = startProxy(body -> body.length() < 200_000);
+    EtcdConfig config =
+        new EtcdConfig(List.of("http://127.0.0.1:" + proxy.getAddress().getPort()), null, null);
+    try (BlockJournal journal = new EtcdJournal(directory, config, prefix, codec)) {
+      Hash parent = Hash.ZERO;
+      for (int height = 1; height <= 3; height++) {
+        Block block = createBlock(height, parent, 1, 100_000);
+        journal.appendBlock(parent, block);
+        parent = Hashing.hashRecord(block);
+      }
+      assertThat(journal.readBlocks(1)).hasSize(1);
+      assertThat(journal.readBlocks(2)).hasSize(1);
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  @Test
+  void appendWhoseResponseIsLostSucceeds() throws IOException {
+    String member = etcd.getConfig().endpoints().getFirst();
+    AtomicInteger forwardedCount = new AtomicInteger();
+    HttpServer proxy =
+        startProxy(
+            body -> {
+              forwardedCount.addAndGet(body.contains("\"succeeded\":true") ? 1 : 0);
+              return false;
+            });
     EtcdConfig config =
         new EtcdConfig(
             List.of("http://127.0.0.1:" + proxy.getAddress().getPort(), member), null, null);
