@@ -24,3 +24,7 @@ Of these, the snapshot install and the fork have tests of their own. The scrub s
 **Cost.** The replay takes as long as executing the history once. Void updates stay on the disk.
 
 **Tests.** `VoidSnapshotTest`, `VoidForkTest`, `LogTruncationTest`.
+
+With `KEEP_DISKS=1` the declaration now keeps every update, so the balance can return before the operator has opened its port, and the script's last query fails. Its port adds, before `const storedHeights`:
+
+    +  await requireCondition("the operator listens", () => getHeldUpdate(operator), 90);
