@@ -1,7 +1,8 @@
 # Resuming a ledger below a lost base
 
 A freeze never ends below a certificate on the chain. When every copy of that update was lost, the ledger [stalled for good](bugs/lost-debit-stalls-ledger.md). `DeclareBase` lets the administrator go lower.
-That entry has the repair of the channels. This one has the chain's side and the command.
+Format 5 has replaced the choice under "Which update" by [the members' selection](declared-base-selection.md).
+The first entry has the repair of the channels. This one has the chain's side and the command.
 
 ## Which update
 

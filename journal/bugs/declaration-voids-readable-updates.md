@@ -12,8 +12,7 @@
 **Fix.** During a freeze, each participant submits the last certificate of each of its replaced stores. The freeze then ends at 35, and the ledger waits for a salvage or for
 [`declare-base`](../lower-base.md), which names the loss and takes a proof from a replaced store.
 
-**What remains.** `--without` gives up an operator's live store together with its replaced ones, so naming every holder still gives the base 7. [The manual](../../docs/chain.md#lost-base) has the step that keeps 12.
-A former participant submits nothing from its replaced stores.
+**What remained.** Naming every holder in `--without` still gave the base 7, and a former participant submitted nothing from its replaced stores. [A later fix](declare-base-ignores-replaced-store.md) ended both.
 
 **Test.** `QuarantinedStoreRecoveryTest.ledgerWaitsForADamagedUpdateUntilItsLossIsForced` now requires both bases exactly, and a payment afterwards.
 

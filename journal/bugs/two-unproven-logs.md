@@ -1,6 +1,6 @@
 # A ledger stalls if most disks are lost while two uncommitted logs conflict
 
-**Status:** superseded. Nobody chooses between logs any more: a ledger whose majority lost its data waits for a [declaration](../endorsed-bases.md#declarations), and then follows the intact reports. The choice below remains a risk, which is why that declaration needs `--force`.
+**Status:** superseded. Nobody chooses between logs any more: a ledger whose majority lost its data waits for a [declaration](../endorsed-bases.md#declarations), which [names the conflict, and lets the administrator choose](../declared-base-selection.md#forks). The choice below remains a risk, which is why that declaration needs `--force`.
 
 ## How it shows
 

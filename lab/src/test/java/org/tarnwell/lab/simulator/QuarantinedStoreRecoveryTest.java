@@ -290,9 +290,8 @@ class QuarantinedStoreRecoveryTest {
     scenario.simulation.runBlocks(8);
     assertThat(scenario.getCommittedHead()).isEqualTo(committed);
 
-    // Node 0 serves its salvaged updates, which the other nodes' replaced stores prove.
-    getDisk(scenario, 0).moveQuarantinedStores(new SimulatedDisk());
-    Runbook.declareBase(scenario, 0, 1, 2, 3);
+    // Giving up every holder voids only what no node serves.
+    Runbook.declareBase(scenario, 0, 0, 1, 2, 3);
     assertThat(Objects.requireNonNull(scenario.getEpoch().start()).height())
         .isEqualTo(damagedHeight - 1);
     completePayments(scenario, 1);

@@ -47,6 +47,8 @@ public final class Archive {
         .filter(
             replaced ->
                 !replaced.updates().isEmpty()
+                    // The store may be that of another network.
+                    && !context.chain().conflictsWith(replaced.updates().getFirst())
                     && !epochs.isVoid(replaced.updates().getFirst().header().computeId()))
         .findFirst()
         .orElse(page);

@@ -70,8 +70,8 @@ public final class SnapshotServer {
         || index < SnapshotManifest.NO_CHUNK
         || index >= manifest.chunkCount()
         || update.height() <= new LedgerLog(context.store(), fetch.ledger()).getState().headHeight()
-        || (update.epoch() > 0 && new LedgerEpochs(context, fetch.ledger()).isVoid(update))
-        || damagedSnapshots.contains(update)) {
+        || damagedSnapshots.contains(update)
+        || !isCommitted(manifest)) {
       return null;
     }
     Bytes data = index == SnapshotManifest.NO_CHUNK ? Bytes.EMPTY : snapshots.findChunk(index);
@@ -80,6 +80,13 @@ public final class SnapshotServer {
       return null;
     }
     return new PeerMessage.SnapshotChunk(fetch.ledger(), removeVoidProof(manifest), index, data);
+  }
+
+  /** A replaced store can be void, or that of another network. */
+  private boolean isCommitted(SnapshotManifest manifest) {
+    return new LedgerEpochs(context, manifest.header().ledger())
+            .isRecordedOnChain(manifest.header().computeId())
+        || (manifest.proof() != null && context.verifyProof(manifest.proof().certificate()));
   }
 
   /** If the snapshot's header became a declared base, the certificate in its proof can be void. */
