@@ -1,7 +1,16 @@
 // The available balance, and the list of grants and holds.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createGrantKey, createKeyForWallet, formatKeyFile, Grantee } from "@tarnwell/sdk";
+import {
+  createGrantKey,
+  createKey,
+  createKeyForWallet,
+  formatKeyFile,
+  Grantee,
+  getKeyInfo,
+  Wallet,
+} from "@tarnwell/sdk";
+import { isUnauthorized } from "../src/messages.js";
 import { checkNarrowLayout, saveScreenshot } from "./browser.js";
 import {
   chooseKeyFile,
@@ -14,9 +23,12 @@ import {
   waitForBalance,
 } from "./wallet-driver.js";
 import {
+  blockCalls,
   client,
   createSdkWallet,
   directory,
+  fundWallet,
+  importKey,
   openFundedWallet,
   openWalletPage,
   writeFile,
@@ -117,5 +129,40 @@ test("a grant's debit is marked and has a receipt, and a replaced key lists no g
   await page.locator("#grants li").waitFor();
   await wallet.rotateKey(createKeyForWallet(wallet.address, "signing"));
   await page.locator("#grants").waitFor({ state: "detached" });
+  await page.context().close();
+});
+
+test("the page announces a new key until the replaced one has lost the hold that it received", async () => {
+  const oldKey = createKey(2);
+  const [shop, payer, page] = await Promise.all([
+    createSdkWallet(oldKey),
+    createSdkWallet(),
+    openWalletPage(),
+  ]);
+  await fundWallet(payer.address, 900n);
+  const to = shop.address;
+  const { id: grantId } = await payer.createHold({
+    key: shop.publicKey,
+    to,
+    amount: 500n,
+    lifetimeSeconds: 3600,
+  });
+  const grant = { payer: payer.address, grantId };
+  const key = createKeyForWallet(to, "signing");
+  const recoveryKey = createKeyForWallet(to, "recovery");
+  await shop.setRecoveryKey(recoveryKey);
+  // Without the seed it announces nothing, like a rotation that is interrupted.
+  await new Wallet(client, recoveryKey).rotateKey(getKeyInfo(key));
+  await blockCalls(page, '"kind":"announce_key"');
+  await importKey(page, key);
+  await page.locator("#unconfirmed-key").waitFor();
+  await saveScreenshot(page, "unconfirmed-key");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.locator("#unconfirmed-key").waitFor({ state: "detached" });
+  const capture = { to, amount: 100n };
+  const refused = await new Grantee(client, oldKey, grant).captureHold(capture);
+  assert.ok(refused.status === "unknown" && isUnauthorized(refused.cause), refused.status);
+  assert.equal((await new Grantee(client, key, grant).captureHold(capture)).status, "completed");
+  await waitForBalance(page, "100");
   await page.context().close();
 });

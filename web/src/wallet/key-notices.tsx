@@ -3,6 +3,7 @@ import { useEffect } from "preact/hooks";
 import { Form } from "../form.js";
 import { InputError } from "../messages.js";
 import { PASSPHRASE_FIELD, parseKeyFileInput } from "./inputs.js";
+import { useKeyAnnouncement } from "./key-announcement.js";
 import {
   confirmSavedKey,
   findOwnRecoveryKey,
@@ -49,6 +50,7 @@ function describeUnsavedKeyRisk(roles: KeyRole[], hasOwnRecoveryKey: boolean): s
 export function KeyNotices({ session, keys, onKey }: Props) {
   const { wallet, storage } = session;
   useRecoveryKeySubmission(session, keys);
+  const isKeyUnconfirmed = useKeyAnnouncement(session);
   const nextKeyFile = storage.loadKeyFile("next-key");
   const unsavedKeys = listUnsavedKeys(storage, wallet.address)
     .filter(({ publicKey }) => publicKey === wallet.publicKey || publicKey === keys?.recoveryKey)
@@ -99,6 +101,13 @@ export function KeyNotices({ session, keys, onKey }: Props) {
             }
           />
         </section>
+      )}
+      {isKeyUnconfirmed && (
+        <p id="unconfirmed-key" class="wide notice" role="alert">
+          Some ledgers have not confirmed your new wallet key. Until they do, the old key can use
+          the grants and holds that their wallets gave you. This page keeps telling them while the
+          wallet is unlocked.
+        </p>
       )}
       {hasUnknownRecoveryKey && (
         <p id="unknown-recovery-key" class="wide notice">

@@ -21,7 +21,7 @@ export const PENDING_ROTATION_NOTICE =
   "The replacement of this wallet's key is pending. Keep both key files: once it is finished, only the new one works.";
 
 export const KEY_CHANGE_EFFECTS =
-  "All grants that this wallet gave end, so its subscriptions stop until you grant them again. Its holds stay: their keys can still capture the reserved money until they expire.";
+  "All grants that this wallet gave end, so its subscriptions stop until you grant them again. Its holds stay: their keys can still capture the reserved money until they expire. The old key loses the grants and holds that others gave it, so use the new key for them.";
 
 /** Changes nothing unless the ledger answers, and names no recovery key but the user's. */
 export async function startRotation(session: Session, passphrase: string): Promise<void> {

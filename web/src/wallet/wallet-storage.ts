@@ -8,6 +8,7 @@ import { StorageSnapshots } from "./storage-snapshots.js";
  * batch: the rows of a batch that is being paid.
  * unpaid-batch: a batch that has ended with unpaid rows, until the user dismisses it. It is not continued.
  * unsaved-key: by public key, an encrypted key file of which the user has shown no saved copy.
+ * announced-key: the public key of a signing key that every ledger knows as a successor.
  * key-name: by public key, the name of a view key.
  * own-recovery-key: the public key of a recovery key that the user holds.
  */
@@ -18,6 +19,7 @@ type RecordKind =
   | "batch"
   | "unpaid-batch"
   | "unsaved-key"
+  | "announced-key"
   | "key-name"
   | "own-recovery-key";
 
