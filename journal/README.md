@@ -43,6 +43,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [csv-alignment](csv-alignment.md): Rows of a CSV file that do not line up with the header
 - [csv-units](csv-units.md): CSV files whose amounts are major units
 - [declaration-scope](declaration-scope.md): Declaring members lost to one ledger
+- [declared-base-selection](declared-base-selection.md): Who selects a declared base
 - [delivery-macs](delivery-macs.md): MACs in place of a delivery's signature checks
 - [dense-clusters](dense-clusters.md): Hundreds of nodes on one machine
 - [dishonest-majority](dishonest-majority.md): What one captured quorum can do
@@ -58,6 +59,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [failure-detector](failure-detector.md): One failure detector and one progress timer
 - [fee-changes](fee-changes.md): Changing a ledger's fee
 - [feed](feed.md): One feed for many wallets
+- [fifth-format](fifth-format.md): Format 5: one gate for all changed rules
 - [final-check](final-check.md): The speed of the lab's final check
 - [first-release-performance](first-release-performance.md): Measurements of the first release
 - [former-participants](former-participants.md): When a former participant deletes a ledger
@@ -156,10 +158,11 @@ One file per design decision: the problem, the options with their numbers, the f
 
 - [depositions-leave-no-candidate](bugs/depositions-leave-no-candidate.md): After many depositions, one dead node stalls every ledger
 - [diverged-channel-stays-closed](bugs/diverged-channel-stays-closed.md): A channel that diverged under 0.3.0 or earlier stays closed, with its wrong amounts
-- [forced-declaration-voids-unproven-update](bugs/forced-declaration-voids-unproven-update.md): A forced declaration voids a payment that the operator holds without its certificate
 - [forwards-gain-lead](bugs/forwards-gain-lead.md): A member gains a quiet ledger's lead by forwarding requests
 - [gap-blocks-rotation-to-existing-key](bugs/gap-blocks-rotation-to-existing-key.md): After a permanent gap, a rotation to an existing key times out
 - [gap-blocks-statement](bugs/gap-blocks-statement.md): After a permanent gap, a statement of a later period can time out
+- [gateway-capture-ignores-final-flag](bugs/gateway-capture-ignores-final-flag.md): Open: the gateway cannot compare a capture's `is_final`
+- [gateway-copy-misses-withheld-events](bugs/gateway-copy-misses-withheld-events.md): Open: a gateway's copy can miss a wallet's `wallet.withheld` events
 - [history-gap-refuses-derived-ids](bugs/history-gap-refuses-derived-ids.md): A permanent gap refuses payment requests, named batches and key recovery
 - [j1-concurrent-batch-row](bugs/j1-concurrent-batch-row.md): A batch row was paid twice by a payment or a batch that overlapped its run (J1)
 - [j17-minority-and-partitioned-member](bugs/j17-minority-and-partitioned-member.md): A dishonest minority and one partitioned member depose an honest operator (J17)
@@ -189,6 +192,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [payer-uses-guessed-capture-id](bugs/payer-uses-guessed-capture-id.md): A payer can use up a capture's id that it guesses
 - [payments-wait-for-backfilling-majority](bugs/payments-wait-for-backfilling-majority.md): Payments wait while most members fetch the history
 - [refund-in-flight-across-repair](bugs/refund-in-flight-across-repair.md): A refund that is in flight during a forced declaration can pay beside its repeat
+- [replaced-key-charges-mandates](bugs/replaced-key-charges-mandates.md): A replaced key charged the mandates and holds that its wallet had received
 - [restarts-beside-dead-member-pause-ledger](bugs/restarts-beside-dead-member-pause-ledger.md): With one member down, a restart of all other participants pauses the ledger for up to 3 blocks
 - [revoked-key-at-partitioned-member](bugs/revoked-key-at-partitioned-member.md): A member that is cut off still accepts a revoked key
 - [saturated-member-freezes-ledger](bugs/saturated-member-freezes-ledger.md): One dead member and one saturated member freeze a ledger
@@ -203,6 +207,7 @@ One file per design decision: the problem, the options with their numbers, the f
 
 ## Fixed bugs, and reports that became limits
 
+- [a2-unforced-declaration-with-liar](bugs/a2-unforced-declaration-with-liar.md): One dishonest survivor chose the base of an unforced declaration
 - [a3-journal-rollback-forks-chain](bugs/a3-journal-rollback-forks-chain.md): A rollback of the chain's host forked the chain
 - [abandoned-call-counts-as-overloaded](bugs/abandoned-call-counts-as-overloaded.md): An abandoned call counted as overloaded
 - [accept-ignores-zero-quality](bugs/accept-ignores-zero-quality.md): `Accept` with `q=0` selected the binary format
@@ -258,6 +263,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [chain-status-misses-paused-members](bugs/chain-status-misses-paused-members.md): `chain status` said that no ledger waits beside a stalled one
 - [chain-waits-for-moved-node](bugs/chain-waits-for-moved-node.md): A rebooted chain waits for a node that has moved
 - [chown-stops-the-chain](bugs/chown-stops-the-chain.md): After `chown -R` the chain waited for a dead node
+- [cli-final-capture-leaves-hold-open](bugs/cli-final-capture-leaves-hold-open.md): `hold capture --final` succeeded and left the hold open
 - [cluster-up-fails-after-operator-commands](bugs/cluster-up-fails-after-operator-commands.md): `cluster up` failed after an operator changed a key or a port
 - [coarse-timer-exception](bugs/coarse-timer-exception.md): A timer that threw dropped other timers
 - [completed-request-refunded](bugs/completed-request-refunded.md): A declaration turned a completed payment from an intact ledger into a refund
@@ -272,12 +278,14 @@ One file per design decision: the problem, the options with their numbers, the f
 - [csv-split-amount-with-currency-name](bugs/csv-split-amount-with-currency-name.md): A row of `12,50 Euro` paid 12
 - [csv-split-amount-with-currency](bugs/csv-split-amount-with-currency.md): A row of `1,250 USD` paid 1
 - [csv-thousands-separator](bugs/csv-thousands-separator.md): A row of `1,250` paid 1
+- [d1-freeze-waits-for-lost-witnesses](bugs/d1-freeze-waits-for-lost-witnesses.md): A freeze waited for witnesses that had announced the loss of their disks
 - [d2-silent-peer-blocks-requests](bugs/d2-silent-peer-blocks-requests.md): After a declaration, one unrelated dead ledger blocked requests, grants and cancellations for good
 - [damage-hides-discarded-deposit](bugs/damage-hides-discarded-deposit.md): Damage in a replaced store hid a deposit of a discarded branch
 - [damaged-chain-store-blocks-later-reboot](bugs/damaged-chain-store-blocks-later-reboot.md): A damaged store from a finished restore stopped the chain after a later reboot
 - [dead-member-hides-paid-request](bugs/dead-member-hides-paid-request.md): While a ledger could not commit, a paid request's status was `unknown`
 - [debit-before-divergence-notice](bugs/debit-before-divergence-notice.md): A debit on a diverged channel was lost if the source had no notice yet
 - [declaration-voids-readable-updates](bugs/declaration-voids-readable-updates.md): A forced declaration voided updates that a salvage had read
+- [declare-base-ignores-replaced-store](bugs/declare-base-ignores-replaced-store.md): `declare-base` voided payments that a running node's replaced store held
 - [delayed-recovery-reinstalls-rotated-key](bugs/delayed-recovery-reinstalls-rotated-key.md): A delayed recovery reinstalls a key that the signing key has installed and replaced
 - [deleted-lock-file](bugs/deleted-lock-file.md): Deleting `lock` admitted a second process
 - [deleted-store-stalls-ledger](bugs/deleted-store-stalls-ledger.md): A ledger still waited after an unreadable store was deleted
@@ -302,6 +310,10 @@ One file per design decision: the problem, the options with their numbers, the f
 - [edited-result-file-is-overwritten](bugs/edited-result-file-is-overwritten.md): Another wallet overwrote an edited result file, and paid every row again
 - [emptied-mount-point-blocks-chain](bugs/emptied-mount-point-blocks-chain.md): An emptied mount point stopped a restored chain
 - [empty-key-file-after-full-disk](bugs/empty-key-file-after-full-disk.md): A full disk left an empty key file
+- [etcd-log-outgrows-trim](bugs/etcd-log-outgrows-trim.md): The etcd members kept 100,000 blocks in memory
+- [etcd-member-replacement-fails](bugs/etcd-member-replacement-fails.md): The documented replacement of an etcd member never joined
+- [etcd-name-with-dead-first-address](bugs/etcd-name-with-dead-first-address.md): The chain tried only the first address of an etcd endpoint
+- [etcd-page-never-shrinks](bugs/etcd-page-never-shrinks.md): A page of the etcd journal did not shrink after a timeout
 - [expired-batch-row-signed-again-unchecked](bugs/expired-batch-row-signed-again-unchecked.md): TypeScript signed an expired batch row again without reading the history
 - [expired-copy-fails-fresh-request](bugs/expired-copy-fails-fresh-request.md): A valid request got 410 `expired`, and was paid
 - [expired-holds-block-grants](bugs/expired-holds-block-grants.md): Expired holds counted towards the limits on grants
@@ -310,10 +322,12 @@ One file per design decision: the problem, the options with their numbers, the f
 - [failover-denies-completed-credit](bugs/failover-denies-completed-credit.md): After a leader's crash, clients denied a completed payment
 - [fee-decrease-rejects-payments](bugs/fee-decrease-rejects-payments.md): After a fee decrease, a ledger without the chain rejected every payment
 - [feed-flood-refuses-view-keys](bugs/feed-flood-refuses-view-keys.md): A flood of feeds refuses other wallets' new view keys
+- [feed-follower-retains-events](bugs/feed-follower-retains-events.md): The TypeScript follower kept every event while a ledger was stalled
 - [finished-batch-keeps-row-claim](bugs/finished-batch-keeps-row-claim.md): A batch that was finished with an appended row counted as unfinished
 - [finished-batch-refuses-next-id](bugs/finished-batch-refuses-next-id.md): A finished batch refused the same rows under another id
 - [first-dns-address-only](bugs/first-dns-address-only.md): One dead address of a host name cut off nodes and clients
 - [first-payment-needs-chain](bugs/first-payment-needs-chain.md): A client without a cached route cannot pay while the chain is down
+- [forced-declaration-voids-unproven-update](bugs/forced-declaration-voids-unproven-update.md): A forced declaration voided a payment that the operator held without its certificate
 - [fork-attack-never-delivered](bugs/fork-attack-never-delivered.md): The lab's forger sometimes never showed a forgery to a member
 - [fork-counts-as-served](bugs/fork-counts-as-served.md): A fork in a replaced store made a leader refuse every payment
 - [fork-runbook-creates-money](bugs/fork-runbook-creates-money.md): The runbook for a chain fork credited a discarded deposit
@@ -326,10 +340,16 @@ One file per design decision: the problem, the options with their numbers, the f
 - [gap-blocks-withdraw-command](bugs/gap-blocks-withdraw-command.md): After a permanent gap, the withdraw command timed out
 - [gap-hides-outcome-from-repeat](bugs/gap-hides-outcome-from-repeat.md): After a permanent gap, the repeat of a completed payment was `unknown`
 - [gateway-code-counts-as-answer](bugs/gateway-code-counts-as-answer.md): A gateway's error with a known `code` passed for the chain's answer
+- [gateway-drops-events-of-new-wallets](bugs/gateway-drops-events-of-new-wallets.md): An operator made the gateway drop the events of new wallets
+- [gateway-excess-refund-gets-400](bugs/gateway-excess-refund-gets-400.md): A refund above its payment got 400
+- [gateway-exits-on-full-disk](bugs/gateway-exits-on-full-disk.md): The gateway exited on a full disk
 - [gateway-json-error-not-retried](bugs/gateway-json-error-not-retried.md): TypeScript's chain queries did not retry a gateway's JSON error
+- [gateway-sends-withheld-events-of-stranger](bugs/gateway-sends-withheld-events-of-stranger.md): A stranger caused signed `wallet.withheld` events
+- [gateway-takes-foreign-wallet-as-own](bugs/gateway-takes-foreign-wallet-as-own.md): A leader made the gateway adopt a foreign wallet
 - [genesis-host-with-trailing-dot](bugs/genesis-host-with-trailing-dot.md): A network whose host name ended with a dot never started
 - [grant-creation-follows-revocation](bugs/grant-creation-follows-revocation.md): A delayed creation could follow the revocation of its grant
 - [grant-flood-fills-table](bugs/grant-flood-fills-table.md): A flood of grants refuses other wallets' grants and holds
+- [grant-pays-payment-request](bugs/grant-pays-payment-request.md): A grant's key could pay a payment request
 - [half-converted-store-stalls-recovery](bugs/half-converted-store-stalls-recovery.md): A recovery cannot read a store whose conversion did not finish
 - [health-serving-while-payments-wait](bugs/health-serving-while-payments-wait.md): A ledger reports `serving` while it refuses every new payment
 - [hidden-snapshot-strands-ledger](bugs/hidden-snapshot-strands-ledger.md): The repair of a chain fork left a ledger without any state
@@ -337,8 +357,10 @@ One file per design decision: the problem, the options with their numbers, the f
 - [history-page-livelock](bugs/history-page-livelock.md): On a slow link, duplicate reads keep a page of the history from arriving
 - [history-page-starvation](bugs/history-page-starvation.md): One client starves the others' history reads
 - [history-read-drops-every-store](bugs/history-read-drops-every-store.md): One client's reads made every node drop its store
+- [hold-list-hides-hash-lock](bugs/hold-list-hides-hash-lock.md): `wallet hold list` did not show a hash lock
 - [hung-disk-forfeits-stake](bugs/hung-disk-forfeits-stake.md): Under load, a hung disk cost the operator its stake
 - [hung-disk-member-keeps-seat](bugs/hung-disk-member-keeps-seat.md): A member whose disk hangs keeps its seat
+- [idempotency-key-is-not-the-id](bugs/idempotency-key-is-not-the-id.md): An Idempotency-Key was not the request's id
 - [idle-client-chain-outage](bugs/idle-client-chain-outage.md): During a chain outage, an idle TypeScript client signed expired payments
 - [idle-client-signs-old-fee](bugs/idle-client-signs-old-fee.md): Clients signed a route's fee as their maximum
 - [import-ignores-holds](bugs/import-ignores-holds.md): An import applied a part of a file that was not covered
@@ -460,6 +482,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [paid-request-of-0-2-not-found](bugs/paid-request-of-0-2-not-found.md): A request that was paid under 0.2 had no entry
 - [partial-receipt-blocks-repeat](bugs/partial-receipt-blocks-repeat.md): A partly written receipt made every repeat of a payment exit with 1
 - [partial-refund-list](bugs/partial-refund-list.md): A timeout cut off the list of refunds and its sum
+- [partial-split-invites-repeat](bugs/partial-split-invites-repeat.md): A partly refunded split invited a second payment
 - [participants-flood-small-messages](bugs/participants-flood-small-messages.md): Operators or members could take almost all of a node's core thread with small messages
 - [pause-sets-clock-back](bugs/pause-sets-clock-back.md): A member that is paused just after its start takes a late block's time, and refuses updates
 - [paused-chain-skips-moved-nodes](bugs/paused-chain-skips-moved-nodes.md): A chain that was paused after its start skipped moved nodes
@@ -512,6 +535,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [repeated-rotation-says-key-was-replaced](bugs/repeated-rotation-says-key-was-replaced.md): A repeated rotation reported the wallet's only signing key as replaced
 - [replaced-stores-hold-both-branches](bugs/replaced-stores-hold-both-branches.md): A restored chain returned to the discarded branch of a fork
 - [replay-reports-stalled-ledger-as-degraded](bugs/replay-reports-stalled-ledger-as-degraded.md): A stalled ledger was `degraded` while its nodes replayed replaced stores
+- [request-id-missing-from-receipt](bugs/request-id-missing-from-receipt.md): A payment request's id was in neither its receipt nor the history
 - [request-id-paid-twice](bugs/request-id-paid-twice.md): TypeScript: `sendPayment` under a paid request's id paid again
 - [resign-fails-with-full-archive-volume](bugs/resign-fails-with-full-archive-volume.md): `operator resign` failed if the archive's volume was full
 - [resignation-never-ends-in-smallest-network](bugs/resignation-never-ends-in-smallest-network.md): A resigned operator cannot leave the smallest network
@@ -519,6 +543,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [resignation-without-successor-stops-top-ups](bugs/resignation-without-successor-stops-top-ups.md): A resignation without a successor stops the top-ups
 - [resignations-lose-history](bugs/resignations-lose-history.md): Resignations alone lose a ledger's history
 - [resigned-operator-wins-lottery-and-forfeits](bugs/resigned-operator-wins-lottery-and-forfeits.md): An operator that resigned wins another ledger, and forfeits that stake when it stops
+- [resigned-witnesses-block-freeze](bugs/resigned-witnesses-block-freeze.md): Operators that had resigned stayed witnesses, so a dead minority froze ledgers
 - [resigning-node-reports-stalled](bugs/resigning-node-reports-stalled.md): A resigning node reports serving ledgers as stalled
 - [restart-forgets-stall](bugs/restart-forgets-stall.md): After a rolling restart, payments were debited towards a stalled ledger
 - [restart-with-wrong-clock](bugs/restart-with-wrong-clock.md): A member that restarts with a slow clock stalls its ledgers
@@ -549,6 +574,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [second-address-loses-host-header](bugs/second-address-loses-host-header.md): With a dead first address, Java sends the IP address as `Host`
 - [second-rename-hides-store](bugs/second-rename-hides-store.md): A second `mv` to `store-corrupt-1` hid the store
 - [separate-key-moves-balance-then-fails](bugs/separate-key-moves-balance-then-fails.md): `separate-key` moved the balance and then failed
+- [separate-key-revokes-ledger-view-key](bugs/separate-key-revokes-ledger-view-key.md): `operator separate-key` revoked the `--all-wallets` key
 - [short-absences-add-up](bugs/short-absences-add-up.md): Two short absences depose an honest operator
 - [silence-count-disconnects-old-nodes](bugs/silence-count-disconnects-old-nodes.md): A newcomer of 0.3.0 closes the connection on a silence count
 - [simulated-crash-loop](bugs/simulated-crash-loop.md): The simulator restarted a crashing node without delay
@@ -569,6 +595,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [stale-head-blocks-payments](bugs/stale-head-blocks-payments.md): One old header made the Java SDK sign expired requests
 - [stale-nodes-deny-completed-payment](bugs/stale-nodes-deny-completed-payment.md): Nodes that lagged denied a completed payment
 - [stale-unauthorized](bugs/stale-unauthorized.md): A lagging member repeated an outdated `unauthorized`
+- [stalled-ledger-blocks-all-events](bugs/stalled-ledger-blocks-all-events.md): One stalled ledger withheld all polled events
 - [stalled-ledger-hides-completed-payment](bugs/stalled-ledger-hides-completed-payment.md): A stalled ledger hid a completed payment from its payer
 - [stalled-ledger-reported-healthy](bugs/stalled-ledger-reported-healthy.md): A stalled ledger is reported as healthy
 - [statement-includes-earlier-entries](bugs/statement-includes-earlier-entries.md): A TypeScript statement included entries before its period
@@ -610,25 +637,41 @@ One file per design decision: the problem, the options with their numbers, the f
 - [voided-message-swallows-payments](bugs/voided-message-swallows-payments.md): After a freeze voided a processed message, new payments were debited and never credited
 - [wait-exits-1-during-outage](bugs/wait-exits-1-during-outage.md): `wallet wait` exited with 1 if it started during an outage
 - [wait-exits-1-for-paid-request](bugs/wait-exits-1-for-paid-request.md): `wallet wait` exited with 1 for a paid request
+- [web-announced-fee-missing](bugs/web-announced-fee-missing.md): The page did not show an announced fee
 - [web-batch-approval-covers-later-payments](bugs/web-batch-approval-covers-later-payments.md): A resumed web batch paid a row twice under an earlier approval
 - [web-batch-dropped-after-key-change](bugs/web-batch-dropped-after-key-change.md): The web wallet deleted a stored batch when its key had been replaced
 - [web-batch-name-case-pays-removed-row](bugs/web-batch-name-case-pays-removed-row.md): The web wallet paid a removed row after a batch's name was typed in another case
+- [web-batch-name-missing](bugs/web-batch-name-missing.md): A statement lacked the name of a batch that the page paid
 - [web-cancelled-download-deletes-recovery-key](bugs/web-cancelled-download-deletes-recovery-key.md): The web wallet lost keys that it had created
 - [web-crash-loses-stored-records](bugs/web-crash-loses-stored-records.md): A browser crash lost a recovery key and a payment in flight
 - [web-csv-thousands-separator](bugs/web-csv-thousands-separator.md): The web wallet paid 1 for a row of `1,250`
 - [web-delayed-failure-is-never-shown](bugs/web-delayed-failure-is-never-shown.md): The web wallet removed a failed payment before showing it
+- [web-double-click-pays](bugs/web-double-click-pays.md): A double click on "Review payment" paid at once
+- [web-frozen-ledger-hides-wait](bugs/web-frozen-ledger-hides-wait.md): The explorer showed progress on a ledger that waited for an administrator
+- [web-hold-messages](bugs/web-hold-messages.md): The page blamed the balance for a hold
+- [web-key-change-notice](bugs/web-key-change-notice.md): The page did not say what a new key ends
 - [web-open-tab-cannot-pay-after-clearing-data](bugs/web-open-tab-cannot-pay-after-clearing-data.md): A tab could not pay after the site's data was cleared
+- [web-receipt-lookup-messages](bugs/web-receipt-lookup-messages.md): The receipt lookup named the wrong cause
 - [web-refund-record-overwritten](bugs/web-refund-record-overwritten.md): Refunds from two tabs overwrote each other's stored record
+- [web-replaced-operator-not-shown-down](bugs/web-replaced-operator-not-shown-down.md): A dead operator looked healthy after its takeover
+- [web-search-misses-request-id](bugs/web-search-misses-request-id.md): The search did not find the id of a payment request
 - [web-second-tab-pays-cancelled-batch](bugs/web-second-tab-pays-cancelled-batch.md): A second tab paid a batch after "Do not continue"
 - [web-second-tab-retries-failed-row](bugs/web-second-tab-retries-failed-row.md): A second tab paid a batch row that the first showed as not paid
+- [web-stale-grants-and-requests](bugs/web-stale-grants-and-requests.md): The page showed ended grants and paid requests as open
 - [web-statement-formula-injection](bugs/web-statement-formula-injection.md): A payer's memo became a formula in the web wallet's statement
+- [web-statement-ignores-typed-dates](bugs/web-statement-ignores-typed-dates.md): A download ignored the dates that the page showed
+- [web-stopped-batch-hides-paid-rows](bugs/web-stopped-batch-hides-paid-rows.md): A stopped batch hid its paid rows
 - [web-stored-batch-pays-again](bugs/web-stored-batch-pays-again.md): Unlocking the web wallet paid a stored batch that had been paid by hand
 - [web-tabs-exhaust-connections](bugs/web-tabs-exhaust-connections.md): With several unlocked tabs, the web wallet's calls waited for a connection
 - [web-tabs-retry-equal-rows](bugs/web-tabs-retry-equal-rows.md): With identical rows, a concurrent run paid a row that another reported as failed
 - [web-two-recoveries-lose-key](bugs/web-two-recoveries-lose-key.md): Recoveries in two tabs lost the key of the later one
 - [web-two-recoveries-lose-signing-key](bugs/web-two-recoveries-lose-signing-key.md): After recoveries in two tabs, the page kept the revoked key and deleted the working one
 - [web-uuid-batch-refuses-own-retry](bugs/web-uuid-batch-refuses-own-retry.md): The web wallet refused to continue a batch whose name is a UUID
+- [webhook-204-with-length-repeats](bugs/webhook-204-with-length-repeats.md): A 204 with a length acknowledged no webhook
+- [webhook-2xx-waits-for-body](bugs/webhook-2xx-waits-for-body.md): A webhook's 2xx waited for its body
+- [webhook-name-with-dead-first-address](bugs/webhook-name-with-dead-first-address.md): Webhooks went only to a name's first address
 - [withdrawal-backlog-drops-urgent-transactions](bugs/withdrawal-backlog-drops-urgent-transactions.md): A backlog of withdrawals kept a node's freezes off the chain
+- [withdrawal-hides-slot-fee](bugs/withdrawal-hides-slot-fee.md): A payout hid its slot fee
 - [withdrawal-repeat-after-rotation](bugs/withdrawal-repeat-after-rotation.md): The repeat of a paid withdrawal was a conflict after a key rotation
 - [withdrawal-to-other-account-says-completed](bugs/withdrawal-to-other-account-says-completed.md): A withdrawal to a named account completed although another one was paid
 - [withheld-report-after-disk-loss](bugs/withheld-report-after-disk-loss.md): A member that withholds its report after another's disk loss keeps a ledger frozen
