@@ -438,7 +438,8 @@ test("a recovery key takes a wallet back from a thief, with its address and hist
   const censoredClient = cluster.createClient({
     async fetch(url, init) {
       const id = /"kind":"submit".*?"id":"([^"]+)"/.exec(`${init?.body}`)?.[1];
-      if (!id || submittedIds.has(id)) return fetch(url, init);
+      const isRecovery = `${init?.body}`.includes('"set_signing_key"');
+      if (!id || !isRecovery || submittedIds.has(id)) return fetch(url, init);
       submittedIds.add(id);
       await sendRawTransfer(client, thiefKey, { id, to: address, amount: 1n }, 1000);
       return Response.json(
