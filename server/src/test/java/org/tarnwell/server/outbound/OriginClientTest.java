@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import org.apache.hc.client5.http.impl.InMemoryDnsResolver;
 import org.junit.jupiter.api.AfterEach;
@@ -28,9 +29,14 @@ class OriginClientTest {
   private static final String SUCCESS = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}";
   private static final String CLOSE = "<close>";
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final AtomicInteger NEXT_SUBNET = new AtomicInteger();
 
   private final List<AutoCloseable> resources = new CopyOnWriteArrayList<>();
   private final List<String> requestLines = new CopyOnWriteArrayList<>();
+
+  /** Each test has its own addresses, so a port that is free on one is free on the other. */
+  private final String subnet = "127.78." + NEXT_SUBNET.getAndIncrement() + ".";
+
   private int port;
 
   @AfterEach
@@ -72,10 +78,10 @@ class OriginClientTest {
     }
   }
 
-  /** The name has the addresses 127.0.0.1 and 127.0.0.2. */
+  /** The name has the first two addresses of the subnet. */
   private OriginClient createClient(Duration timeout) throws Exception {
     InMemoryDnsResolver names = new InMemoryDnsResolver();
-    names.add("my_backend", InetAddress.ofLiteral("127.0.0.1"), InetAddress.ofLiteral("127.0.0.2"));
+    names.add("my_backend", InetAddress.ofLiteral(subnet + 1), InetAddress.ofLiteral(subnet + 2));
     OriginClient client =
         new OriginClient(
             HttpUrl.parseUrl("http://my_backend:" + port),
@@ -112,7 +118,7 @@ class OriginClientTest {
         "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Early Hints\r\n\r\n" + SUCCESS
       })
   void everySuccessStatusAcknowledges(String response) throws Exception {
-    startServer("127.0.0.1", response);
+    startServer(subnet + 1, response);
     OriginClient client = createClient(TIMEOUT);
     for (int index = 0; index < 3; index++) {
       assertThat(postEvent(client)).isBetween(200, 204);
@@ -122,14 +128,14 @@ class OriginClientTest {
 
   @Test
   void skipsAnAddressThatRefusesConnections() throws Exception {
-    startServer("127.0.0.2", SUCCESS);
+    startServer(subnet + 2, SUCCESS);
     assertThat(postEvent(createClient(TIMEOUT))).isEqualTo(200);
   }
 
   @Test
   void leavesAnAddressThatFailsAndFollowsNoRedirect() throws Exception {
-    startServer("127.0.0.1", "HTTP/1.1 307 Moved\r\nLocation: /b\r\nContent-Length: 0\r\n\r\n");
-    startServer("127.0.0.2", SUCCESS + CLOSE);
+    startServer(subnet + 1, "HTTP/1.1 307 Moved\r\nLocation: /b\r\nContent-Length: 0\r\n\r\n");
+    startServer(subnet + 2, SUCCESS + CLOSE);
     OriginClient client = createClient(TIMEOUT);
     List<Integer> statuses = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
@@ -140,7 +146,7 @@ class OriginClientTest {
 
   @Test
   void timesOutAtASilentAddress() throws Exception {
-    startServer("127.0.0.1", "");
+    startServer(subnet + 1, "");
     OriginClient client = createClient(Duration.ofSeconds(1));
     assertThatIOException()
         .isThrownBy(() -> postEvent(client))
