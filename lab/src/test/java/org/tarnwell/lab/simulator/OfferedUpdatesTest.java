@@ -414,7 +414,7 @@ class OfferedUpdatesTest {
 
     assertThat(scenario.getReplica(scenario.listMembers().getFirst()).headHeight())
         .isGreaterThanOrEqualTo(Objects.requireNonNull(lostBase).height());
-    assertThat(payment.isFinal()).isFalse();
+    assertThat(scenario.getCommittedHead().epoch()).isOne();
     assertThat(scenario.awaitOutcome(payment, 15)).isEqualTo(SimulatedRequest.State.COMPLETED);
     assertThat(scenario.getEpoch().start()).isNotEqualTo(lostBase);
   }

@@ -237,7 +237,9 @@ public final class BaseRecovery {
             current, new SelectedBase(base, recovery.startedAt()), scope.floor().height());
         submitSelections(current, getQuorum(recovery));
       }
-    } else if (base != null && idleTickCount >= MIN_IDLE_TICKS) {
+    } else if (base != null
+        && idleTickCount >= MIN_IDLE_TICKS
+        && log.getId().equals(headAtLastTick)) {
       fence = new SelectedBase(base, context.chain().getHeight());
       signSelection(current, fence, scope.floor().height());
     }
