@@ -1,7 +1,7 @@
 # What the checkers excuse (J47, J48, J49)
 
 A reviewer that wrote none of the checkers compared each exemption with the brief, which assumes only an honest majority in each quorum.
-An exemption may stay if the brief does not promise its case. Otherwise it must be as narrow as an open bug that has its own expected failure.
+An exemption may stay if the brief does not promise its case. Otherwise it must be as narrow as an open bug that has its own expected failure, and the verdict names that bug whenever the exemption was needed.
 
 ## Simulator
 
@@ -11,38 +11,40 @@ An exemption may stay if the brief does not promise its case. Otherwise it must 
 | The rest of J47's 13.6%: 177 of those 1,500 seeds | Stays. | They have a Byzantine majority somewhere, which the brief excludes. Their other ledgers are checked. |
 | A terminated member and other faulty ones are a majority. | **Narrowed** from all checks to the deadlines. | No honest majority runs. Seed 1163 waited for a dead member behind a convicted one, which is the cost of [J7's fix](bugs/j7-restored-members-late-operator.md) until `lost_operators` lists it. |
 | All faults end if a report window is at risk. | **Narrowed** to quorums with a Byzantine member. | Lost disks among honest members are safe since J7's fix. The rest is [open](bugs/liars-with-late-members.md). |
-| `Atomicity` stops its deadline during any fault. | **Narrowed** to faults of links. | A crash, pause or slow disk now excuses only the blocks in which a ledger commits nothing. Links are [J23](bugs/j23-deadline-across-partition.md). This is still wider than J23, because a fault of any link counts; the black-box checker is exact there. |
-| `Atomicity` starts at the debit, and needs a commit in each block. | Stays. | The wait before the debit is [J25](bugs/j25-backlog-beyond-capacity.md) and [J29](bugs/j29-full-escalation-slots.md), and a ledger that pauses under a live operator is [J27](bugs/j27-disputed-freeze.md) and [J28](bugs/j28-minority-pauses-ledger.md). |
-| `Atomicity` counts whole intervals, so it allows just under 4 blocks. | Stays. | It fails at the first block after three whole ones. `checkOutcomeDeadline` allows exactly 3 intervals. |
-| A "stalled" ledger need not progress, and each blocked redraw adds 36 blocks. | Stays; **it had no test.** | An honest majority is promised its balances. Now an [open bug](bugs/minority-stalls-every-redraw.md). Safety is still checked. |
-| An undetectable rollback makes its node Byzantine. | Stays; **it had no test.** | It applies only once the node signs twice, and only if no answering peer held the first signature. [Fixed for proposals](bugs/undetected-rollback.md), and [open for votes](bugs/undetected-member-rollback.md). |
+| `Atomicity` stops its deadline during a fault of any link, starts at the debit, needs a commit in each block, and allows just under 4 blocks. | **Removed.** | `TransferDeadline` times 3 intervals from the submission, ten times per block. It restarts only in a reassignment, without a live operator and majority, or while the wallet is cut off. The old check remains as a second bound, which the bugs of the next row do not lift. |
+| A late transfer beside one of six open bugs. | **New, and named.** | [The manual](../docs/simulator.md#the-deadline-of-a-transfer) has each condition. The widest is that of [J31](bugs/j31-slow-minority.md): it asks whether the dishonest members can block a commit, and not whether they did. Overload excuses nothing. |
+| The 3 blocks after a declared base, in which a ledger defers payments until its peers have answered. | **New.** | They end a reassignment, during which the brief lets transfers wait. Counted as live, they failed about a third of the runbook's seeds. |
+| A missed deadline ends a seed's run. | **Removed** for transfers. | The seed now fails at its end, after every safety check. `Progress` still ends it. |
+| A completed payment of a request is refunded after a declaration. | **New, and named.** | Only if another payment that was in flight has paid that request since: [an open bug](bugs/competing-payment-refunds-completed-one.md). |
+| A request is paid after its expiry. | **New.** | Only by a payment that was debited before the expiry, and in flight at a declaration that may have lost updates. A void update may have completed it. |
+| A "stalled" ledger need not progress, and each blocked redraw adds 36 blocks. | Stays, **and is named.** | An honest majority is promised its balances. It is an [open bug](bugs/minority-stalls-every-redraw.md). Safety is still checked. |
+| An undetectable rollback makes its node Byzantine. | Stays, **and is named.** | It applies only once the node signs twice, and only if no answering peer held the first signature. [Fixed for proposals](bugs/undetected-rollback.md), and [open for votes](bugs/undetected-member-rollback.md). |
 | An operator that any fault has touched may be deposed. | Stays. | It must still get its stake back. The brief promises no more, scripts and `checkLedgersKept` bound the absence, and [J17](bugs/j17-minority-and-partitioned-member.md) is open. |
 | A captured quorum may convict its participants, and former members that turn Byzantine may certify. | Stays. | Both need a dishonest majority. |
-| `Progress` counts only blocks without a fault and with room. | Stays. | The brief has none of its deadlines. Its 8 blocks for an escalated call cover several dishonest leaders, which is [J22](bugs/j22-successive-dishonest-leaders.md). |
+| `Progress` counts only blocks without a fault and with room. | Stays. | The brief has none of its deadlines. Its 8 blocks for an escalated call no longer bound a transfer, which gets 3. |
 | A vacancy without a candidate need not end. | **Removed.** | It hid [an open bug](bugs/vacancy-without-candidate.md), which has its own test. |
 | A captured quorum's reports may convict before their window closes. | **Narrowed** to 3 blocks. | The chain convicts on receipt, and the window now [waits for newcomers](bugs/redraw-seats-dead-majority.md). It must close when that wait ends. `DishonestMajorityTest` fails if the chain closes it later. |
 | A member whose disk hangs, and a substitute, may lose its seat. | Stays. | The first cannot vote, and no draw chose the second ([J16](bugs/j16-substitute-seat.md)). |
 | `BoundedWork` allows three messages per completed call. | Stays. | It is no promise. The allowance is per ledger, a loop completes no call, and `SimulatedNetworkTest` shows that both limits can fail. |
 
-With these changes, seeds 1 to 5,000 pass.
+With the deadline from the submission, none of the scripted scenarios changed its result. [The runbook checker](runbook-checker.md#results) has the runs of random seeds.
 
 ## Black-box checker
 
 | Exemption | Verdict | Argument |
 | --- | --- | --- |
 | `overloaded` was taken on trust. | **Removed.** | `checkOverloadRefusals` requires a backlog in the checker's own record. That is a necessary condition, and does not show that each refusal was needed. |
-| After such a refusal the deadline started at the debit. | **Narrowed** to the last refusal. | The wait until then is J25. |
-| Any outage below 40 blocks passed. | **Narrowed** to 15 blocks after a round's faults. | `checkRecoveryDeadline` leaves out only the blocks in which a freeze waits for a member's report, which is J27. The 40 blocks remain the limit for that case, and for faults that are injected from outside. |
+| After such a refusal the deadline started at the debit, and later at the last refusal. | **Removed.** | Every transfer is timed from its submission. |
+| Any outage below 40 blocks passed, and later the blocks in which a freeze waited for a report. | **Removed.** | `checkRecoveryDeadline` counts all 15 blocks after a round's faults; J27 is fixed. The 40 blocks remain the limit for faults that are injected from outside. |
 | The clock test was skipped without libfaketime. | **Removed.** | It now fails, and `bin/test` installs the library. |
-| The deadline stops across a partition. | Stays. | Only for ledgers whose majorities are on different sides, and only then: J23. |
-| The deadline needs both ledgers live. | Stays. | That is the brief's condition. Pauses under a live operator are J27 and J28, and are now bounded. |
+| The deadline stops across a partition. | Stays, **and is named.** | Only for ledgers whose majorities are on different sides, and only then: [J23](bugs/j23-deadline-across-partition.md). |
+| The deadline needs both ledgers live. | Stays. | That is the brief's condition. From outside, only an answered read shows that a ledger is live, so a pause under a live operator (J28) is bounded only by the 15 blocks. The simulator times it. |
 | A majority of false accusers may depose an operator (`aff7804`). | Stays. | It has no honest majority. It is limited to that epoch, that time and two causes, and [J20](bugs/j20-redraw-seats-false-accusers.md) has a test. |
 | Any payment credential opens a refusal (`aff7804`). | **Removed.** | [J44](bugs/j44-public-refusal.md) is fixed. |
-| A silent operator may keep its ledger if most seats changed. | Stays. | [J39](bugs/j39-redraw-restarts-silence.md) is fixed, but faults can still [lose the count](bugs/silence-count-lost.md). |
-| A payment may be refunded for `no_headroom`. | Stays. | The brief allows a refusal, and [J37](bugs/j37-missing-headroom.md) has a test. |
+| A silent operator may keep its ledger if most seats changed. | Stays, **and is named.** | [J39](bugs/j39-redraw-restarts-silence.md) is fixed, but faults can still [lose the count](bugs/silence-count-lost.md). |
+| A payment may be refunded for `no_headroom`. | Stays, **and is named.** | The brief allows a refusal, and [J37](bugs/j37-missing-headroom.md) has a test. |
+| It never declared a loss. | **Removed.** | [`--runbook`](runbook-checker.md). |
 | An operator that has cheated may lose its stake and answer wrongly. | Stays. | The promises are to the honest. |
-
-A run of `bin/promise-check --minutes 4 --operators 8 --block-ms 2000` (seed 170550874) passed these checks, with 409 refused requests and recoveries of up to 7 blocks.
 
 ## Other entries
 
@@ -50,7 +52,8 @@ A run of `bin/promise-check --minutes 4 --operators 8 --block-ms 2000` (seed 170
 - `ParserFuzzTest` was skipped without `JAZZER_FUZZ`. It now runs its seed inputs in every build, so no test is skipped.
 - The flood test's changes made it stricter: it must outlast `silence_blocks`, reach each call's own limit, and have its read served.
 - The workload runner timed a whole ledger from the debit once it had refused a call, and so printed "PASS" beside 263,928 late transfers. **Removed:** it times every transfer from its submission, and a workload above capacity now fails P2.
-- The random seeds found 9 of 21 planted defects on release 0.2. That was neither measured again nor improved.
+- The workload runner judges no ledger without an honest majority, which the brief excludes. It cannot tell that an idle ledger is live, and compares no clocks of different load shards. These gaps remain; the black-box checker reads every ledger continually, from one process.
+- [Planted defects](mutants.md) show what the random seeds miss.
 
 ## Second reading of the changed tests
 

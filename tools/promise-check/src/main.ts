@@ -1,10 +1,13 @@
 import { mkdtempSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { serialize } from "node:v8";
-import { checkRecord } from "./checks/index.js";
+import { checkRecord, listOpenBugs, runChecks } from "./checks/index.js";
+import { ProcessCluster } from "./cluster.js";
 import { LabNetwork } from "./faults/lab-network.js";
 import { type Options, parseOptions, USAGE } from "./options.js";
 import type { RunRecord } from "./record.js";
+import { listVanishedPayments, RECOVERY_CHECKS } from "./runbook/checks.js";
+import { recordRecovery } from "./runbook/run.js";
 import { observeExternalFaults, runRounds } from "./schedules.js";
 import { CheckSession } from "./session.js";
 import { summarizeRecord } from "./summary.js";
@@ -56,8 +59,11 @@ async function runCheck(options: Options): Promise<boolean> {
       ));
   const violations = checkRecord(record);
   console.log(JSON.stringify({ seed, ...summarizeRecord(record) }));
+  const openBugs = listOpenBugs(record);
+  for (const { bug, count } of openBugs)
+    console.log(`The open bug ${bug} of docs/known-issues.md showed ${count} times.`);
   if (violations.length === 0) {
-    console.log("No promise was violated.");
+    console.log(`No ${openBugs.length > 0 ? "other " : ""}promise was violated.`);
     rmSync(directory, { recursive: true });
   } else {
     writeFileSync(`${directory}/record.v8`, serialize(record));
@@ -68,6 +74,40 @@ async function runCheck(options: Options): Promise<boolean> {
   return violations.length === 0;
 }
 
+async function runRunbookCheck(options: Options): Promise<boolean> {
+  const cluster = new ProcessCluster(options.operatorCount, options.quorumSize);
+  for (const signal of ["SIGINT", "SIGTERM"])
+    process.once(signal, () => cluster.stopCluster().finally(() => process.exit(130)));
+  console.log(`${JSON.stringify(options)} in ${cluster.directory}`);
+  try {
+    await cluster.startCluster();
+    const record = await recordRecovery(cluster, options);
+    const violations = runChecks(RECOVERY_CHECKS, record);
+    console.log(
+      JSON.stringify({
+        seed: options.seed,
+        completed_payments: record.payments.filter(({ status }) => status === "completed").length,
+        vanished_payments: listVanishedPayments(record).length,
+        repeats: record.repeats.length,
+        ledgers_named_at_risk: [...new Set(record.warnings.map(({ ledger }) => ledger))],
+      }),
+    );
+    if (violations.length === 0) {
+      console.log(
+        "No payment was lost but those that a declaration named and no running node held.",
+      );
+      return true;
+    }
+    cluster.keepEvidence(record);
+    console.log(
+      `${JSON.stringify(violations, null, 2)}\nThe logs and the record are in ${cluster.directory}.`,
+    );
+    return false;
+  } finally {
+    await cluster.stopCluster();
+  }
+}
+
 let options: Options;
 try {
   options = parseOptions();
@@ -75,4 +115,4 @@ try {
   console.error(`${error}\n${USAGE}`);
   process.exit(2);
 }
-process.exit((await runCheck(options)) ? 0 : 1);
+process.exit((await (options.followsRunbook ? runRunbookCheck : runCheck)(options)) ? 0 : 1);

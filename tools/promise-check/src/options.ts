@@ -4,6 +4,7 @@ import { parseArgs } from "node:util";
 export const USAGE = `Usage: bin/promise-check [--minutes N] [--seed N] [--operators N] [--block-ms N] [--rate N]
        bin/promise-check --shared DIR --minutes N [--byzantine I,I] [--absent I,I]
                          [--resigning I,I] [--partitions F] [--faults F]
+       bin/promise-check --runbook [--quorum-size N] [--seed N] [--operators N] [--rate N]
 Checks the promises of docs/promises.md on a temporary network under faults.
   --minutes N      Every kind of fault once, and more until N minutes have passed
                    (default: two rounds)
@@ -11,6 +12,8 @@ Checks the promises of docs/promises.md on a temporary network under faults.
   --operators N    6 or more (default: 6, or 12 with --minutes)
   --block-ms N     The block interval (default: 2000, or 3000 with --minutes)
   --rate N         Operations per second (default: 20, or 50 with --minutes)
+  --runbook        Loses most disks of a quorum instead, and follows the runbook in a random order
+  --quorum-size N  With --runbook, 3, 5 or 7 (default: 3). --operators defaults to 3 more
   --shared DIR     Checks the running, unused network of this "tarnwell-lab prepare" directory
                    instead. You start its servers and inject its faults.
   --byzantine I,I  With --shared, the operators that you make cheat (default: none)
@@ -35,6 +38,8 @@ export function parseOptions() {
       resigning: text,
       partitions: text,
       faults: text,
+      "quorum-size": text,
+      runbook: { type: "boolean" },
       help: { type: "boolean" },
     },
   });
@@ -43,7 +48,7 @@ export function parseOptions() {
     process.exit(0);
   }
   const getInteger = (
-    name: Exclude<keyof typeof values, "help">,
+    name: Exclude<keyof typeof values, "help" | "runbook">,
     minimum: number,
     fallback: number,
   ) => {
@@ -68,6 +73,12 @@ export function parseOptions() {
       "--byzantine, --absent, --resigning, --partitions and --faults require --shared",
     );
   }
+  const quorumSize = getInteger("quorum-size", 3, 3);
+  if (![3, 5, 7].includes(quorumSize))
+    throw new Error(`--quorum-size=${quorumSize} must be 3, 5 or 7`);
+  if (values.runbook && (values.shared ?? values.minutes ?? values["block-ms"]))
+    throw new Error("--runbook excludes --shared, --minutes and --block-ms");
+  if (values["quorum-size"] && !values.runbook) throw new Error("--quorum-size requires --runbook");
   const getOperators = (name: "byzantine" | "absent" | "resigning") => {
     const list = values[name];
     if (list !== undefined && !/^\d+(,\d+)*$/.test(list))
@@ -83,7 +94,9 @@ export function parseOptions() {
     absentOperators: getOperators("absent"),
     minutes,
     seed: getInteger("seed", 0, randomInt(1e9)),
-    operatorCount: getInteger("operators", 6, minutes ? 12 : 6),
+    followsRunbook: values.runbook ?? false,
+    quorumSize,
+    operatorCount: getInteger("operators", quorumSize + 3, minutes ? 12 : quorumSize + 3),
     blockIntervalMs: getInteger("block-ms", 500, minutes ? 3000 : 2000),
     ratePerSecond: getInteger("rate", 1, minutes ? 50 : 20),
   };

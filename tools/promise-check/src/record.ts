@@ -27,6 +27,8 @@ export interface SavedResult {
   /** The Unix time of that header. */
   timeMs: number;
   endMs: number;
+  /** Operators that have stored that header's update: its signers, and any that has sent it. */
+  holders: number[];
 }
 
 export interface RequestRecord {

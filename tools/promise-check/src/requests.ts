@@ -60,6 +60,7 @@ export function toSavedResult(proof: ResultProof): SavedResult {
     chainHeight: Number(header.chain_height),
     timeMs: Number(header.time_millis),
     endMs: performance.now(),
+    holders: proof.header.certificate.signatures.map(({ signer }) => signer),
   };
 }
 
@@ -80,12 +81,17 @@ async function submitRequest(
   const expiry = Number(request.expiry);
   let isInHistory = false;
   for (;;) {
+    const senders: number[] = [];
     const outcome = await client.sendCall(
       wallet.ledger,
       { kind: "submit", request: signed },
-      (answer, { node }) => {
-        if (answer.kind !== "problem")
-          return client.verifyOutcome(wallet.address, request.id, answer);
+      (answer, { node, isEscalated }) => {
+        if (answer.kind !== "problem") {
+          const verified = client.verifyOutcome(wallet.address, request.id, answer);
+          // A member may relay the answer to an escalated call.
+          if (verified && !isEscalated) senders.push(node);
+          return verified;
+        }
         if (answer.code === "overloaded")
           record.overloadRefusals.push({ node, timeMs: performance.now() });
         if (answer.code === "destination_unavailable")
@@ -94,7 +100,8 @@ async function submitRequest(
       },
     );
     if (outcome) {
-      record.outcomes.push(toSavedResult(outcome.proof));
+      const saved = toSavedResult(outcome.proof);
+      record.outcomes.push({ ...saved, holders: [...new Set([...saved.holders, ...senders])] });
       return outcome;
     }
     const history = await client.readHistory(wallet.address, scanFrom);

@@ -70,7 +70,7 @@ export class CheckSession {
     });
   }
 
-  async startLoad(ratePerSecond: number): Promise<void> {
+  async fundWallets(): Promise<void> {
     await this.followChain();
     await this.runWithTimeout("funding the wallets", async () => {
       await Promise.all(
@@ -86,6 +86,12 @@ export class CheckSession {
         ),
       );
       await Promise.all(this.wallets.map(({ address }) => this.client.readPage(address, 0, 0)));
+    });
+  }
+
+  async startLoad(ratePerSecond: number): Promise<void> {
+    await this.fundWallets();
+    await this.runWithTimeout("reading the initial state", async () => {
       const feedWallets = this.wallets.slice(
         0,
         FEED_WALLETS_PER_LEDGER * this.operatorSigners.length,
@@ -170,8 +176,12 @@ export class CheckSession {
     } catch (error) {
       record.failures.push(String(error));
     }
-    this.controller.abort();
+    this.stopSession();
     return record;
+  }
+
+  stopSession(): void {
+    this.controller.abort();
   }
 
   abortRun(reason: string): void {

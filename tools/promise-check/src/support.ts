@@ -7,7 +7,7 @@ import { promisify } from "node:util";
 
 export const ROOT_DIRECTORY = fileURLToPath(new URL("../../..", import.meta.url));
 
-/** A disputed report window lasts 30 blocks, and a stall precedes it. */
+/** A freeze waits 30 blocks for a silent member, and a stall precedes it. */
 export const RECOVERY_BLOCKS = 40;
 
 export function requireValue<T>(value: T | undefined | null, name: string): T {
@@ -31,6 +31,21 @@ export async function runAbortableLauncher(
 
 export function runLauncher(name: string, ...args: string[]): Promise<string> {
   return runAbortableLauncher(name, args);
+}
+
+export interface CommandResult {
+  exitCode: number;
+  stdout: string;
+  stderr: string;
+}
+
+/** Runs `tarnwell`, for a command that may refuse. */
+export function runCommand(...args: string[]): Promise<CommandResult> {
+  return new Promise((resolve) =>
+    execFile(`${ROOT_DIRECTORY}bin/tarnwell`, args, (error, stdout, stderr) =>
+      resolve({ exitCode: error ? Number(error.code ?? 1) : 0, stdout, stderr }),
+    ),
+  );
 }
 
 export async function waitUntil(

@@ -12,8 +12,9 @@ import {
   checkOverloadRefusals,
   checkRecoveryDeadline,
 } from "../src/checks/faults.js";
-import { CHECKS, checkRecord } from "../src/checks/index.js";
+import { CHECKS, checkRecord, listOpenBugs } from "../src/checks/index.js";
 import { checkLedgersKept, listVacancies } from "../src/checks/operators.js";
+import { ProcessCluster } from "../src/cluster.js";
 import type {
   BoundedFault,
   GrantRecord,
@@ -24,9 +25,8 @@ import type {
 import { executeRequest } from "../src/requests.js";
 import type { CheckSession } from "../src/session.js";
 import { requireValue, waitUntil } from "../src/support.js";
-import { TestCluster } from "./cluster.js";
 
-const cluster = new TestCluster(4, 3);
+const cluster = new ProcessCluster(4, 3);
 let session: CheckSession;
 let cleanRecord: RunRecord;
 
@@ -725,6 +725,7 @@ for (const [check, delayTransfer] of [
       epoch.members = [{ operator: epoch.ledger, key: ZERO_HASH }];
     assert.ok(countViolations(1) > 0, "the partition has ended");
     assert.equal(countViolations(Date.now() + 60_000), 0);
+    assert.equal(listOpenBugs(record)[0]?.bug, "j23-deadline-across-partition");
     const [first, second] = record.blocks;
     assert.ok(first && second);
     second.epochs = first.epochs.map((epoch) => ({
@@ -736,7 +737,7 @@ for (const [check, delayTransfer] of [
   });
 }
 
-test("a late debit is excused by an outage or an honest node's overload, and nothing else", () => {
+test("a late debit is excused by an outage, and not by a refusal for overload", () => {
   const countViolations = (
     blockCount: number,
     mutate: (record: RunRecord, transfer: RequestRecord) => unknown,
@@ -760,15 +761,7 @@ test("a late debit is excused by an outage or an honest node's overload, and not
       node: 0,
       timeMs: transfer.startMs + blockCount * record.blockIntervalMs,
     });
-  assert.equal(countViolations(4, refuseAfter(1.1)), 0);
-  assert.equal(countViolations(4, refuseAfter(0.9)), 1);
-  assert.equal(
-    countViolations(4, (record, transfer) => {
-      refuseAfter(1.1)(record, transfer);
-      record.byzantineOperators.add(0);
-    }),
-    1,
-  );
+  assert.equal(countViolations(4, refuseAfter(3.9)), 1);
 });
 
 test("a refusal for overload needs many undecided requests, or an old one", () => {
@@ -783,7 +776,7 @@ test("a refusal for overload needs many undecided requests, or an old one", () =
   );
 });
 
-test("only a missing report excuses an outage of over 15 blocks", () => {
+test("a missing report does not excuse an outage of over 15 blocks", () => {
   const countViolations = (blockCount: number, reporters?: number[]) => {
     const record = structuredClone(cleanRecord);
     extendOutage(record, blockCount, reporters);
@@ -791,7 +784,7 @@ test("only a missing report excuses an outage of over 15 blocks", () => {
   };
   assert.deepEqual(
     [countViolations(15), countViolations(30, [1, 2]), countViolations(30, [1, 2, 3])],
-    [0, 0, 1],
+    [0, 1, 1],
   );
 });
 

@@ -15,14 +15,14 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { formatAddress } from "../src/api/encoding.js";
 import { getProvenHeader } from "../src/api/proofs.js";
+import { ProcessCluster, type ProcessName, ServerProcess, waitForHealth } from "../src/cluster.js";
 import type { CheckSession } from "../src/session.js";
 import { readJson, requireValue, runLauncher, waitUntil } from "../src/support.js";
-import { type ProcessName, ServerProcess, TestCluster, waitForHealth } from "./cluster.js";
 
 const FAKETIME_LIBRARY = "/usr/lib/x86_64-linux-gnu/faketime/libfaketime.so.1";
 const OPTIONS = { timeout: 180_000 };
 
-const cluster = new TestCluster(7, 5);
+const cluster = new ProcessCluster(7, 5);
 let session: CheckSession;
 
 before(async () => {

@@ -8,10 +8,10 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { exchangeCall } from "../src/api/transport.js";
 import { listVacancies } from "../src/checks/operators.js";
+import { ProcessCluster } from "../src/cluster.js";
 import { executeRequest, type Wallet } from "../src/requests.js";
 import type { CheckSession } from "../src/session.js";
 import { requireValue } from "../src/support.js";
-import { TestCluster } from "./cluster.js";
 
 const CONNECTION_COUNT = 40;
 const SILENCE_BLOCKS = 4;
@@ -19,7 +19,7 @@ const SILENCE_BLOCKS = 4;
 const MAX_REDIRECTS = 4;
 const OPTIONS = { timeout: 180_000 };
 
-const cluster = new TestCluster(4, 3, SILENCE_BLOCKS);
+const cluster = new ProcessCluster(4, 3, SILENCE_BLOCKS);
 let session: CheckSession;
 let wallet: Wallet;
 

@@ -2,11 +2,11 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { rmSync, writeFileSync } from "node:fs";
 import { after, test } from "node:test";
+import { ProcessCluster } from "../src/cluster.js";
 import type { CheckSession } from "../src/session.js";
 import { waitUntil } from "../src/support.js";
-import { TestCluster } from "./cluster.js";
 
-const cluster = new TestCluster(4, 3);
+const cluster = new ProcessCluster(4, 3);
 let session: CheckSession;
 
 after(async () => {

@@ -92,7 +92,8 @@ function encodeFields(rows: string[][], fields: Record<string, unknown>): Buffer
     parts.filter((_, index) => Number(rows[index]?.[2] ?? 1) === format);
   const prefixIndex = rows.findIndex(([, type = ""]) => !FIXED_BYTE_TYPES.includes(type));
   let form = listParts(1);
-  for (const format of [2, 3, 4]) {
+  const lastFormat = Math.max(...rows.map(([, , since]) => Number(since ?? 1)));
+  for (let format = 2; format <= lastFormat; format++) {
     const added = listParts(format);
     const hasDefaults = Buffer.concat(added).every((byte) => byte === 0);
     if (added.length > 0 && (!hasDefaults || form[prefixIndex]?.[0] === PREFIX_BASE + format))

@@ -119,20 +119,14 @@ function intersectIntervals(left: Interval[], right: Interval[]): Interval[] {
 
 /**
  * From its submission to its verified final status, a transfer must not stay open for more than 3
- * block intervals in which both ledgers are live and not separated. If an honest node refused it for
- * overload, it is timed from the last refusal before its debit.
+ * block intervals in which both ledgers are live and not separated.
  */
 export function* checkOutcomeDeadline(record: RunRecord): Iterable<string> {
   const liveIntervals = listLiveIntervals(record);
   const deadlineMs = DEADLINE_BLOCKS * record.blockIntervalMs;
-  for (const { request, status, outcomes, overloadRefusals, ...times } of record.requests) {
+  for (const { request, status, startMs, ...times } of record.requests) {
     if (request.action.kind !== "transfer") continue;
     const endMs = times.endMs ?? Number.POSITIVE_INFINITY;
-    const lastRefusal = overloadRefusals.findLast(
-      ({ node, timeMs }) =>
-        !record.byzantineOperators.has(node) && timeMs <= (outcomes[0]?.endMs ?? endMs),
-    );
-    const startMs = lastRefusal?.timeMs ?? times.startMs;
     if (!(endMs - startMs > deadlineMs)) continue;
     const ledgers = [request.wallet, request.action.recipient].map(
       (address) => parseAddress(address).ledger,

@@ -1,6 +1,6 @@
 // What an overload, a one-way partition, a long silence and a crash may cost.
 import { parseAddress } from "../api/encoding.js";
-import type { Block, EpochRecord, LedgerRecord } from "../api/types.js";
+import type { Block } from "../api/types.js";
 import type { BoundedFault, RunRecord } from "../record.js";
 import { groupBy } from "../support.js";
 import { listLiveIntervals } from "./deadlines.js";
@@ -77,24 +77,10 @@ export function* checkOverloadRefusals(record: RunRecord): Iterable<string> {
   }
 }
 
-/** Lists the times of the blocks in which `ledger` was not frozen with a member's report missing. */
-function listUndisputedBlockTimes(record: RunRecord, ledger: number): number[] {
-  const epochs = new Map<number, EpochRecord>();
-  let state: LedgerRecord | undefined;
-  return record.blocks.flatMap((block) => {
-    for (const epoch of block.epochs) if (epoch.ledger === ledger) epochs.set(epoch.epoch, epoch);
-    state = block.ledgers.find(({ id }) => id === ledger) ?? state;
-    const memberCount = epochs.get(state?.current_epoch ?? 0)?.members.length ?? 0;
-    const lacksReport = state?.takeover && state.takeover.reporters.length < memberCount;
-    return lacksReport ? [] : [getBlockTime(record, block)];
-  });
-}
-
-/** Only a report window that waits for a member may be long: journal/bugs/j27-disputed-freeze.md. */
 export function* checkRecoveryDeadline(record: RunRecord): Iterable<string> {
   const byLedger = groupBy(record.reads, (read) => parseAddress(read.address).ledger);
+  const blockTimes = record.blocks.map((block) => getBlockTime(record, block));
   for (const [ledger, reads] of byLedger) {
-    const blockTimes = listUndisputedBlockTimes(record, ledger);
     for (const faultEndMs of record.faultEndTimesMs) {
       const recoveredMs = reads
         .filter(({ startMs }) => startMs >= faultEndMs)
@@ -134,9 +120,11 @@ export function* checkOneWayPartitions(record: RunRecord): Iterable<string> {
 
 /**
  * The operator is away for 10 blocks more than `silence_blocks`, and its members restart meanwhile.
- * A newcomer's timer starts with its seat, so a majority must have kept theirs.
+ * If most of them lost their seats, it may keep its ledger through the open bug silence-count-lost.
  */
-export function* checkSilenceEndsInVacancy(record: RunRecord): Iterable<string> {
+export function* listSilencesWithoutVacancy(
+  record: RunRecord,
+): Iterable<{ detail: string; wasRedrawn: boolean }> {
   for (const { ledger, startMs, endMs } of listFaults(record, "silence")) {
     const [first, last] = [startMs, endMs].map((timeMs) => {
       const blocks = record.blocks.filter((block) => getBlockTime(record, block) <= timeMs);
@@ -159,9 +147,17 @@ export function* checkSilenceEndsInVacancy(record: RunRecord): Iterable<string> 
         vacancy.operator === first.operator &&
         vacancy.height <= last.height,
     );
-    if (!wasVacated && 2 * keptCount > last.members.length)
-      yield `operator ${first.operator} kept ledger ${ledger}, although it was away from block ${first.height} to ${last.height}`;
+    if (!wasVacated)
+      yield {
+        detail: `operator ${first.operator} kept ledger ${ledger}, although it was away from block ${first.height} to ${last.height}`,
+        wasRedrawn: 2 * keptCount <= last.members.length,
+      };
   }
+}
+
+export function* checkSilenceEndsInVacancy(record: RunRecord): Iterable<string> {
+  for (const { detail, wasRedrawn } of listSilencesWithoutVacancy(record))
+    if (!wasRedrawn) yield detail;
 }
 
 /** Without a network fault, a node defers debits only to a ledger that has stopped. */

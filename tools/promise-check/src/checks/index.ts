@@ -15,6 +15,7 @@ import {
   checkRecoveryDeadline,
   checkSilenceEndsInVacancy,
   checkStoresSurviveCrashes,
+  listSilencesWithoutVacancy,
 } from "./faults.js";
 import { checkFeedCursors, checkFeedEntries, checkFeedOrder } from "./feeds.js";
 import {
@@ -91,7 +92,14 @@ export const CHECKS: Record<string, ((record: RunRecord) => Iterable<string>)[]>
 };
 
 export function checkRecord(record: RunRecord): Violation[] {
-  return Object.entries(CHECKS).flatMap(([promise, checks]) =>
+  return runChecks(CHECKS, record);
+}
+
+export function runChecks<T>(
+  checksByPromise: Record<string, ((record: T) => Iterable<string>)[]>,
+  record: T,
+): Violation[] {
+  return Object.entries(checksByPromise).flatMap(([promise, checks]) =>
     checks.flatMap((check) => {
       const details = [...check(record)];
       return details.length === 0
@@ -106,4 +114,24 @@ export function checkRecord(record: RunRecord): Violation[] {
           ];
     }),
   );
+}
+
+/** Counts the cases that `checkRecord` excuses, by their open bug of docs/known-issues.md. */
+export function listOpenBugs(record: RunRecord): { bug: string; count: number }[] {
+  const unexcused = { ...record, partitions: [] };
+  const lateCount = Math.max(
+    ...[checkOutcomeDeadline, checkSettlementDeadline].map(
+      (check) => [...check(unexcused)].length - [...check(record)].length,
+    ),
+  );
+  const silences = [...listSilencesWithoutVacancy(record)].filter(({ wasRedrawn }) => wasRedrawn);
+  const refunds = record.requests.filter(
+    ({ settlement }) =>
+      settlement?.result.kind === "refusal" && settlement.result.reason === "no_headroom",
+  );
+  return [
+    { bug: "j23-deadline-across-partition", count: lateCount },
+    { bug: "silence-count-lost", count: silences.length },
+    { bug: "j37-missing-headroom", count: refunds.length },
+  ].filter(({ count }) => count > 0);
 }

@@ -50,5 +50,14 @@ public enum CoveragePoint {
   MOST_DISKS_LOST,
   FULL_BLOCK,
   REFUND,
-  EXPIRED_REQUEST
+  EXPIRED_REQUEST,
+  /** This point and the later ones are those of `simulate --runbook`. */
+  STORE_SALVAGED,
+  DECLARED_WITHOUT_FORCE,
+  LOSS_DECLARED,
+  BASE_LOWERED,
+  BRANCH_CHOSEN,
+  PAYMENT_VOIDED,
+  /** A node had a snapshot above a declared base. */
+  STATE_REBUILT
 }

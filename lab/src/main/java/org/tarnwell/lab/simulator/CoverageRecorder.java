@@ -97,6 +97,15 @@ final class CoverageRecorder implements SimulationObserver {
     recordIf(event.equals("checkpoint_applied"), CoveragePoint.CHECKPOINT_APPLIED);
     recordIf(event.equals("extracts_fetched"), CoveragePoint.EXTRACTS_FETCHED);
     recordIf(event.equals("request_expired"), CoveragePoint.EXPIRED_REQUEST);
+    recordIf(event.equals("loss_declared"), CoveragePoint.LOSS_DECLARED);
+    recordIf(event.equals("payment_voided"), CoveragePoint.PAYMENT_VOIDED);
+    recordIf(event.equals("state_rebuilding"), CoveragePoint.STATE_REBUILT);
+    if (event.equals("runbook")) {
+      recordIf(detail.startsWith("salvage"), CoveragePoint.STORE_SALVAGED);
+      recordIf(detail.startsWith("declare-base"), CoveragePoint.BASE_LOWERED);
+      recordIf(detail.contains("force=false"), CoveragePoint.DECLARED_WITHOUT_FORCE);
+      recordIf(detail.contains("namesFork=true"), CoveragePoint.BRANCH_CHOSEN);
+    }
     recordIf(event.equals("most_disks_lost"), CoveragePoint.MOST_DISKS_LOST);
     recordIf(
         event.equals("fault") && world.getNodes().stream().noneMatch(SimulatedNode::isRunning),

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public final class SeedRunner {
    * @param stalledSeedCount the seeds in which any other ledger was exempt from {@code Liveness}
    * @param noMajoritySeedCount the seeds in which any other ledger lost its intact majority, and so
    *     its deadlines
+   * @param openBugs by open bug, the number of seeds in which it broke a promise
    * @param coveragePoints the number of seeds that reached each case
    */
   public record Summary(
@@ -36,11 +38,14 @@ public final class SeedRunner {
       int ledgerCount,
       int capturedLedgerCount,
       List<Failure> failures,
+      Map<String, Integer> openBugs,
       Map<String, Integer> coveragePoints,
       double cpuMsPerSeed) {}
 
   private final List<Failure> failures = new ArrayList<>();
   private final Map<String, Integer> coveragePoints = new LinkedHashMap<>();
+  private final Map<String, Integer> openBugs = new TreeMap<>();
+  private final SeedKind kind;
   private final int maxFailures;
   private final Consumer<Failure> failureListener;
   private int seedCount;
@@ -52,11 +57,11 @@ public final class SeedRunner {
   private long cpuNanos;
 
   /** No seed starts after maxFailures failures. */
-  public SeedRunner(int maxFailures, Consumer<Failure> failureListener) {
+  public SeedRunner(SeedKind kind, int maxFailures, Consumer<Failure> failureListener) {
+    this.kind = kind;
     this.maxFailures = maxFailures;
     this.failureListener = failureListener;
-    Arrays.stream(CoveragePoint.values())
-        .forEach(coveragePoint -> coveragePoints.put(coveragePoint.name(), 0));
+    kind.coveragePoints().forEach(coveragePoint -> coveragePoints.put(coveragePoint.name(), 0));
   }
 
   public Summary runSeeds(long firstSeed, int count, int threadCount) throws InterruptedException {
@@ -86,8 +91,8 @@ public final class SeedRunner {
     Simulation simulation = null;
     Failure failure = null;
     try {
-      simulation = Simulation.createSimulation(seed);
-      simulation.runRandomFaults();
+      simulation = kind.createSimulation().apply(seed);
+      kind.runSimulation().accept(simulation);
     } catch (InvariantViolation violation) {
       failure = new Failure(seed, violation.getInvariant(), String.valueOf(violation.getMessage()));
     } catch (RuntimeException | Error exception) {
@@ -111,9 +116,12 @@ public final class SeedRunner {
       noMajoritySeedCount += Math.min(1, model.countLedgersWithoutMajority());
       ledgerCount += simulation.getWorld().getChainLedgerCount();
       capturedLedgerCount += model.countCapturedLedgers();
+      model.getOpenBugs().forEach(bug -> openBugs.merge(bug, 1, Integer::sum));
       simulation
           .getReachedPoints()
-          .forEach(coveragePoint -> coveragePoints.merge(coveragePoint.name(), 1, Integer::sum));
+          .forEach(
+              coveragePoint ->
+                  coveragePoints.computeIfPresent(coveragePoint.name(), (_, count) -> count + 1));
     }
     if (failure != null) {
       failures.add(failure);
@@ -134,6 +142,7 @@ public final class SeedRunner {
         ledgerCount,
         capturedLedgerCount,
         List.copyOf(failures),
+        openBugs,
         coveragePoints,
         cpuNanos / 1e6 / seedCount);
   }

@@ -36,6 +36,12 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Stop after this many failing seeds. Default: ${DEFAULT-VALUE}.")
   private int maxFailures = 20;
 
+  @Option(
+      names = "--runbook",
+      description =
+          "Lose most disks of a quorum instead, and follow the runbook's steps in a random order.")
+  private boolean runbook;
+
   @Option(names = "--trace", description = "Print the faults, node logs and blocks of one seed.")
   private boolean trace;
 
@@ -65,7 +71,7 @@ public final class SimulateCommand implements Callable<Integer> {
       return traceSeed(seed);
     }
     SeedRunner.Summary summary =
-        new SeedRunner(maxFailures, SimulateCommand::printFailure)
+        new SeedRunner(getKind(), maxFailures, this::printFailure)
             .runSeeds(seed, seedCount, threadCount);
     if (json) {
       System.out.println(Json.writeIndented(summary));
@@ -90,26 +96,40 @@ public final class SimulateCommand implements Callable<Integer> {
           summary.ledgerCount(),
           summary.stalledSeedCount(),
           summary.noMajoritySeedCount());
+      summary
+          .openBugs()
+          .forEach(
+              (bug, seeds) ->
+                  System.out.printf("%d seeds broke a promise by the open bug %s%n", seeds, bug));
     }
     return summary.failures().isEmpty() ? 0 : 1;
   }
 
+  private SeedKind getKind() {
+    return runbook ? SeedKind.RUNBOOK : SeedKind.FAULTS;
+  }
+
   private int traceSeed(long seed) {
-    Simulation simulation = Simulation.createSimulation(seed);
+    Simulation simulation = getKind().createSimulation().apply(seed);
     simulation.enableTrace(System.out, traceLedger);
     try {
-      simulation.runRandomFaults();
+      getKind().runSimulation().accept(simulation);
     } catch (RuntimeException exception) {
       exception.printStackTrace(System.err);
       return 1;
     }
-    System.out.println("seed " + seed + " passed");
+    System.out.println(
+        "seed "
+            + seed
+            + (simulation.getModel().getOpenBugs().isEmpty()
+                ? " passed"
+                : " broke a promise only by the open bugs " + simulation.getModel().getOpenBugs()));
     return 0;
   }
 
-  private static void printFailure(SeedRunner.Failure failure) {
+  private void printFailure(SeedRunner.Failure failure) {
     System.err.printf(
-        "seed %d failed: %s%n  replay: tarnwell-lab simulate --seed %d --trace%n",
-        failure.seed(), failure.detail(), failure.seed());
+        "seed %d failed: %s%n  replay: tarnwell-lab simulate%s --seed %d --trace%n",
+        failure.seed(), failure.detail(), getKind().option(), failure.seed());
   }
 }

@@ -171,6 +171,7 @@ public final class Simulation {
 
   /** Starts the network, applies random traffic and faults, and finishes. */
   public void runRandomFaults() {
+    invariants.getTransferDeadline().deferViolation();
     // Not drawn from the generator, so that a seed's faults do not depend on the schedule.
     int checkpointBlocks = Math.floorMod(world.getVerifier().getNetworkId().hashCode(), 4) + 1;
     if (checkpointBlocks < 4) {
@@ -272,6 +273,7 @@ public final class Simulation {
     }
     drainPendingWork();
     checkHistories();
+    invariants.getTransferDeadline().checkDeferredViolation();
   }
 
   /** Every honest participant, and so every newcomer, must hold its ledger's first payments. */
@@ -318,7 +320,7 @@ public final class Simulation {
   }
 
   /** Only a ledger that misses the ordinary deadline can become exempt as stalled. */
-  private void drainPendingWork() {
+  public void drainPendingWork() {
     int[] initialCounts =
         IntStream.range(0, world.getChainLedgerCount()).map(model::countBlockedRedraws).toArray();
     runWhilePending(

@@ -17,7 +17,8 @@ class RandomSeedsTest {
 
   @Test
   void randomFaultsBreakNoInvariantAndReachEveryCoveragePoint() throws InterruptedException {
-    SeedRunner.Summary summary = new SeedRunner(5, _ -> {}).runSeeds(1, SEED_COUNT, THREAD_COUNT);
+    SeedRunner.Summary summary =
+        new SeedRunner(SeedKind.FAULTS, 5, _ -> {}).runSeeds(1, SEED_COUNT, THREAD_COUNT);
 
     assertThat(summary.failures()).isEmpty();
     assertThat(summary.coveragePoints())

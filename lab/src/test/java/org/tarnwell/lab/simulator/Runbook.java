@@ -1,17 +1,11 @@
 package org.tarnwell.lab.simulator;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.tarnwell.lab.simulator.runbook.RunbookCommands;
 import org.tarnwell.lab.simulator.runtime.SimulatedChain;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
-import org.tarnwell.protocol.crypto.Verifier;
-import org.tarnwell.replication.chain.ChainView;
-import org.tarnwell.replication.chain.ExtractLoader;
-import org.tarnwell.replication.host.NodeSettings;
-import org.tarnwell.replication.host.Store;
-import org.tarnwell.replication.sync.LedgerSalvage;
 import org.tarnwell.settlement.BaseSearch;
 import org.tarnwell.settlement.FreezeStatus;
 
@@ -33,38 +27,16 @@ final class Runbook {
     scenario.simulation.runBlocks(SETTLE_BLOCKS);
     List<SimulatedNode> nodes =
         scenario.world.getNodes().stream().filter(SimulatedNode::isRunning).toList();
+    RunbookCommands commands = new RunbookCommands(scenario.world);
     nodes.forEach(SimulatedNode::killNode);
     for (SimulatedNode node : nodes) {
       scenario.simulation.getModel().markImpaired(node.getId());
-      salvageInto(scenario, node, node);
-      nodes.forEach(source -> salvageInto(scenario, node, source));
-      nodes.forEach(source -> salvageInto(scenario, node, source));
+      commands.salvageStores(node, node);
+      nodes.forEach(source -> commands.salvageStores(node, source));
+      nodes.forEach(source -> commands.salvageStores(node, source));
     }
     scenario.simulation.runBlocks(0.1);
     nodes.forEach(SimulatedNode::startNode);
-  }
-
-  private static void salvageInto(Scenario scenario, SimulatedNode node, SimulatedNode source) {
-    Verifier verifier = scenario.world.getVerifier();
-    NodeSettings settings =
-        new NodeSettings(
-            scenario.world.getGenesis().network(), node.getSigner(), verifier, 0, false);
-    ExtractLoader chain =
-        new ExtractLoader(
-            new ChainView(node.getDisk(), settings),
-            (ledger, height) ->
-                Objects.requireNonNull(
-                    scenario.world.getChain().getCheckpoints().findExtracts(ledger, height)));
-    LedgerSalvage.Target target =
-        new LedgerSalvage.Target(node.getDisk(), () -> {}, chain, verifier, 1);
-    for (Store store : source.getDisk().listQuarantinedStores()) {
-      for (int ledger = 0; ledger < scenario.world.getChainLedgerCount(); ledger++) {
-        if (node == source
-            || scenario.world.getChain().listParticipants(ledger).contains(node.getId())) {
-          var _ = LedgerSalvage.salvageLedger(target, store, ledger);
-        }
-      }
-    }
   }
 
   /** Waits for every node that is being restarted, since it may hold the last certificate. */

@@ -61,12 +61,17 @@ final class Scenario {
 
   /** Creates a scenario in which a declared base may void committed updates of lossyLedgers. */
   static Scenario createWithLostCommits(Topology topology, long seed, int... lossyLedgers) {
-    Simulation simulation = new Simulation(topology, new SplittableRandom(seed));
-    Arrays.stream(lossyLedgers).forEach(simulation.getModel()::allowLostCommits);
-    return new Scenario(simulation, _ -> {});
+    return new Scenario(createSimulationWithLostCommits(topology, seed, lossyLedgers), _ -> {});
   }
 
-  private Scenario(Simulation simulation, Consumer<World> prepare) {
+  static Simulation createSimulationWithLostCommits(
+      Topology topology, long seed, int... lossyLedgers) {
+    Simulation simulation = new Simulation(topology, new SplittableRandom(seed));
+    Arrays.stream(lossyLedgers).forEach(simulation.getModel()::allowLostCommits);
+    return simulation;
+  }
+
+  Scenario(Simulation simulation, Consumer<World> prepare) {
     this.simulation = simulation;
     world = simulation.getWorld();
     faults = simulation.getFaults();

@@ -120,6 +120,8 @@ class TransferDeadlineTest {
     }
     boolean isFinalAtDeadline = payment.isFinal();
     assertThat(scenario.awaitOutcome(payment, 3)).isEqualTo(SimulatedRequest.State.COMPLETED);
+    assertThat(scenario.simulation.getModel().getOpenBugs())
+        .containsExactly("j23-deadline-across-partition");
 
     expectFailure("j23-deadline-across-partition", () -> assertThat(isFinalAtDeadline).isTrue());
   }

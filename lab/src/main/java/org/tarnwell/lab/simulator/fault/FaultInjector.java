@@ -426,9 +426,24 @@ public final class FaultInjector {
     }
     world.logEvent("fault", "replace_disk node=" + node + " announced=" + announced);
     crashNode(node, blocks);
+    installDisk(node, disk, announced, blocks);
+    return true;
+  }
+
+  /**
+   * Replaces the disk of a crashed node that starts after blocks, whatever the fault model allows.
+   */
+  public void installDisk(int node, SimulatedDisk disk, boolean announced, double blocks) {
     model.recordDiskLoss(node, EventLoop.convertBlocksToMicros(blocks));
     world.getNode(node).replaceDisk(disk, announced);
-    return true;
+  }
+
+  /**
+   * Counts as a transient fault for {@link #isNetworkHealthy}, while ledgers await an
+   * administrator.
+   */
+  public void suspendDeadlines(double blocks) {
+    injectFault("await_administrator", blocks, _ -> {});
   }
 
   private void addDowntime(int node, int count) {

@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
@@ -60,6 +62,7 @@ public final class FaultModel implements SimulationObserver {
   private final BitSet rolledBackNodes = new BitSet();
   private final BitSet impairedNodes = new BitSet();
   private final List<Rollback> rollbacks = new ArrayList<>();
+  private final Set<String> openBugs = new TreeSet<>();
   private final long[] diskLostUntilMicros;
 
   public FaultModel(World world) {
@@ -106,6 +109,17 @@ public final class FaultModel implements SimulationObserver {
     return lossyLedgers.get(ledger);
   }
 
+  /** Records that the open bug of docs/known-issues.md named bug has broken a promise. */
+  public void recordOpenBug(String bug) {
+    if (openBugs.add(bug)) {
+      world.logEvent("promise_broken", "open_bug=" + bug);
+    }
+  }
+
+  public Set<String> getOpenBugs() {
+    return openBugs;
+  }
+
   public int countCapturedLedgers() {
     return capturedLedgers.cardinality();
   }
@@ -145,6 +159,7 @@ public final class FaultModel implements SimulationObserver {
           && canBlockCommits(epoch)
           && computeLiveDrawProbability(epoch) < MIN_LIVE_DRAW_PROBABILITY) {
         stalledLedgers.set(ledger);
+        recordOpenBug("minority-stalls-every-redraw");
         world.logEvent("ledger_stalled", "ledger=" + ledger);
       }
     }

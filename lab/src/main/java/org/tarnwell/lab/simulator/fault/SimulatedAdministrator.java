@@ -19,6 +19,8 @@ import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.settlement.BaseSearch;
+import org.tarnwell.settlement.Chain;
+import org.tarnwell.settlement.LossSearch;
 
 /**
  * Declares members lost when the protocol must wait for them without end, as the runbook says. It
@@ -147,12 +149,26 @@ public final class SimulatedAdministrator implements SimulationObserver {
                             chain
                                 .getState()
                                 .createLedgerDeclaration(
-                                    epoch.ledger(), faulty, isForced || needsForce),
+                                    epoch.ledger(),
+                                    faulty,
+                                    isForced || needsForce || risksOnlyForks(epoch, faulty)),
                             needsForce ? withholders : List.of(),
                             List.of())));
     if (!isDeclared && !hasMajority) {
       model.recordUnsafeDeclaration(epoch.ledger());
     }
+  }
+
+  /** A dishonest node can offer a second branch, which makes the command ask for --force. */
+  private boolean risksOnlyForks(EpochRecord epoch, List<Integer> faulty) {
+    Chain state = world.getChain().getState();
+    LossSearch search =
+        state.beginLossSearch(
+            state.createLedgerDeclaration(epoch.ledger(), faulty, false).declaration());
+    world.getChain().runSearch(search);
+    List<String> risks = search.completeDeclaration(_ -> true, List.of(), List.of()).lossRisks();
+    return !risks.isEmpty()
+        && risks.stream().allMatch(risk -> risk.contains("conflicting updates"));
   }
 
   /** Returns false if the chain demands force, because some quorum would keep too few members. */

@@ -17,12 +17,15 @@ import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Update;
+import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Reason;
 
 /**
  * P2. Each cross-ledger debit gets exactly one decision from its destination, a refund follows only
- * a refusal, and each step takes at most three blocks while both ledgers are committing updates. If
- * a declared base voids a step that the other ledger has seen, a repair must repeat it once.
+ * a refusal. {@link TransferDeadline} checks the deadline. While both ledgers commit over healthy
+ * links, not even an open bug excuses a fourth block after the debit. If a declared base voids a
+ * step that the other ledger has seen, a repair must repeat it once.
  */
 public final class Atomicity implements CommittedUpdateListener, SimulationObserver {
   private static final String NAME = "Atomicity";
@@ -57,6 +60,7 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
   private final World world;
   private final FaultModel model;
   private final BooleanSupplier linksHealthy;
+  private final PaymentRequests paymentRequests;
   private final BiPredicate<Integer, Integer> isChannelHeld;
   private final Map<Position, Transfer> openTransfers = new LinkedHashMap<>();
 
@@ -72,12 +76,14 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
    * linksHealthy says whether the last block interval had no link fault, which stops the deadline
    * because of journal/bugs/j23-deadline-across-partition.md.
    */
-  public Atomicity(
+  Atomicity(
       World world,
       FaultModel model,
       BooleanSupplier linksHealthy,
+      PaymentRequests paymentRequests,
       BiPredicate<Integer, Integer> isChannelHeld) {
     this.isChannelHeld = isChannelHeld;
+    this.paymentRequests = paymentRequests;
     this.world = world;
     this.model = model;
     this.linksHealthy = linksHealthy;
@@ -117,7 +123,12 @@ public final class Atomicity implements CommittedUpdateListener, SimulationObser
         case Result.Refusal refusal when !model.isCaptured(refusal.source()) -> {
           Position position = new Position(refusal.source(), ledger, refusal.channelSequence());
           Transfer transfer = getUndecided(position);
-          if (transfer.wasCredited) {
+          if (transfer.wasCredited
+              && refusal.reason() == Reason.ALREADY_PAID
+              && paymentRequests.hasLostRace(
+                  new Address(refusal.source(), transfer.debit.wallet()), transfer.debit.id())) {
+            model.recordOpenBug("competing-payment-refunds-completed-one");
+          } else if (transfer.wasCredited) {
             throw new InvariantViolation(NAME, "%s was completed, and has %s", position, refusal);
           }
           transfer.isRefused = true;

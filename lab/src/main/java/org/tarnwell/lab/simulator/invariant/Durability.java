@@ -81,7 +81,12 @@ public final class Durability implements SimulationObserver {
   public Durability(World world, FaultModel model, List<CommittedUpdateListener> listeners) {
     this.model = model;
     this.world = world;
-    this.listeners = listeners;
+    this.listeners = new ArrayList<>(listeners);
+  }
+
+  /** Call it before the simulation starts. */
+  public void addListener(CommittedUpdateListener listener) {
+    listeners.add(listener);
   }
 
   public UpdateId getCommittedHead(int ledger) {

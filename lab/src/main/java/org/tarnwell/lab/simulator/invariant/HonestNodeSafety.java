@@ -241,6 +241,7 @@ public final class HonestNodeSafety implements SimulationObserver {
           first.hash());
     }
     // The fault model counts a rollback that no answering peer could detect as Byzantine.
+    model.recordOpenBug("undetected-member-rollback");
     model.markByzantine(signer, ledger -> ledger == id.ledger());
   }
 }

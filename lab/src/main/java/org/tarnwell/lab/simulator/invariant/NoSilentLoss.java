@@ -124,6 +124,10 @@ public final class NoSilentLoss implements CommittedUpdateListener {
     }
   }
 
+  boolean hasResult(Request request) {
+    return results.containsKey(new RequestKey(request.wallet(), request.id()));
+  }
+
   /** Checks the result that the sender of request has accepted. */
   public void checkOutcome(Request request, Result accepted) {
     Result committed = results.get(new RequestKey(request.wallet(), request.id()));

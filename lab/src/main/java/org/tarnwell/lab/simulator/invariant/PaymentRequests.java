@@ -9,7 +9,11 @@ import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import org.tarnwell.protocol.chain.Block;
+import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.update.Entry;
+import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.wallet.Action;
@@ -18,13 +22,30 @@ import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
 
-/** A payment request is credited at most once, and only before its expiry. */
-final class PaymentRequests implements CommittedUpdateListener {
+/**
+ * A payment request is credited at most once, and only before its expiry. A void update may have
+ * credited a payment that was in flight at a declared base, so that one counts from its debit.
+ */
+final class PaymentRequests implements CommittedUpdateListener, SimulationObserver {
   private record PaymentKey(@Nullable Address payer, UUID id) {}
 
   private final Map<PaymentKey, Action.Transfer> transfers = new HashMap<>();
   private final Map<PaymentKey, Long> creditTimesMillis = new HashMap<>();
   private final Set<UUID> paidRequestIds = new HashSet<>();
+  private final Map<PaymentKey, Header> debitHeaders = new HashMap<>();
+
+  /** By request id, the payment that was in flight at a declared base and has paid it since. */
+  private final Map<UUID, PaymentKey> racingPayments = new HashMap<>();
+
+  /** By ledger, the height of the last block with a declared base that may have voided commits. */
+  private final Map<Integer, Long> declarationHeights = new HashMap<>();
+
+  @Override
+  public void onBlock(Block block) {
+    block.vaultEvents().stream()
+        .filter(event -> event.kind() == VaultEvent.Kind.BASE_DECLARED && !event.hasSurvivors())
+        .forEach(event -> declarationHeights.put(event.ledger(), block.height()));
+  }
 
   @Override
   public void onCommitted(Update update, List<Result> results) {
@@ -32,7 +53,9 @@ final class PaymentRequests implements CommittedUpdateListener {
       if (entry instanceof Entry.Submission submission) {
         Request request = submission.request().request();
         if (request.action() instanceof Action.Transfer transfer && transfer.terms() != null) {
-          transfers.put(new PaymentKey(request.wallet(), request.id()), transfer);
+          PaymentKey key = new PaymentKey(request.wallet(), request.id());
+          transfers.put(key, transfer);
+          debitHeaders.put(key, update.header());
         }
       }
     }
@@ -41,9 +64,15 @@ final class PaymentRequests implements CommittedUpdateListener {
         PaymentKey key = new PaymentKey(credit.counterparty(), credit.id());
         Action.Transfer transfer = transfers.get(key);
         if (transfer != null) {
+          Header debit = Objects.requireNonNull(debitHeaders.get(key));
+          boolean wasInFlight =
+              debit.chainHeight() <= declarationHeights.getOrDefault(update.header().ledger(), -1L);
+          if (wasInFlight) {
+            racingPayments.put(computeRequestId(transfer), key);
+          }
+          long timeMillis = (wasInFlight ? debit : update.header()).timeMillis();
           // A repair repeats a void credit, possibly after the expiry.
-          checkPayment(
-              transfer, creditTimesMillis.computeIfAbsent(key, _ -> update.header().timeMillis()));
+          checkPayment(transfer, creditTimesMillis.computeIfAbsent(key, _ -> timeMillis));
         }
       }
     }
@@ -58,11 +87,25 @@ final class PaymentRequests implements CommittedUpdateListener {
     }
   }
 
+  /**
+   * Returns whether the request of this payment was paid, after a declared base, by another payment
+   * that was in flight then.
+   */
+  boolean hasLostRace(Address payer, UUID id) {
+    PaymentKey key = new PaymentKey(payer, id);
+    Action.Transfer transfer = transfers.get(key);
+    return transfer != null
+        && !racingPayments.getOrDefault(computeRequestId(transfer), key).equals(key);
+  }
+
+  private static UUID computeRequestId(Action.Transfer transfer) {
+    return Objects.requireNonNull(transfer.terms())
+        .computeRequestId(transfer.recipient(), transfer.amount(), transfer.memo());
+  }
+
   private void checkPayment(Action.Transfer transfer, long timeMillis) {
     RequestTerms terms = Objects.requireNonNull(transfer.terms());
-    UUID requestId =
-        terms.computeRequestId(transfer.recipient(), transfer.amount(), transfer.memo());
-    if (!paidRequestIds.add(requestId) || timeMillis >= terms.expires() * 1000) {
+    if (!paidRequestIds.add(computeRequestId(transfer)) || timeMillis >= terms.expires() * 1000) {
       throw new InvariantViolation(
           "RequestsArePaidOnce",
           "transfer=%s paid its request again or late, at timeMillis=%d",

@@ -27,6 +27,7 @@ public final class SimulatedNetwork {
     private int lossPercent;
     private long extraDelayMicros;
     private long lastArrivalMicros;
+    private long lastFilteredMicros = Long.MIN_VALUE / 2;
     private boolean resetScheduled;
     private long countedInterval;
     private int messageCount;
@@ -98,6 +99,14 @@ public final class SimulatedNetwork {
 
   public Link getLink(int sender, int recipient) {
     return links[sender][recipient];
+  }
+
+  /** Returns whether the link loses and delays nothing, and no filter has for a block. */
+  public boolean isLinkHealthy(int sender, int recipient) {
+    long nowMicros = world.getLoop().getTimeMicros();
+    Link link = links[sender][recipient];
+    return link.isHealthy(nowMicros)
+        && nowMicros - link.lastFilteredMicros > EventLoop.BLOCK_MICROS;
   }
 
   /** Returns the filters whose messages are lost. */
@@ -205,6 +214,7 @@ public final class SimulatedNetwork {
   private boolean isFiltered(int sender, int recipient, PeerMessage message) {
     for (MessageFilter filter : dropFilters) {
       if (filter.matchesMessage(sender, recipient, message)) {
+        links[sender][recipient].lastFilteredMicros = world.getLoop().getTimeMicros();
         return true;
       }
     }

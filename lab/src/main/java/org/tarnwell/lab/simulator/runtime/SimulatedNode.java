@@ -72,6 +72,7 @@ public final class SimulatedNode {
   private Runnable exitListener = () -> {};
   private Runnable corruptionListener = () -> {};
   private int startCount;
+  private long startMicros;
   private int pauseCount;
   private long extraSyncMicros;
   private long failoverTimeoutMicros;
@@ -181,6 +182,10 @@ public final class SimulatedNode {
     return process == null ? null : process.node.getQueries().findHeldUpdate(ledger);
   }
 
+  public long getStartMicros() {
+    return startMicros;
+  }
+
   int getStartCount() {
     return startCount;
   }
@@ -195,6 +200,7 @@ public final class SimulatedNode {
       return;
     }
     startCount++;
+    startMicros = world.getLoop().getTimeMicros();
     refusesConnections = false;
     openCalls.clear();
     NodeProcess started = new NodeProcess();

@@ -96,6 +96,22 @@ public record Topology(
         silenceBlocks);
   }
 
+  public Topology withOtherQuorumSize(int size) {
+    return new Topology(
+        operatorCount,
+        quorumSize,
+        size,
+        blockCapacity,
+        liquidity,
+        linkLatencyMicros,
+        syncLatencyMicros,
+        verifyLatencyMicros,
+        encodeMessages,
+        tuning,
+        failoverTimeoutMicros,
+        silenceBlocks);
+  }
+
   public Topology withLiquidity(long amount) {
     return new Topology(
         operatorCount,

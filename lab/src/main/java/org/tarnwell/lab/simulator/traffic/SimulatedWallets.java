@@ -52,6 +52,7 @@ public final class SimulatedWallets {
   private final ProofVerifier proofs;
   private final Map<Address, Signer> signers = new HashMap<>();
   private @Nullable SimulatedSession session;
+  private Consumer<SimulatedRequest> requestListener = _ -> {};
 
   public SimulatedWallets(
       World world, FaultModel model, Invariants invariants, SimulatedAccounts accounts) {
@@ -85,6 +86,16 @@ public final class SimulatedWallets {
 
   public SimulatedSession getSession() {
     return Objects.requireNonNull(session);
+  }
+
+  /** Ends every call without an answer, as after a loss of commits that it may depend on. */
+  public void abandonCalls() {
+    calls.abandonCalls();
+    invariants.getTransferDeadline().removeUndebitedTransfers();
+  }
+
+  void setRequestListener(Consumer<SimulatedRequest> listener) {
+    requestListener = listener;
   }
 
   public @Nullable String findPendingCall() {
@@ -163,6 +174,8 @@ public final class SimulatedWallets {
   /** Sends signedRequest until its outcome is proven. It may have been sent before. */
   public SimulatedRequest submitRequest(SignedRequest signedRequest) {
     SimulatedRequest pending = new SimulatedRequest(signedRequest, world.getLoop());
+    requestListener.accept(pending);
+    invariants.recordSubmission(signedRequest.request());
     sendRequest(pending);
     return pending;
   }

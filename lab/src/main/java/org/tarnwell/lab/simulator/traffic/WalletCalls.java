@@ -73,6 +73,10 @@ public final class WalletCalls {
     world.getLoop().scheduleTask(needsMembers ? 0 : FIRST_ESCALATION_MICROS, pending::escalateCall);
   }
 
+  void abandonCalls() {
+    pendingCalls.clear();
+  }
+
   /** Describes a call that has no accepted answer yet, or returns null. */
   public @Nullable String findPendingCall() {
     return pendingCalls.stream()

@@ -1,12 +1,12 @@
 import assert from "node:assert/strict";
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
-import { cpSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { appendFileSync, cpSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { serialize } from "node:v8";
-import { checkRecord } from "../src/checks/index.js";
-import { CheckSession } from "../src/session.js";
-import { ROOT_DIRECTORY, requireValue, runLauncher, waitUntil } from "../src/support.js";
+import { checkRecord } from "./checks/index.js";
+import { CheckSession } from "./session.js";
+import { ROOT_DIRECTORY, requireValue, runLauncher, waitUntil } from "./support.js";
 
 export type ProcessName = number | "chain";
 
@@ -37,8 +37,8 @@ export class ServerProcess {
   }
 }
 
-/** The production processes of a `tarnwell cluster`, restarted as children of the test. */
-export class TestCluster {
+/** The production processes of a `tarnwell cluster`, restarted as children of this process. */
+export class ProcessCluster {
   readonly directory = mkdtempSync(`${tmpdir()}/promise-check-`);
   readonly networkFile = `${this.directory}/net/network.json`;
   readonly names: ProcessName[];
@@ -77,11 +77,16 @@ export class TestCluster {
   /** Ends the session and checks its record. A violation keeps the data, logs and record. */
   async assertPromisesHeld(session: CheckSession): Promise<void> {
     const violations = checkRecord(await session.finishRun());
-    this.hasViolation = violations.length > 0;
-    writeFileSync(`${this.directory}/record.v8`, serialize(session.record));
-    for (const [name, { log }] of this.processes)
-      writeFileSync(`${this.directory}/${name}.log`, log);
+    if (violations.length > 0) this.keepEvidence(session.record);
     assert.deepEqual(violations, [], `${JSON.stringify(violations)} in ${this.directory}`);
+  }
+
+  /** Writes the logs and `record` beside the data, and keeps `stopCluster` from deleting them. */
+  keepEvidence(record: object): void {
+    this.hasViolation = true;
+    writeFileSync(`${this.directory}/record.v8`, serialize(record));
+    for (const [name, { log }] of this.processes)
+      appendFileSync(`${this.directory}/${name}.log`, log);
   }
 
   createSession(seed: number): CheckSession {
@@ -106,6 +111,7 @@ export class TestCluster {
       `${this.getDirectory(name)}/config.json`,
       environment,
     );
+    appendFileSync(`${this.directory}/${name}.log`, this.processes.get(name)?.log ?? "");
     this.processes.set(name, server);
     return server;
   }

@@ -1,0 +1,21 @@
+# Checkers that declare a loss
+
+**Problem.** Release 0.4.0 lost payments only on the recovery path, and no checker had taken it under a strict rule. The simulator's administrator declared nothing that could lose a commit, and a script that allowed a loss allowed any.
+
+**The rule** comes from the issue and not from the product's search: a completed payment may vanish only if no surviving disk of a running node holds it, or two valid branches conflict, and the command said so.
+
+## Decisions
+
+- **What a node holds is read once, right after the disks are lost.** Reading it at the declaration would excuse a node that deletes its copy in between.
+- **The simulator reads the stores, and the black-box checker infers.** From outside, the signers of a payment's certificate and the node that answered have it. That misses other holders, and takes the command's word for a conflict.
+- **The simulator judges committed payments, not only those that a wallet saw completed.** That includes an update whose certificate no node has collected.
+- **Wallets abandon their calls when a base voids commits.** A call may wait for a void debit, whose channel sequence is used again. Each completed payment is sent again at the end instead.
+- **One running node keeps each ledger's genesis.** Without it the wallets do not exist, and no traffic can follow.
+- **The administrator postpones steps, and omits none.** A first version could skip the salvage for good, and so blamed 0.4.0 for waits that the runbook ends.
+- **Not covered:** dishonest nodes beside lost disks (`OfferedUpdatesTest` scripts some), missing liquidity, `waive-repair`, `--withheld` and `--keep`.
+
+## Results
+
+On 22cc4dc4, with the commands ported, 4 of the first 40 seeds void a payment that a running node holds, and one refunds a completed payment.
+
+On the rewritten declaration, the first 950 seeds found a withdrawal that was paid twice, a base that no member appended, and [a refunded payment](bugs/competing-payment-refunds-completed-one.md).

@@ -1,0 +1,225 @@
+package org.tarnwell.lab.simulator.invariant;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tarnwell.lab.simulator.fault.FaultModel;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
+import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
+import org.tarnwell.lab.simulator.runtime.SimulatedNode;
+import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.ledger.Ledger;
+import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.update.Header;
+import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.replication.host.NodeStatus;
+
+/**
+ * Tells whether the brief promises a transfer its deadline now, and which open bug of
+ * docs/known-issues.md can delay it. Each request parameter is null after the transfer's debit.
+ */
+final class TransferConditions {
+  /** An idle ledger commits once per block. */
+  private static final long MAX_COMMIT_GAP_MICROS = EventLoop.BLOCK_MICROS * 5 / 4;
+
+  private static final int REPAIR_BLOCKS = 3;
+
+  private record Commit(int epoch, long timeMicros) {}
+
+  private record LedgerCondition(boolean isLive, boolean isBackfilling, @Nullable String openBug) {}
+
+  private final World world;
+  private final FaultModel model;
+  private final IntFunction<Ledger> getReferenceLedger;
+  private final Predicate<Request> hasResult;
+  private final Map<Integer, Commit> lastCommits = new HashMap<>();
+  private final Map<Integer, NodeStatus> sampledStatuses = new HashMap<>();
+  private final Map<Integer, LedgerCondition> sampledLedgers = new HashMap<>();
+  private final Map<TransferRoute, Boolean> sampledPartitions = new HashMap<>();
+
+  TransferConditions(
+      World world,
+      FaultModel model,
+      IntFunction<Ledger> getReferenceLedger,
+      Predicate<Request> hasResult) {
+    this.world = world;
+    this.model = model;
+    this.getReferenceLedger = getReferenceLedger;
+    this.hasResult = hasResult;
+  }
+
+  void recordCommit(Header header) {
+    lastCommits.put(header.ledger(), new Commit(header.epoch(), world.getLoop().getTimeMicros()));
+  }
+
+  /** Discards the conditions that were computed at an earlier time. */
+  void beginSample() {
+    sampledStatuses.clear();
+    sampledLedgers.clear();
+    sampledPartitions.clear();
+  }
+
+  /** Returns whether request is decided or expired, or a ledger has no honest majority. */
+  boolean hasEnded(TransferRoute route, @Nullable Request request) {
+    return route
+            .streamLedgers()
+            .anyMatch(ledger -> ledger >= world.getChainLedgerCount() || model.isCaptured(ledger))
+        || (request != null
+            && (hasResult.test(request) || world.getChain().getHeight() > request.expiry()));
+  }
+
+  /**
+   * Returns whether both ledgers have a live operator, neither repairs the loss of a commit, and a
+   * wallet that has yet to be debited reaches its quorum.
+   */
+  boolean isPromised(TransferRoute route, @Nullable Request request) {
+    return route.streamLedgers().allMatch(ledger -> getCondition(ledger).isLive())
+        && !getReferenceLedger.apply(route.source()).isChannelHeld(route.destination())
+        && !getReferenceLedger.apply(route.destination()).isChannelHeld(route.source())
+        && (request == null
+            || (reachesMajority(world.getNetwork().getWalletEndpoint(), route.source())
+                // A split needs the ledgers of all its rows.
+                && request.action().listRecipients().stream()
+                    .map(Address::ledger)
+                    .allMatch(
+                        ledger ->
+                            ledger < world.getChainLedgerCount()
+                                && !model.isCaptured(ledger)
+                                && getCondition(ledger).isLive())));
+  }
+
+  @Nullable String findOpenBug(TransferRoute route, @Nullable Request request) {
+    if (sampledPartitions.computeIfAbsent(route, this::isPartitioned)) {
+      return "j23-deadline-across-partition";
+    }
+    if (request != null
+        && request.id().version() != 7
+        && getCondition(route.source()).isBackfilling()) {
+      return "payments-wait-for-backfilling-majority";
+    }
+    String sourceBug = getCondition(route.source()).openBug();
+    return sourceBug != null ? sourceBug : getCondition(route.destination()).openBug();
+  }
+
+  private boolean isPartitioned(TransferRoute route) {
+    return route.source() != route.destination()
+        && !hasMajority(route.source(), member -> reachesMajority(member, route.destination()));
+  }
+
+  private boolean reachesMajority(int endpoint, int ledger) {
+    return hasMajority(ledger, member -> areConnected(endpoint, member));
+  }
+
+  private boolean hasMajority(int ledger, Predicate<Integer> matchesMember) {
+    EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
+    return epoch.listMembers().stream().filter(matchesMember).count()
+        >= epoch.getThresholds().majority();
+  }
+
+  private boolean areConnected(int first, int second) {
+    SimulatedNetwork network = world.getNetwork();
+    return first == second
+        || (network.isLinkHealthy(first, second) && network.isLinkHealthy(second, first));
+  }
+
+  private LedgerCondition getCondition(int ledger) {
+    return sampledLedgers.computeIfAbsent(ledger, this::computeCondition);
+  }
+
+  /**
+   * Outside a reassignment, a ledger has a live operator while it commits under any leader, or
+   * while its honest operator serves and reaches a majority of honest members that serve.
+   */
+  private LedgerCondition computeCondition(int ledger) {
+    EpochRecord epoch = world.getChain().getCurrentEpoch(ledger);
+    Commit commit = lastCommits.get(ledger);
+    if (epoch.state() != EpochRecord.State.ACTIVE
+        || commit == null
+        || commit.epoch() < epoch.epoch()
+        || isAskingPeers(ledger)) {
+      return new LedgerCondition(false, false, null);
+    }
+    boolean isBackfilling =
+        !hasMajority(
+            ledger,
+            member -> {
+              NodeStatus.ReplicaStatus replica = findReplica(member, ledger);
+              return replica != null && replica.backfillHeight() == 0;
+            });
+    List<Integer> available =
+        epoch.listParticipants().stream().filter(node -> isAvailable(node, epoch)).toList();
+    boolean isPaused =
+        world.getLoop().getTimeMicros() - commit.timeMicros() > MAX_COMMIT_GAP_MICROS;
+    boolean isLive =
+        !isPaused
+            || (available.contains(epoch.operator()) && hasMajority(ledger, available::contains));
+    boolean awaitsDeadNode =
+        isPaused
+            && epoch.listParticipants().stream().anyMatch(node -> !world.getNode(node).isRunning())
+            && available.stream()
+                .anyMatch(node -> world.getNode(node).getStartMicros() > commit.timeMicros());
+    return new LedgerCondition(
+        isLive,
+        isBackfilling,
+        awaitsDeadNode
+            ? "restarts-beside-dead-member-pause-ledger"
+            : findStallBug(epoch, available, isPaused));
+  }
+
+  /** Each of these bugs needs so many faulty members that the others lack the vote threshold. */
+  private @Nullable String findStallBug(
+      EpochRecord epoch, List<Integer> available, boolean isPaused) {
+    int voteThreshold = epoch.getThresholds().voteThreshold();
+    List<Integer> honest =
+        epoch.listMembers().stream().filter(member -> !model.isCorruptSeat(member, epoch)).toList();
+    if (honest.size() < voteThreshold) {
+      return "j31-slow-minority";
+    }
+    if (honest.stream().filter(available::contains).count() >= voteThreshold) {
+      return null;
+    }
+    if (honest.size() < epoch.members().size()) {
+      return "late-transfer-in-random-seeds";
+    }
+    return isPaused ? "j28-minority-pauses-ledger" : null;
+  }
+
+  /**
+   * A declared base ends its reassignment with up to 3 blocks in which the ledger asks its peers.
+   */
+  private boolean isAskingPeers(int ledger) {
+    Ledger reference = getReferenceLedger.apply(ledger);
+    return IntStream.range(0, world.getChainLedgerCount())
+        .anyMatch(
+            peer ->
+                reference.isChannelHeld(peer)
+                    && world.getChain().getHeight() < reference.getHeldAt(peer) + REPAIR_BLOCKS);
+  }
+
+  private boolean isAvailable(int id, EpochRecord epoch) {
+    SimulatedNode node = world.getNode(id);
+    NodeStatus.ReplicaStatus replica = findReplica(id, epoch.ledger());
+    return !model.isCorruptSeat(id, epoch)
+        && node.canReachChain()
+        && !node.isDiskStalled()
+        && areConnected(id, epoch.operator())
+        && replica != null
+        && replica.phase() == NodeStatus.Phase.SERVING;
+  }
+
+  private NodeStatus.@Nullable ReplicaStatus findReplica(int node, int ledger) {
+    NodeStatus status =
+        sampledStatuses.computeIfAbsent(node, _ -> world.getNode(node).findStatus());
+    return status == null
+        ? null
+        : status.replicas().stream()
+            .filter(replica -> replica.ledger() == ledger)
+            .findFirst()
+            .orElse(null);
+  }
+}
