@@ -32,3 +32,14 @@ Each of the other 11 was put on the class path of the test classes nearest to it
 | a syncing member denies a wallet | New: `RestoreScenariosTest.restoredMemberDeniesNoWallet` |
 | refunds count towards a channel's backlog | `HostileSourceTest.unacknowledgedRefundsDoNotBlockPayments` |
 | a delivery may fill an update | `HostileSourceTest.refusesAProofPaddedWithAncestors` |
+
+## A test for every mutant
+
+The script has since grown to 54 mutants, and exited with 1 for each that the seeds missed. Finding the rest by seeds would need a coalition that adapts to what it observes, which was not built.
+`TEST_CLASSES` now names a test class for every mutant, which the script runs if no seed catches it. Each class was run with its mutant on the class path, and failed. Three had to be tightened first:
+
+| mutant | why it survived | now |
+| --- | --- | --- |
+| members keep no certificate of an executed delivery | A declaration now keeps the update without that certificate | The test also requires a destination's member to submit it |
+| the handshake omits a proposal after a handover | The rollback was detected without that answer | The test also requires the answer |
+| a relocation vacates a member that fits | The only test demoted the first seat | `CapacityTest.demotionOfOneMemberVacatesOnlyItsSeat` |

@@ -3,11 +3,13 @@
 
 Each mutant is compiled into a temporary directory that precedes the real classes on the class path,
 so the checkout does not change. A seed catches a mutant if it fails there and passes on the real
-code. Exits 0 only if every selected mutant is caught.
+code. If none does, the mutant's test class must fail in a copy of the checkout. Exits 0 only if
+every selected mutant is caught.
 """
 import argparse
 import json
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -188,33 +190,85 @@ MUTANTS = {
     ],
 }
 
+# The test class that fails for a mutant, by the first regular expression that matches its name.
+TEST_CLASSES = {
+    "^grant:": "GrantTest",
+    "^fee:": "FeeChangeTest",
+    "^tags:": "RequestTagScenariosTest",
+    "^checkpoint:": "CheckpointTest",
+    "^co-sign after|^report with|^sign again|^vote with|^members sign without": "SigningRulesTest",
+    "^the selection|^select on": "BaseSelectorTest",
+    "echo": "EchoRulesTest",
+    "^co-sign with|^a frozen member": "LockRulesTest",
+    "^a witness": "WitnessTest",
+    "^send signatures": "SyncBeforeSendTest",
+    "^a majority removes": "SeatTest",
+    "^invalid updates|^members keep no": "ReportSuppressionTest",
+    "^each commit|^each anchor": "LivenessScenariosTest",
+    "^escalations": "CensorshipScenariosTest",
+    "^a history page": "ArchiveTest",
+    "^an update of a later epoch": "CancelledHandoverTest",
+    "^the handshake|^a syncing member": "RestoreScenariosTest",
+    "^refunds count|^a delivery": "HostileSourceTest",
+    "^draws|^an outgrown|^each undersized|^a relocation": "CapacityTest",
+}
+
+
+def find_test_file(name: str) -> Path:
+    """Returns the source of the test class of the mutant name. Exits unless there is exactly one."""
+    test_class = next((test for pattern, test in TEST_CLASSES.items() if re.search(pattern, name)), None)
+    paths = list(ROOT.glob(f"*/src/test/**/{test_class}.java"))
+    if len(paths) != 1:
+        sys.exit(f"{len(paths)} files hold test class {test_class} of mutant {name!r}; expected 1")
+    return paths[0].relative_to(ROOT)
+
+
+def run_test(checkout: Path, test_file: Path) -> bool:
+    """Returns whether the test class passes. Exits if it does not run."""
+    command = ["bin/mvn", "-B", "test", "-pl", test_file.parts[0], "-am", f"-Dtest={test_file.stem}"]
+    result = subprocess.run(command, cwd=checkout, capture_output=True, text=True, check=False)
+    if "Tests run:" not in result.stdout:
+        sys.exit(f"{test_file.stem} did not run:\n{result.stdout[-2000:]}")
+    return result.returncode == 0
+
+
+def is_caught_by_test(edits: list[Edit], test_file: Path) -> bool:
+    with tempfile.TemporaryDirectory() as directory:
+        checkout = Path(directory) / "checkout"
+        shutil.copytree(ROOT, checkout, ignore=shutil.ignore_patterns(".git", "build", "node_modules", "target"))
+        if not run_test(checkout, test_file):
+            sys.exit(f"{test_file.stem} fails without a mutant")
+        for path, source in mutate_sources(edits).items():
+            (checkout / path).write_text(source)
+        return not run_test(checkout, test_file)
+
 
 def find_jdk() -> Path:
     script = 'source "$0"/bin/lib/jdk.sh && find_jdk javac && echo "$JAVA_HOME"'
     return Path(subprocess.check_output(["bash", "-c", script, ROOT], text=True).strip())
 
 
-def mutate_sources(edits: list[Edit]) -> dict[str, str]:
-    """Returns the mutated texts by file name. Exits unless each pattern matches once."""
+def mutate_sources(edits: list[Edit]) -> dict[Path, str]:
+    """Returns the mutated texts by their paths in the checkout. Exits unless each pattern matches once."""
     sources = {}
     for edit in edits:
         file_name = f"{edit.class_name}.java"
-        if file_name not in sources:
-            modules = ("protocol", "ledger", "settlement", "replication")
-            paths = [path for module in modules for path in (ROOT / module / "src/main").rglob(file_name)]
-            if len(paths) != 1:
-                sys.exit(f"{len(paths)} files are named {file_name}; expected 1")
-            sources[file_name] = paths[0].read_text()
+        modules = ("protocol", "ledger", "settlement", "replication")
+        paths = [path for module in modules for path in (ROOT / module / "src/main").rglob(file_name)]
+        if len(paths) != 1:
+            sys.exit(f"{len(paths)} files are named {file_name}; expected 1")
+        path = paths[0].relative_to(ROOT)
+        sources.setdefault(path, paths[0].read_text())
         pattern = r"\s+".join(map(re.escape, edit.original.split()))
-        sources[file_name], match_count = re.subn(pattern, edit.replacement, sources[file_name])
+        sources[path], match_count = re.subn(pattern, edit.replacement, sources[path])
         if match_count != 1:
             sys.exit(f"{file_name} has {match_count} matches of {edit.original!r}; expected 1")
     return sources
 
 
 def compile_mutant(jdk: Path, edits: list[Edit], output_directory: Path) -> None:
-    for file_name, source in mutate_sources(edits).items():
-        (output_directory / file_name).write_text(source)
+    for path, source in mutate_sources(edits).items():
+        (output_directory / path.name).write_text(source)
     command = [jdk / "bin/javac", "-parameters", "-cp", CLASS_PATH, "-d", output_directory]
     subprocess.run([*command, *output_directory.glob("*.java")], check=True)
 
@@ -243,13 +297,14 @@ def find_catching_seed(jdk: Path, class_path: str, seed_count: int, thread_optio
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--count", type=int, default=10_000, help="the most seeds per mutant; 0 only compiles them")
+    parser.add_argument("--count", type=int, default=300, help="the most seeds per mutant; 0 runs only the tests")
     parser.add_argument("--threads", help="default: one per core")
     parser.add_argument("--only", default="", help="a regular expression that selects mutants by name")
-    parser.add_argument("--patterns-only", action="store_true", help="only check that each pattern matches once")
+    parser.add_argument("--patterns-only", action="store_true", help="only check the patterns and the names of the tests")
     arguments = parser.parse_args()
-    for edits in MUTANTS.values():
+    for name, edits in MUTANTS.items():
         mutate_sources(edits)
+        find_test_file(name)
     if arguments.patterns_only:
         return 0
     thread_options = ["--threads", arguments.threads] if arguments.threads else []
@@ -262,10 +317,15 @@ def main() -> int:
         with tempfile.TemporaryDirectory() as output_directory:
             compile_mutant(jdk, edits, Path(output_directory))
             failure = find_catching_seed(jdk, f"{output_directory}:{CLASS_PATH}", arguments.count, thread_options)
-        if arguments.count > 0:
-            missed_count += failure is None
-            verdict = f"caught by {failure['invariant']} at seed {failure['seed']}" if failure else "NOT DETECTED"
-            print(f"{name}: {verdict}", flush=True)
+        test_file = find_test_file(name)
+        if failure:
+            verdict = f"caught by {failure['invariant']} at seed {failure['seed']}"
+        elif is_caught_by_test(edits, test_file):
+            verdict = f"caught by {test_file.stem}"
+        else:
+            verdict = "NOT DETECTED"
+            missed_count += 1
+        print(f"{name}: {verdict}", flush=True)
     return 1 if missed_count else 0
 
 

@@ -306,6 +306,14 @@ class CapacityTest {
   }
 
   @Test
+  void demotionOfOneMemberVacatesOnlyItsSeat() {
+    setClass(2, 0, 29);
+    setLoad(0, LARGE_LOAD);
+    setClass(0, 3, 3);
+    assertThat(network.listSeats(0)).contains(1, 2, 4, 5).doesNotContain(3);
+  }
+
+  @Test
   void faultEndsTheWaitForHistory() {
     setClass(2, 20, 39);
     reportLoad(0, LARGE_LOAD);

@@ -3,6 +3,8 @@ package org.tarnwell.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import java.util.ArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +137,15 @@ class ReportSuppressionTest {
     ScriptedLeader leader = createLeader(1, List.of(0, 1, 2));
     Scenario scenario = leader.scenario;
     Execution debit = commitPayment(leader, scenario.getWallet(DESTINATION));
+    List<Integer> submitters = new ArrayList<>();
+    scenario.world.getObservers().add(new SimulationObserver() {
+      @Override
+      public void onSubmit(int sender, Transaction transaction) {
+        if (transaction instanceof Transaction.AddCertificate added && added.certificate().header().computeId().equals(debit.id())) {
+          submitters.add(sender);
+        }
+      }
+    });
     leader
         .branch
         .listOutboundDeliveries(debit)
@@ -152,6 +163,9 @@ class ReportSuppressionTest {
     scenario.world.getChain().declareLost(false, true, 4, 5);
     scenario.simulation.runUntil("a closed window", 35, () -> !scenario.listOutcomes().isEmpty());
     assertThat(scenario.awaitOutcome().base()).isEqualTo(debit.id());
+    if (isDestinationOperatorSilent) {
+      assertThat(submitters).anyMatch(sender -> sender != DESTINATION);
+    }
 
     scenario.faults.healAll();
     Address merchant = scenario.wallets.getAddress(DESTINATION, 2);

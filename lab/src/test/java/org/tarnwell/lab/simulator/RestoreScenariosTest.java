@@ -42,10 +42,14 @@ class RestoreScenariosTest {
           "an update of epoch 2", 12, () -> scenario.getCommittedHead().epoch() == 2);
       assertThat(scenario.getEpoch().epoch()).isOne();
     }
+    List<PeerMessage.Status> statuses = scenario.recordMessages(PeerMessage.Status.class);
     assertThat(scenario.faults.restoreDisk(image, false, 0.01)).isTrue();
     scenario.simulation.runBlocks(10);
     scenario.finishScenario();
 
+    assertThat(statuses)
+        .as("an answer that shows the operator its signature of epoch 1")
+        .anyMatch(status -> status.epoch() == 1 && status.head().epoch() == (hasRotation ? 2 : 1) && status.yourAttestation() != null && status.yourAttestation().signer() == 0);
     assertThat(events).contains("amnesia").doesNotContain("equivocation");
     assertThat(scenario.simulation.getModel().isByzantine(0))
         .as("an undetected rollback")
