@@ -35,7 +35,7 @@ Each of the other 11 was put on the class path of the test classes nearest to it
 
 ## A test for every mutant
 
-The script has since grown to 54 mutants, and exited with 1 for each that the seeds missed. Finding the rest by seeds would need a coalition that adapts to what it observes, which was not built.
+The script has since grown to 53 mutants, and exited with 1 for each that the seeds missed. Finding the rest by seeds would need a coalition that adapts to what it observes, which was not built.
 `TEST_CLASSES` now names a test class for every mutant, which the script runs if no seed catches it. Each class was run with its mutant on the class path, and failed. Three had to be tightened first:
 
 | mutant | why it survived | now |

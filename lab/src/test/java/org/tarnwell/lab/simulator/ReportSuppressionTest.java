@@ -2,9 +2,8 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.byzantine.Records;
 import org.tarnwell.lab.simulator.coalition.Rule;
 import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.ledger.Execution;
@@ -138,14 +138,19 @@ class ReportSuppressionTest {
     Scenario scenario = leader.scenario;
     Execution debit = commitPayment(leader, scenario.getWallet(DESTINATION));
     List<Integer> submitters = new ArrayList<>();
-    scenario.world.getObservers().add(new SimulationObserver() {
-      @Override
-      public void onSubmit(int sender, Transaction transaction) {
-        if (transaction instanceof Transaction.AddCertificate added && added.certificate().header().computeId().equals(debit.id())) {
-          submitters.add(sender);
-        }
-      }
-    });
+    scenario
+        .world
+        .getObservers()
+        .add(
+            new SimulationObserver() {
+              @Override
+              public void onSubmit(int sender, Transaction transaction) {
+                if (transaction instanceof Transaction.AddCertificate added
+                    && added.certificate().header().computeId().equals(debit.id())) {
+                  submitters.add(sender);
+                }
+              }
+            });
     leader
         .branch
         .listOutboundDeliveries(debit)

@@ -49,7 +49,12 @@ class RestoreScenariosTest {
 
     assertThat(statuses)
         .as("an answer that shows the operator its signature of epoch 1")
-        .anyMatch(status -> status.epoch() == 1 && status.head().epoch() == (hasRotation ? 2 : 1) && status.yourAttestation() != null && status.yourAttestation().signer() == 0);
+        .anyMatch(
+            status ->
+                status.epoch() == 1
+                    && status.head().epoch() == (hasRotation ? 2 : 1)
+                    && status.yourAttestation() != null
+                    && status.yourAttestation().signer() == 0);
     assertThat(events).contains("amnesia").doesNotContain("equivocation");
     assertThat(scenario.simulation.getModel().isByzantine(0))
         .as("an undetected rollback")
