@@ -557,6 +557,10 @@ export interface LedgerCapacity {
   seatClass: number;
   relocating: boolean;
 }
+export interface LedgerHolder {
+  ledger: number;
+  node: number;
+}
 export interface LedgerLoad {
   ledger: number;
   load: Load;
@@ -604,6 +608,7 @@ export interface LossDeclaration {
   chainHeight: bigint;
   ignoredNodes?: number[];
   preferredUpdates?: UpdateId[];
+  otherHolders?: LedgerHolder[];
 }
 export interface LostMembers {
   ledger: number;
@@ -668,6 +673,7 @@ export interface Recovery {
   floor: UpdateId;
   ignoredNodes: number[];
   preferredUpdates: string[];
+  otherHolders: number[];
 }
 export interface Removal {
   member: number;
@@ -1563,6 +1569,7 @@ export interface Schema {
   "FeeSchedule": FeeSchedule;
   "FraudVerdict": FraudVerdict;
   "LedgerCapacity": LedgerCapacity;
+  "LedgerHolder": LedgerHolder;
   "LedgerLoad": LedgerLoad;
   "LedgerRecord": LedgerRecord;
   "LiquidityTopUp": LiquidityTopUp;
@@ -1857,12 +1864,13 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "FeeSchedule": {"fields":[["openingFee","opening_fee","long"],["changes","changes","FeeChange[]"]]},
   "FraudVerdict": {"domain":13,"fields":[["invalidUpdate","invalid_update","UpdateId"],["isProposerOnly","is_proposer_only","boolean"]],"plainFieldCount":1,"formats":[1,2]},
   "LedgerCapacity": {"fields":[["ledger","ledger","int"],["peakLoad","peak_load","Load"],["seatClass","seat_class","int"],["relocating","relocating","boolean"]]},
+  "LedgerHolder": {"fields":[["ledger","ledger","int"],["node","node","int"]]},
   "LedgerLoad": {"fields":[["ledger","ledger","int"],["load","load","Load"]]},
   "LedgerRecord": {"fields":[["id","id","int"],["fee","fee","long"],["minimumHeadroom","minimum_headroom","long"],["quorumSize","quorum_size","int"],["createdAt","created_at","long"],["currentEpoch","current_epoch","int"],["pendingEpoch","pending_epoch","int"],["nextEpoch","next_epoch","int"],["stake","stake","long"],["vault","vault","Vault"],["takeover","takeover","Takeover?"],["vacancy","vacancy","Vacancy?"],["removals","removals","Removal[]"],["heldStakes","held_stakes","StakeRecord[]"],["feeChanges","fee_changes","FeeChange[]"]],"plainFieldCount":11,"formats":[1,1,1,1,1,1,1,1,1,1,1,2,2,2,4]},
   "LiquidityTopUp": {"domain":85,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["amount","amount","long"],["chainHeight","chain_height","long"]]},
   "Load": {"fields":[["entryRate","entry_rate","long"],["entryCount","entry_count","long"]]},
   "LoadReport": {"domain":161,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["member","member","int"],["chainHeight","chain_height","long"],["load","load","Load"]]},
-  "LossDeclaration": {"domain":90,"fields":[["operators","operators","int[]"],["recoveredOperators","recovered_operators","int[]"],["ledger","ledger","int?"],["withheld","withheld","boolean"],["forced","forced","boolean"],["chainHeight","chain_height","long"],["ignoredNodes","ignored_nodes","int[]"],["preferredUpdates","preferred_updates","UpdateId[]"]],"plainFieldCount":6,"formats":[1,1,1,1,1,1,5,5]},
+  "LossDeclaration": {"domain":90,"fields":[["operators","operators","int[]"],["recoveredOperators","recovered_operators","int[]"],["ledger","ledger","int?"],["withheld","withheld","boolean"],["forced","forced","boolean"],["chainHeight","chain_height","long"],["ignoredNodes","ignored_nodes","int[]"],["preferredUpdates","preferred_updates","UpdateId[]"],["otherHolders","other_holders","LedgerHolder[]"]],"plainFieldCount":6,"formats":[1,1,1,1,1,1,5,5,5]},
   "LostMembers": {"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["members","members","int[]"],["recovery","recovery","Recovery?"]],"plainFieldCount":3,"formats":[1,1,1,5]},
   "MemberPresence": {"domain":83,"fields":[["operator","operator","int"],["chainHeight","chain_height","long"]]},
   "NetworkDescriptor": {"fields":[["version","version","int"],["networkId","network_id","hash"],["chainKey","chain_key","public_key"],["chainUrl","chain_url","string"],["blockIntervalMs","block_interval_ms","int"],["certificateAuthority","certificate_authority","string?"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2]},
@@ -1873,7 +1881,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "OrderRequest": {"domain":86,"fields":[["account","account","public_key"],["id","id","uuid"],["expiry","expiry","long"],["instruction","instruction","AccountOrder.Instruction"]]},
   "PayoutApproval": {"domain":84,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["entryHash","entry_hash","hash"]]},
   "Presence": {"domain":16,"fields":[["ledger","ledger","int"],["epoch","epoch","int"]]},
-  "Recovery": {"fields":[["startedAt","started_at","long"],["floor","floor","UpdateId"],["ignoredNodes","ignored_nodes","int[]"],["preferredUpdates","preferred_updates","hash[]"]]},
+  "Recovery": {"fields":[["startedAt","started_at","long"],["floor","floor","UpdateId"],["ignoredNodes","ignored_nodes","int[]"],["preferredUpdates","preferred_updates","hash[]"],["otherHolders","other_holders","int[]"]]},
   "Removal": {"fields":[["member","member","int"],["requestedAt","requested_at","long"],["deadline","deadline","long"]]},
   "RepairApproval": {"domain":151,"fields":[["ledger","ledger","int"],["voidHead","void_head","VoidHead"],["chainHeight","chain_height","long"]]},
   "Report": {"domain":12,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["member","member","int"],["proof","proof","QuorumProof?"],["hashes","hashes","hash[]"],["handover","handover","Header?"],["verdict","verdict","Verdict"],["invalidUpdate","invalid_update","UpdateId?"],["notVoting","not_voting","int[]"],["recovered","recovered","boolean"],["secret","secret","hash?"]]},

@@ -21,6 +21,7 @@ import org.tarnwell.protocol.api.SelectionStatus;
 import org.tarnwell.protocol.api.UnprovenWithdrawal;
 import org.tarnwell.protocol.api.UpdateLink;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.SignedSelection;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Header;
@@ -93,7 +94,9 @@ public final class BaseSearch implements HolderSearch {
               ? Round.DONE
               : round == Round.MEMBERS ? Round.HOLDERS : Round.SELECTIONS;
       if (round == Round.HOLDERS) {
-        listHolders().stream()
+        // A salvage can bring a ledger to any node.
+        state.operators.stream()
+            .map(OperatorRecord::id)
             .filter(node -> !answers.containsKey(node) && !silentNodes.contains(node))
             .forEach(awaitedNodes::add);
       } else if (round == Round.SELECTIONS) {
@@ -248,7 +251,7 @@ public final class BaseSearch implements HolderSearch {
 
   /** Returns the possible holders that did not answer. */
   public List<Integer> listSilentHolders() {
-    return List.copyOf(silentNodes);
+    return listHolders().stream().filter(silentNodes::contains).toList();
   }
 
   private OfferTree createTree() {
@@ -310,11 +313,22 @@ public final class BaseSearch implements HolderSearch {
     }
     Set<UpdateLink> rejected =
         createTree().listSubtrees(listMajorityClaims(SelectionStatus::rejectedLinks));
-    for (int holder : listHolders()) {
+    NavigableSet<Integer> participants = listHolders();
+    NavigableSet<Integer> holders = new TreeSet<>(participants);
+    holders.addAll(answers.keySet());
+    for (int holder : holders) {
       String obstacle =
           ignoredHolders.contains(holder) ? null : describeHolder(holder, baseHeight, rejected);
       if (obstacle != null) {
-        obstacles.add("operator=" + holder + " " + obstacle);
+        obstacles.add(
+            "operator="
+                + holder
+                + " "
+                + obstacle
+                + (participants.contains(holder)
+                    ? ""
+                    : ". If the members do not fetch them, salvage a copy of its store on one of members="
+                        + epoch.listMembers()));
       }
     }
     return obstacles;

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerHolder;
 import org.tarnwell.protocol.chain.LossDeclaration;
 import org.tarnwell.protocol.chain.LostMembers;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -87,6 +88,7 @@ final class Declarations {
           for (LedgerState ledger : searched) {
             ledger.declaredAt = declaration.chainHeight();
             ledger.ignoredNodes = declaration.ignoredNodes();
+            ledger.otherHolders = listOtherHolders(ledger, declaration);
             ledger.preferredUpdates = listPreferredUpdates(ledger, declaration);
           }
           released.forEach(
@@ -114,7 +116,15 @@ final class Declarations {
 
   private static boolean changesRecovery(LedgerState ledger, LossDeclaration declaration) {
     return !ledger.ignoredNodes.equals(declaration.ignoredNodes())
+        || !ledger.otherHolders.equals(listOtherHolders(ledger, declaration))
         || !ledger.preferredUpdates.equals(listPreferredUpdates(ledger, declaration));
+  }
+
+  private static List<Integer> listOtherHolders(LedgerState ledger, LossDeclaration declaration) {
+    return declaration.otherHolders().stream()
+        .filter(holder -> holder.ledger() == ledger.id)
+        .map(LedgerHolder::node)
+        .toList();
   }
 
   private static List<Hash> listPreferredUpdates(LedgerState ledger, LossDeclaration declaration) {

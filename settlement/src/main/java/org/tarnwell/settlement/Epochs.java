@@ -147,6 +147,7 @@ final class Epochs {
     ledger.lostMembers = List.of();
     ledger.ignoredNodes = List.of();
     ledger.preferredUpdates = List.of();
+    ledger.otherHolders = List.of();
     ledger.recovery = null;
     ledger.selectedBase = null;
     ledger.completedAt = 0;

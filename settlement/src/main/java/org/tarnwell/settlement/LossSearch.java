@@ -3,6 +3,7 @@ package org.tarnwell.settlement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.HeldUpdate;
 import org.tarnwell.protocol.api.UpdateLink;
 import org.tarnwell.protocol.chain.EpochRecord;
+import org.tarnwell.protocol.chain.LedgerHolder;
 import org.tarnwell.protocol.chain.LossDeclaration;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
@@ -43,6 +45,9 @@ public final class LossSearch implements HolderSearch {
   private final Set<Query> unanswered = new LinkedHashSet<>();
   private final Map<Integer, OfferTree> trees = new TreeMap<>();
   private final Map<Integer, NavigableSet<Integer>> silentHolders = new TreeMap<>();
+  private final Set<Query> participants = new HashSet<>();
+
+  /** The queries of the participants and other holders that have answered. */
   private final Set<Query> answered = new LinkedHashSet<>();
 
   LossSearch(ChainState state, Signer chainSigner, LossDeclaration declaration) {
@@ -62,7 +67,9 @@ public final class LossSearch implements HolderSearch {
       if (ledger.isFrozen() || remainingCount < epoch.getThresholds().voteThreshold()) {
         int firstEpoch = Objects.requireNonNull(epoch.start()).epoch();
         OfferTree.listParticipants(state, ledger.id, firstEpoch, Long.MAX_VALUE)
-            .forEach(node -> unanswered.add(new Query(ledger.id, node)));
+            .forEach(node -> participants.add(new Query(ledger.id, node)));
+        // A salvage can bring a ledger to any node.
+        state.operators.forEach(operator -> unanswered.add(new Query(ledger.id, operator.id())));
       }
     }
   }
@@ -75,12 +82,20 @@ public final class LossSearch implements HolderSearch {
   @Override
   public void addAnswer(Query query, @Nullable HeldUpdate answer) {
     unanswered.remove(query);
+    LedgerState ledger = state.requireLedger(query.ledger());
     if (answer == null || answer.operator() != query.node()) {
-      silentHolders.computeIfAbsent(query.ledger(), _ -> new TreeSet<>()).add(query.node());
+      if (participants.contains(query) || ledger.otherHolders.contains(query.node())) {
+        silentHolders.computeIfAbsent(query.ledger(), _ -> new TreeSet<>()).add(query.node());
+      }
+      return;
+    }
+    long startHeight = Objects.requireNonNull(ledger.getCurrentEpoch().start()).height();
+    if (!participants.contains(query)
+        && answer.storedHeight() < Math.max(1, startHeight)
+        && answer.offer().links().isEmpty()) {
       return;
     }
     answered.add(query);
-    LedgerState ledger = state.requireLedger(query.ledger());
     long floorHeight = ledger.getHighestProvenHeight();
     trees
         .computeIfAbsent(ledger.id, _ -> new OfferTree())
@@ -119,7 +134,7 @@ public final class LossSearch implements HolderSearch {
         .forEach(
             query ->
                 risks.add(
-                    "ledger=%d keeps only those updates of operator=%d that its node serves within a block"
+                    "ledger=%d does not wait for the updates that operator=%d holds"
                         .formatted(query.ledger(), query.node())));
     List<UpdateId> preferredUpdates = new ArrayList<>();
     for (OfferTree tree : trees.values()) {
@@ -140,7 +155,13 @@ public final class LossSearch implements HolderSearch {
             declaration.forced(),
             declaration.chainHeight(),
             List.copyOf(ignoredNodes),
-            preferredUpdates);
+            preferredUpdates,
+            answered.stream()
+                .filter(
+                    query -> !participants.contains(query) && !excludedNodes.contains(query.node()))
+                .sorted(Comparator.comparingInt(Query::ledger).thenComparingInt(Query::node))
+                .map(query -> new LedgerHolder(query.ledger(), query.node()))
+                .toList());
     risks.addAll(0, Declarations.listRisks(state, completed));
     return new Outcome(
         new Transaction.DeclareLost(completed, chainSigner.signRecord(completed)),

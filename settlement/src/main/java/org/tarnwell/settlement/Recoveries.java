@@ -63,7 +63,8 @@ final class Recoveries {
             previous == null ? state.getNextHeight() : previous.startedAt(),
             ledger.getHighestProven(),
             ignoredNodes,
-            ledger.preferredUpdates);
+            ledger.preferredUpdates,
+            ledger.otherHolders);
     if (!ledger.recovery.equals(previous)) {
       Declarations.publishLostMembers(state, ledger);
     }

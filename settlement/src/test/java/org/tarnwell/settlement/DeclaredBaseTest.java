@@ -408,7 +408,14 @@ class DeclaredBaseTest {
         .asString()
         .contains("replaced store");
 
-    BaseSearch search = searchBase(answers, 0, 3);
+    answers.put(9, createAnswer(9, later));
+    assertThat(searchBase(answers, 0, 3).listObstacles())
+        .singleElement()
+        .asString()
+        .startsWith("operator=9 holds")
+        .contains("salvage");
+
+    BaseSearch search = searchBase(answers, 0, 3, 9);
     assertThat(search.listObstacles()).isEmpty();
     assertThat(search.createVoidPayouts().getBase()).isEqualTo(base.computeId());
   }

@@ -146,6 +146,22 @@ class OfferedUpdatesTest {
     assertResumesAfter(scenario, committed);
   }
 
+  /** The operator's host is gone, and its store is on a node that never took part in the ledger. */
+  @Test
+  void declarationKeepsTheUpdatesOfANodeOutsideTheLedger() {
+    Scenario scenario = createScenario(3);
+    UpdateId committed = completePayment(scenario, scenario.payLocally());
+    List.of(0, 1, 2, 3, 6).forEach(node -> crashNode(scenario, node));
+    scenario.world.getNode(6).getDisk().addQuarantinedStore(scenario.world.getNode(0).getDisk());
+    List.of(1, 2, 3)
+        .forEach(member -> scenario.world.getNode(member).replaceDisk(new SimulatedDisk(), false));
+    startNodes(scenario, List.of(1, 2, 3, 6));
+
+    Runbook.declareRecoveredMembers(scenario);
+
+    assertResumesAfter(scenario, committed);
+  }
+
   /** Member 1 is the sole survivor. It reports no update, and offers an invented one. */
   @Test
   void dishonestSurvivorNeitherShortensNorForgesTheBase() {

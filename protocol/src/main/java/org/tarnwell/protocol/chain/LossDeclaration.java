@@ -18,6 +18,7 @@ import org.tarnwell.protocol.update.UpdateId;
  * @param chainHeight the height at which it was signed
  * @param ignoredNodes see {@link Recovery}
  * @param preferredUpdates the same, for all ledgers that it concerns
+ * @param otherHolders the same
  */
 @Domain(90)
 public record LossDeclaration(
@@ -28,7 +29,8 @@ public record LossDeclaration(
     boolean forced,
     long chainHeight,
     @Since(5) List<Integer> ignoredNodes,
-    @Since(5) List<UpdateId> preferredUpdates) {
+    @Since(5) List<UpdateId> preferredUpdates,
+    @Since(5) List<LedgerHolder> otherHolders) {
   public LossDeclaration(
       List<Integer> operators,
       List<Integer> recoveredOperators,
@@ -37,6 +39,14 @@ public record LossDeclaration(
       boolean forced,
       long chainHeight) {
     this(
-        operators, recoveredOperators, ledger, withheld, forced, chainHeight, List.of(), List.of());
+        operators,
+        recoveredOperators,
+        ledger,
+        withheld,
+        forced,
+        chainHeight,
+        List.of(),
+        List.of(),
+        List.of());
   }
 }

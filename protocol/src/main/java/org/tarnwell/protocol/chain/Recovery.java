@@ -11,6 +11,11 @@ import org.tarnwell.protocol.update.UpdateId;
  * @param floor the highest lock or certificate on the chain, or the epoch's start
  * @param ignoredNodes those whose answers the selection does not await, in ascending order
  * @param preferredUpdates the administrator's order among conflicting updates, by header hash
+ * @param otherHolders the nodes outside the recent epochs that store updates of the ledger
  */
 public record Recovery(
-    long startedAt, UpdateId floor, List<Integer> ignoredNodes, List<Hash> preferredUpdates) {}
+    long startedAt,
+    UpdateId floor,
+    List<Integer> ignoredNodes,
+    List<Hash> preferredUpdates,
+    List<Integer> otherHolders) {}

@@ -389,13 +389,21 @@ public final class ChainView implements ChainReader {
   /** Returns the recovery of the ledger's current epoch, if it has one. */
   public @Nullable Recovery findRecovery(int ledger) {
     LedgerRecord record = findLedger(ledger);
+    return record == null || record.takeover() == null
+        ? null
+        : findRecovery(ledger, record.currentEpoch());
+  }
+
+  private @Nullable Recovery findRecovery(int ledger, int epoch) {
     LostMembers lost =
-        record == null || record.takeover() == null
-            ? null
-            : rows.findRow(
-                LostMembers.class,
-                createEpochRowKey(LOST_MEMBER_ROWS, ledger, record.currentEpoch()));
+        rows.findRow(LostMembers.class, createEpochRowKey(LOST_MEMBER_ROWS, ledger, epoch));
     return lost == null ? null : lost.recovery();
+  }
+
+  /** Returns the {@link Recovery#otherHolders} of epoch, also after its end. */
+  public List<Integer> listOtherHolders(int ledger, int epoch) {
+    Recovery recovery = findRecovery(ledger, epoch);
+    return recovery == null ? List.of() : recovery.otherHolders();
   }
 
   /** Returns null until a block of format 4 has shown the epoch registered or active. */

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
+import org.tarnwell.protocol.chain.Recovery;
 import org.tarnwell.protocol.chain.Takeover;
 import org.tarnwell.protocol.chain.Vacancy;
 import org.tarnwell.protocol.update.Header;
@@ -132,6 +133,8 @@ public final class LedgerEpochs {
   public List<Integer> listHolders(int oldestEpoch) {
     Set<Integer> holders = new LinkedHashSet<>(listParticipants());
     int current = getRecord().currentEpoch();
+    Recovery recovery = context.chain().findRecovery(ledgerId);
+    holders.addAll(recovery == null ? List.of() : recovery.otherHolders());
     // An epoch that committed nothing may have had no holder, so only the others are counted.
     int remainingCount = EPOCH_LOOKBACK;
     int number = current - 1;
@@ -139,6 +142,9 @@ public final class LedgerEpochs {
       EpochRecord epoch = findEpoch(number);
       if (epoch != null && epoch.state() != EpochRecord.State.CANCELLED) {
         holders.addAll(epoch.listParticipants());
+        if (epoch.stoppedAt() < epoch.endedAt()) {
+          holders.addAll(context.chain().listOtherHolders(ledgerId, number));
+        }
         remainingCount -=
             number < oldestEpoch && !Objects.equals(epoch.start(), epoch.end()) ? 1 : 0;
       }

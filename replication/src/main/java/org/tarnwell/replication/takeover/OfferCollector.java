@@ -72,14 +72,20 @@ final class OfferCollector {
         Objects.requireNonNull(context.chain().findCurrentEpoch(log.getLedgerId())).start());
   }
 
-  /** Returns the participants of every epoch that may hold an update after the floor. */
+  /** Returns the nodes that may hold an update after the floor. */
   NavigableSet<Integer> listHolders() {
     int firstEpoch =
         recovery != null || log.findLedger() == null
             ? getStart().epoch()
             : Math.min(getStart().epoch(), log.getId().epoch());
-    return OfferTree.listParticipants(
-        context.chain(), log.getLedgerId(), firstEpoch, Long.MAX_VALUE);
+    NavigableSet<Integer> holders =
+        OfferTree.listParticipants(context.chain(), log.getLedgerId(), firstEpoch, Long.MAX_VALUE);
+    for (int number = Math.max(1, firstEpoch);
+        number <= log.getEpochs().getRecord().currentEpoch();
+        number++) {
+      holders.addAll(context.chain().listOtherHolders(log.getLedgerId(), number));
+    }
+    return holders;
   }
 
   /** Without a declaration, nobody has named the former participants that are gone. */
@@ -95,6 +101,7 @@ final class OfferCollector {
             log.getLedgerId(),
             isDeclared ? getStart().epoch() : epoch.epoch(),
             epoch.stoppedAt());
+    holders.addAll(recovery.otherHolders());
     recovery.ignoredNodes().forEach(holders::remove);
     return holders;
   }
