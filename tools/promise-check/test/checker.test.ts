@@ -1,7 +1,7 @@
 // Shows that the checker can fail: on altered copies of a real record, and on a real loss of data.
 import assert from "node:assert/strict";
 import { randomInt, randomUUID } from "node:crypto";
-import { renameSync, rmSync } from "node:fs";
+import { readFileSync, renameSync, rmSync } from "node:fs";
 import { after, before, test } from "node:test";
 import { computeRequestId, parseAddress, ZERO_HASH } from "../src/api/encoding.js";
 import type { Transfer, WalletEntry } from "../src/api/types.js";
@@ -839,6 +839,9 @@ test("a rollback of every disk, which is outside the fault model, violates P1 an
     () => session.record.requests.length > requestCount + 50,
   );
   await session.drainLoad();
+  // A host that is rolled back also reboots, which erases the chain's memory of its last block.
+  const mappings = readFileSync(`/proc/${cluster.getProcess("chain").child.pid}/maps`, "utf8");
+  rmSync(requireValue(/\/dev\/shm\/tarnwell-chain-\w+/.exec(mappings)?.[0], "tip marker"));
   for (const name of cluster.names) {
     await cluster.getProcess(name).killProcess();
     rmSync(cluster.getDirectory(name), { recursive: true });
