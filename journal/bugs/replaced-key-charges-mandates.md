@@ -20,10 +20,19 @@ The channel orders the notices of one wallet, so a thief can neither replay nor 
 **Cost.** A rotation sends one unpaid request per ledger, and waits up to 10 s for one that is down. A grant without a payee pays no more after a rotation. A call that finds no grant makes one more lookup.
 A ledger trusts the notices of other ledgers: a dishonest majority there can stop or end any grant, and charge one to its fixed payee, until that payee announces a replacement itself.
 
+**A tester of this fix** found three ways past it, each with a script and now a test in `KeySuccessionTest`:
+
+| script | cause | fix |
+| --- | --- | --- |
+| `full-succession-keeps-stolen-key` | A succession with 64 keys dropped those of a new notice | A notice's keys come first |
+| `sixteenth-key-survives-recovery` | A thief's rotations displaced the newest of 15 proven keys | The signer of the previous notice counts as replaced too |
+| `payee-thief-captures-after-recovery` | The payee's claim overrode every other, so a seller with an arbiter's stolen key captured the escrow | It does only if the key was the payee's before the grant's creation |
+
 **Still open.**
 
 - A key that a rotation installed before format 5 is announced only once it has signed a request of its wallet in format 5. A recovery before that leaves it its grants: the state has no evidence that it was the wallet's.
 - Through a second wallet, a thief can still stop or end a grant whose payee is not the recovered wallet. The payer's ledger cannot tell which wallet the payer meant.
+- A ledger forgets a notice on which no grant depends after about 8,192 later ones, and a grant that is made for that key afterwards works for it.
 - A client of release 0.4 announces nothing. The next rotation by a newer one does.
 
 **Tests.** `KeySuccessionTest`, with expected failures for the first two; `GrantsIT`; `grants.test.ts`.

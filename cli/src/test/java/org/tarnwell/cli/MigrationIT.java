@@ -291,10 +291,19 @@ class MigrationIT {
     CommandRun statement =
         cluster.runWallet("statement", getKey(name), "--from", "2020-01-01").requireSuccess();
     assertThat((List<?>) statement.getValue("rows"))
-        .<Object>map(row -> ((Map<?, ?>) row).get("entry"))
+        .<Object>map(row -> createHistoryEntry((Map<?, ?>) row))
         .isEqualTo(entries);
     assertThat(statement.getString("opening_balance")).isEqualTo("0");
     assertThat(statement.getString("closing_balance")).isEqualTo(cluster.getBalance(getKey(name)));
+  }
+
+  /** A statement has a credit's request in its row, and a history in its entry. */
+  private static Map<Object, Object> createHistoryEntry(Map<?, ?> row) {
+    Map<Object, Object> entry = new HashMap<>((Map<?, ?>) row.get("entry"));
+    if (entry.get("type").equals("credit") && row.get("request") != null) {
+      entry.put("request", row.get("request"));
+    }
+    return entry;
   }
 
   /** Formats 1 and 2 printed a chain account and a view key as the address of a wallet. */

@@ -120,7 +120,9 @@ public final class EntryChecks {
 
   static long estimateBytes(ChannelMessage message) {
     if (message.payload() instanceof ChannelMessage.KeyNotice notice) {
-      return MESSAGE_BYTES + CREDIT_BYTES + (long) notice.replacedKeys().size() * Hash.LENGTH;
+      return MESSAGE_BYTES
+          + CREDIT_BYTES
+          + (long) notice.replacedKeys().size() * (Hash.LENGTH + Long.BYTES);
     }
     return message.payload() instanceof ChannelMessage.Credit credit
         ? MESSAGE_BYTES

@@ -49,7 +49,7 @@ final class GrantRules {
       return use != null
           && use.grantId().equals(row.grant().id())
           && use.getGrantKey(signed.getSigner()).equals(row.grant().terms().key())
-          && state.successions.canSign(row.grant().terms(), signed.getSigner());
+          && state.successions.canSign(row.grant(), signed.getSigner());
     }
     return use == null
         || use.replacedKey() == null
@@ -59,7 +59,7 @@ final class GrantRules {
   /** Returns whether wallet has a grant with scope for which a key succession excludes signer. */
   static boolean isKeyRefused(LedgerState state, PublicKey wallet, long scope, PublicKey signer) {
     GrantRow row = state.grants.findRow(state.wallets.findIndex(wallet), new UUID(scope, 0));
-    return row != null && !state.successions.canSign(row.grant().terms(), signer);
+    return row != null && !state.successions.canSign(row.grant(), signer);
   }
 
   /** Returns the grant, in its current period, under which an authorized request is signed. */

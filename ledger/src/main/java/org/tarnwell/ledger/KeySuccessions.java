@@ -2,9 +2,9 @@ package org.tarnwell.ledger;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -13,7 +13,7 @@ import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.GrantTree;
 import org.tarnwell.protocol.update.Result.KeySuccession;
 import org.tarnwell.protocol.wallet.Address;
-import org.tarnwell.protocol.wallet.GrantTerms;
+import org.tarnwell.protocol.wallet.Grant;
 
 /**
  * The newest key succession of each wallet, of any ledger, that has announced one here. They decide
@@ -47,41 +47,75 @@ final class KeySuccessions {
   }
 
   /** Returns whether signer may end the grant, read it and use the ids of its scope. */
-  boolean canSign(GrantTerms terms, PublicKey signer) {
-    Map<Address, PublicKey> claims = getClaims(terms.key());
-    PublicKey payeeKey = terms.payee() == null ? null : claims.get(terms.payee());
+  boolean canSign(Grant grant, PublicKey signer) {
+    PublicKey key = grant.terms().key();
+    PublicKey payeeKey = findCertainSuccessor(grant);
     if (payeeKey != null) {
       return signer.equals(payeeKey);
     }
-    return claims.isEmpty() ? signer.equals(terms.key()) : claims.containsValue(signer);
+    return getClaims(key).isEmpty() ? signer.equals(key) : isSuccessor(key, signer);
   }
 
   /**
-   * Returns false if a claimant may only end the grant. Only the payee's claim is certain, so any
-   * other one must be undisputed, and cannot direct the money.
+   * Returns false if a claimant may only end the grant. A claim that is not certain must be
+   * undisputed, and cannot direct the money.
    */
-  boolean allowsPayments(GrantTerms terms) {
-    Map<Address, PublicKey> claims = getClaims(terms.key());
-    return claims.isEmpty()
-        || (terms.payee() != null && (claims.size() == 1 || claims.containsKey(terms.payee())));
+  boolean allowsPayments(Grant grant) {
+    int claimCount = getClaims(grant.terms().key()).size();
+    return claimCount == 0
+        || (grant.terms().payee() != null
+            && (claimCount == 1 || findCertainSuccessor(grant) != null));
+  }
+
+  /**
+   * Returns the payee's signing key if the grant's key was the payee's before the grant's creation.
+   * A payee can also claim an arbiter's key that it has stolen since.
+   */
+  private @Nullable PublicKey findCertainSuccessor(Grant grant) {
+    Integer slot = slotsByWallet.get(grant.terms().payee());
+    if (slot == null) {
+      return null;
+    }
+    KeySuccession succession = slots.get(slot);
+    int index = succession.replacedKeys().indexOf(grant.terms().key());
+    return index >= 0 && succession.provenMillis().get(index) <= grant.createdMillis()
+        ? succession.signingKey()
+        : null;
   }
 
   boolean isSuccessor(PublicKey replacedKey, PublicKey signer) {
     return getClaims(replacedKey).containsValue(signer);
   }
 
-  /** Keeps the wallet's claims on the keys of existing grants, or those keys would work again. */
+  /**
+   * Claims the notice's keys and the signer of the previous notice, which a thief's rotations can
+   * have displaced from those. Earlier claims on the keys of existing grants fill the remaining
+   * room, or those keys would work again.
+   */
   KeySuccession applyNotice(int source, ChannelMessage.KeyNotice notice) {
     Address wallet = new Address(source, notice.wallet());
     Integer slot = slotsByWallet.get(wallet);
-    List<PublicKey> earlierKeys = slot == null ? List.of() : slots.get(slot).replacedKeys();
-    List<PublicKey> keys =
-        Stream.concat(
-                earlierKeys.stream().filter(grants::containsKey), notice.replacedKeys().stream())
-            .distinct()
-            .limit(MAX_KEYS)
-            .toList();
-    KeySuccession succession = new KeySuccession(wallet, notice.signingKey(), keys);
+    Map<PublicKey, Long> times = new LinkedHashMap<>();
+    for (int index = 0; index < notice.replacedKeys().size(); index++) {
+      times.putIfAbsent(notice.replacedKeys().get(index), notice.provenMillis().get(index));
+    }
+    if (slot != null) {
+      KeySuccession earlier = slots.get(slot);
+      if (!earlier.signingKey().equals(notice.signingKey())) {
+        times.putIfAbsent(earlier.signingKey(), Long.MAX_VALUE);
+      }
+      for (int index = 0;
+          index < earlier.replacedKeys().size() && times.size() < MAX_KEYS;
+          index++) {
+        PublicKey key = earlier.replacedKeys().get(index);
+        if (grants.containsKey(key)) {
+          times.putIfAbsent(key, earlier.provenMillis().get(index));
+        }
+      }
+    }
+    KeySuccession succession =
+        new KeySuccession(
+            wallet, notice.signingKey(), List.copyOf(times.keySet()), List.copyOf(times.values()));
     setSlot(slot == null ? findFreeSlot() : slot, succession);
     return succession;
   }
@@ -90,6 +124,7 @@ final class KeySuccessions {
   boolean restoreSlot(KeySuccession succession) {
     List<PublicKey> keys = succession.replacedKeys();
     if (slotsByWallet.containsKey(succession.wallet())
+        || succession.provenMillis().size() != keys.size()
         || keys.stream().distinct().count() != keys.size()) {
       return false;
     }

@@ -33,7 +33,7 @@ final class ProvenKeys {
   private final SparseTree tree = new SparseTree(GrantTree.DEPTH);
 
   void recordKey(int walletIndex, PublicKey key, long timeMillis) {
-    if (streamKeys(walletIndex).anyMatch(key::equals)) {
+    if (streamKeys(walletIndex).anyMatch(proven -> proven.key().equals(key))) {
       return;
     }
     Row row = rows.get(walletIndex);
@@ -47,9 +47,9 @@ final class ProvenKeys {
   }
 
   /** Returns the address's key and the wallet's proven keys, without signingKey. */
-  List<PublicKey> listReplacedKeys(int walletIndex, PublicKey addressKey, PublicKey signingKey) {
-    return Stream.concat(Stream.of(addressKey), streamKeys(walletIndex))
-        .filter(key -> !key.equals(signingKey))
+  List<ProvenKey> listReplacedKeys(int walletIndex, PublicKey addressKey, PublicKey signingKey) {
+    return Stream.concat(Stream.of(new ProvenKey(addressKey, 0)), streamKeys(walletIndex))
+        .filter(proven -> !proven.key().equals(signingKey))
         .toList();
   }
 
@@ -67,9 +67,7 @@ final class ProvenKeys {
     return rows.isEmpty() ? null : tree.computeRoot();
   }
 
-  private Stream<PublicKey> streamKeys(int walletIndex) {
-    return Stream.ofNullable(rows.get(walletIndex))
-        .flatMap(row -> row.keys().stream())
-        .map(ProvenKey::key);
+  private Stream<ProvenKey> streamKeys(int walletIndex) {
+    return Stream.ofNullable(rows.get(walletIndex)).flatMap(row -> row.keys().stream());
   }
 }

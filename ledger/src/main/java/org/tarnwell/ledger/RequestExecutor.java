@@ -92,9 +92,14 @@ final class RequestExecutor {
 
   private void announceKey(Request request, int walletIndex, PublicKey signingKey, int peer) {
     PublicKey wallet = request.wallet().key();
+    List<ProvenKeys.ProvenKey> keys =
+        state.provenKeys.listReplacedKeys(walletIndex, wallet, signingKey);
     ChannelMessage.KeyNotice notice =
         new ChannelMessage.KeyNotice(
-            wallet, signingKey, state.provenKeys.listReplacedKeys(walletIndex, wallet, signingKey));
+            wallet,
+            signingKey,
+            keys.stream().map(ProvenKeys.ProvenKey::key).toList(),
+            keys.stream().map(ProvenKeys.ProvenKey::timeMillis).toList());
     log.appendResult(new Result.GrantOutcome(request));
     if (peer == state.ledgerId) {
       log.appendResult(state.successions.applyNotice(peer, notice));

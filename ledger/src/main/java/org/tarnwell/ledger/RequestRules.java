@@ -183,7 +183,7 @@ final class RequestRules {
     if (!(request.action() instanceof Action.Transfer transfer)) {
       return null;
     }
-    if (!state.successions.allowsPayments(grant.terms())
+    if (!state.successions.allowsPayments(grant)
         || (transfer.terms() != null && state.hasFormatFiveRules())) {
       return Reason.NOT_PERMITTED;
     }

@@ -170,6 +170,51 @@ final class KeySuccessionTest {
   }
 
   @Test
+  void payeeThatHasStolenAnArbitersKeyCapturesNothingAfterItsRecovery() {
+    NamedGrant escrow = createHold(shop.key(), seller);
+    replaceKey(shop, RECOVERY_KEY, NEW_KEY);
+    ledger.clockMillis = ++shopLedger.clockMillis;
+    applyAction(seller, seller.key(), new Action.SetSigningKey(shop.key()));
+    replaceKey(seller, shop.key(), THIEF_KEY);
+    assertThat(chargeGrant(escrow, THIEF_KEY, seller)).isEqualTo("NOT_PERMITTED");
+    assertThat(endGrant(escrow, NEW_KEY)).isEqualTo("APPLIED");
+  }
+
+  @Test
+  void fullSuccessionStillTakesTheKeysOfANotice() {
+    NamedGrant hold = createHold(shop.key(), shop);
+    upgradeLedgers();
+    for (int index = 0; index < KeySuccessions.MAX_KEYS; index++) {
+      PublicKey key = TestChain.createKey("thief " + index);
+      createGrant(GrantTerms.createGrant(key, 1));
+      applyAction(shop, shop.key(), new Action.SetSigningKey(key));
+      replaceKey(shop, key, shop.key());
+    }
+    replaceKey(shop, RECOVERY_KEY, NEW_KEY);
+    assertThat(chargeGrant(hold, shop.key(), shop)).isEqualTo("UNAUTHORIZED");
+    assertThat(chargeGrant(hold, NEW_KEY, shop)).isEqualTo("APPLIED");
+  }
+
+  @Test
+  void thiefsRotationsDoNotHideTheNewestOfManyKeys() {
+    PublicKey signer = shop.key();
+    for (int index = 1; index < Limits.MAX_REPLACED_KEYS; index++) {
+      PublicKey key = TestChain.createKey("owner " + index);
+      replaceKey(shop, signer, key);
+      signer = key;
+    }
+    NamedGrant hold = createHold(signer, shop);
+    for (int index = 0; index < 3; index++) {
+      PublicKey key = TestChain.createKey("thief " + index);
+      applyAction(shop, signer, new Action.SetSigningKey(key));
+      signer = key;
+    }
+    replaceKey(shop, RECOVERY_KEY, NEW_KEY);
+    assertThat(chargeGrant(hold, hold.key(), shop)).isEqualTo("UNAUTHORIZED");
+    assertThat(chargeGrant(hold, NEW_KEY, shop)).isEqualTo("APPLIED");
+  }
+
+  @Test
   void walletCannotClaimAKeyThatNeverSignedForIt() {
     PublicKey arbiterKey = TestChain.createKey("arbiter");
     NamedGrant escrow = createHold(arbiterKey, shop);
@@ -216,7 +261,8 @@ final class KeySuccessionTest {
         replica
             .getState()
             .successions
-            .applyNotice(1, new ChannelMessage.KeyNotice(key, THIEF_KEY, List.of(shop.key())));
+            .applyNotice(
+                1, new ChannelMessage.KeyNotice(key, THIEF_KEY, List.of(shop.key()), List.of(0L)));
       }
     }
     ledger.applyEntries();

@@ -68,9 +68,11 @@ public record ChannelMessage(long sequence, long acknowledged, Payload payload) 
    * The effect of an AnnounceKey request.
    *
    * @param replacedKeys oldest first; each is the key of the wallet's address or has signed for it
+   * @param provenMillis for each of them, the time of its first request; 0 for the address's key
    */
   @Tag(4)
-  public record KeyNotice(PublicKey wallet, PublicKey signingKey, List<PublicKey> replacedKeys)
+  public record KeyNotice(
+      PublicKey wallet, PublicKey signingKey, List<PublicKey> replacedKeys, List<Long> provenMillis)
       implements Payload {
     public KeyNotice {
       if (replacedKeys.isEmpty() || replacedKeys.size() > Limits.MAX_REPLACED_KEYS) {
@@ -78,7 +80,11 @@ public record ChannelMessage(long sequence, long acknowledged, Payload payload) 
             "replacedKeys has %d items, expected 1..%d"
                 .formatted(replacedKeys.size(), Limits.MAX_REPLACED_KEYS));
       }
+      if (provenMillis.size() != replacedKeys.size()) {
+        throw new IllegalArgumentException("provenMillis must have one item per replaced key");
+      }
       replacedKeys = List.copyOf(replacedKeys);
+      provenMillis = List.copyOf(provenMillis);
     }
   }
 }

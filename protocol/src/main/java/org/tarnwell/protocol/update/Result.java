@@ -245,10 +245,15 @@ public sealed interface Result {
   @Domain(176)
   record SentKeyNotice(Request request, ChannelMessage.KeyNotice notice) implements Result {}
 
-  /** This ledger has learned that signingKey has succeeded replacedKeys as wallet's key. */
+  /**
+   * This ledger has learned that signingKey has succeeded replacedKeys as wallet's key.
+   *
+   * @param provenMillis as in {@link ChannelMessage.KeyNotice}
+   */
   @Tag(11)
   @Domain(177)
-  record KeySuccession(Address wallet, PublicKey signingKey, List<PublicKey> replacedKeys)
+  record KeySuccession(
+      Address wallet, PublicKey signingKey, List<PublicKey> replacedKeys, List<Long> provenMillis)
       implements Result {}
 
   /**

@@ -53,13 +53,14 @@ public final class MetricsPage {
         "Size of the data directory's file system",
         dataDirectory.toFile().getTotalSpace());
     VolumeSpace archive = store.findArchiveSpace();
-    if (archive != null) {
-      addGauge(
-          "archive_disk_free_bytes",
-          "Usable space of the archive's file system",
-          archive.freeBytes());
-      addGauge("archive_disk_size_bytes", "Size of the archive's file system", archive.sizeBytes());
-    }
+    addGauge(
+        "archive_disk_free_bytes",
+        "Usable space of the archive's file system",
+        archive == null ? dataDirectory.toFile().getUsableSpace() : archive.freeBytes());
+    addGauge(
+        "archive_disk_size_bytes",
+        "Size of the archive's file system",
+        archive == null ? dataDirectory.toFile().getTotalSpace() : archive.sizeBytes());
   }
 
   public void addListener(HttpListener listener) {
