@@ -1002,6 +1002,7 @@ export interface ChannelMessage_KeyNotice {
   wallet: string;
   signingKey: string;
   replacedKeys: string[];
+  provenMillis: bigint[];
 }
 export type ChannelMessage_Payload =
   | ({ kind: "credit" } & ChannelMessage_Credit)
@@ -1154,6 +1155,7 @@ export interface Result_KeySuccession {
   wallet: string;
   signingKey: string;
   replacedKeys: string[];
+  provenMillis: bigint[];
 }
 export type Result_Posting =
   | ({ kind: "wallet_entry" } & Result_WalletEntry)
@@ -1947,7 +1949,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "ChannelMessage": {"domain":7,"fields":[["sequence","sequence","long"],["acknowledged","acknowledged","long"],["payload","payload","ChannelMessage.Payload"]]},
   "ChannelMessage.Acknowledgement": {"fields":[]},
   "ChannelMessage.Credit": {"fields":[["sender","sender","public_key"],["recipient","recipient","public_key"],["id","id","uuid"],["amount","amount","long"],["memo","memo","string"],["chainHeight","chain_height","long"],["terms","terms","RequestTerms?"],["nonce","nonce","uuid?"],["endsGrant","ends_grant","boolean"]],"plainFieldCount":5,"formats":[1,1,1,1,1,2,3,4,5]},
-  "ChannelMessage.KeyNotice": {"fields":[["wallet","wallet","public_key"],["signingKey","signing_key","public_key"],["replacedKeys","replaced_keys","public_key[]"]]},
+  "ChannelMessage.KeyNotice": {"fields":[["wallet","wallet","public_key"],["signingKey","signing_key","public_key"],["replacedKeys","replaced_keys","public_key[]"],["provenMillis","proven_millis","long[]"]]},
   "ChannelMessage.Payload": {"variants":[[1,"credit","ChannelMessage.Credit"],[2,"refund","ChannelMessage.Refund"],[3,"acknowledgement","ChannelMessage.Acknowledgement"],[4,"key_notice","ChannelMessage.KeyNotice"]]},
   "ChannelMessage.Refund": {"fields":[["creditSequence","credit_sequence","long"]]},
   "Entry": {"variants":[[1,"submission","Entry.Submission"],[2,"delivery","Entry.Delivery"],[3,"acknowledge","Entry.Acknowledge"],[4,"allocation","Entry.Allocation"],[5,"pruned_delivery","Entry.PrunedDelivery"],[6,"channel_repair","Entry.ChannelRepair"]]},
@@ -1978,7 +1980,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Result.ChannelHead": {"domain":6,"fields":[["destination","destination","int"],["sequence","sequence","long"],["head","head","hash"]]},
   "Result.FeedSegment": {"domain":183,"fields":[["state","state","FeedState"],["previous","previous","hash"],["resultIndexes","result_indexes","int[]"]]},
   "Result.GrantOutcome": {"domain":173,"fields":[["request","request","Request"]]},
-  "Result.KeySuccession": {"domain":177,"fields":[["wallet","wallet","Address"],["signingKey","signing_key","public_key"],["replacedKeys","replaced_keys","public_key[]"]]},
+  "Result.KeySuccession": {"domain":177,"fields":[["wallet","wallet","Address"],["signingKey","signing_key","public_key"],["replacedKeys","replaced_keys","public_key[]"],["provenMillis","proven_millis","long[]"]]},
   "Result.Posting": {"variants":[[1,"wallet_entry","Result.WalletEntry"],[5,"redacted_entry","Result.RedactedEntry"]]},
   "Result.RedactedEntry": {"domain":60,"fields":[["wallet","wallet","public_key"],["chainHeight","chain_height","long"],["timeMillis","time_millis","long"],["type","type","EntryType"],["amount","amount","long"],["fee","fee","long"],["id","id","uuid"],["counterparty","counterparty","Address?"],["channelSequence","channel_sequence","long"],["memo","memo","string"],["commitment","commitment","hash"]]},
   "Result.Refusal": {"domain":5,"fields":[["source","source","int"],["channelSequence","channel_sequence","long"],["reason","reason","Reason"]]},

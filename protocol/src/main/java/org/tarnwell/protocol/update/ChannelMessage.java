@@ -75,9 +75,9 @@ public record ChannelMessage(long sequence, long acknowledged, Payload payload) 
       PublicKey wallet, PublicKey signingKey, List<PublicKey> replacedKeys, List<Long> provenMillis)
       implements Payload {
     public KeyNotice {
-      if (replacedKeys.isEmpty() || replacedKeys.size() > Limits.MAX_REPLACED_KEYS) {
+      if (replacedKeys.size() > Limits.MAX_REPLACED_KEYS) {
         throw new IllegalArgumentException(
-            "replacedKeys has %d items, expected 1..%d"
+            "replacedKeys has %d items, expected at most %d"
                 .formatted(replacedKeys.size(), Limits.MAX_REPLACED_KEYS));
       }
       if (provenMillis.size() != replacedKeys.size()) {
