@@ -9,7 +9,7 @@ Likewise, a void rejection's own signature can apply beside a repeated debit. Ei
 
 **Cause.** The ledger orders refunds only by their ids, and a signature does not name the outcomes that it relies on.
 
-**What was tried.** No read shows a signature in flight. A client could wait 60 blocks after every new epoch, which would stop refunds for 10 minutes after each takeover.
+**What was tried.** No read shows a signature in flight. A client could wait 60 blocks after every new epoch, which would stop refunds for 10 minutes after each takeover. With the height of the declared base in the members' `Declaration` it could wait only after that, but a void rejection's own signature applies without any new request, so no client's rule closes the bug.
 A ledger could refuse all signatures from before its declared base, but it cannot date one: it would have to refuse every request for 30 blocks. A request that names its epoch or its predecessor would fix it, and needs a new field.
 
 **Test.** `RepairedRepeatTest.signatureThatWasInFlightDuringTheDeclarationPaysNoSecondRefund` is marked as expected to fail.

@@ -8,7 +8,7 @@
 
 **Fix.** `SlotReader` reads [all ids of a sequence](../../docs/client-operations.md#sequences-of-ids), in both SDKs, and waits while the recipient's channel is held. It signs the first unused id, so concurrent refunds still contend for one.
 
-**Cost.** Each new refund or payment of a request asks the members for about 256 ids in one poll, beside one linearizable read. In four alternating runs of the TypeScript SDK on a shared machine, the median payment of a request went from 13-21 ms to 22-30 ms, and the median refund from 13-23 ms to 27-33 ms. A request that has failed for good has the status `unknown` while its payer's ledger cannot commit.
+**Cost,** now [only after a declared base](concurrent-requests-exhaust-heap.md). Each new refund or payment of a request asks the members for about 256 ids in one poll, beside one linearizable read. In four alternating runs of the TypeScript SDK on a shared machine, the median payment of a request went from 13-21 ms to 22-30 ms, and the median refund from 13-23 ms to 27-33 ms. A request that has failed for good has the status `unknown` while its payer's ledger cannot commit.
 
 **Other designs.** The ledger cannot restore a rejection, of which no copy exists. Signing after the last used id would leave the gap to an older client. Reading on only after a failure would debit a request a second time before the refund.
 

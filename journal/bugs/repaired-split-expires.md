@@ -8,6 +8,6 @@
 
 **Fix.** [The rows decide](../../docs/client.md#requests-with-rows). `Wallet.submitSplit`, which the gateway now calls, reads them unless the request applies, and sends only those that the repair has left void. In both SDKs, any other `MultiTransfer` with a used row is a conflict and never `expired`.
 
-**Cost.** A split that fails reads 256 ids. After a repair, a body with an appended row cannot be told from one with a void row, so that row is paid. If every row was repeated, the split's id has no outcome, and its status by id is `unknown`. `sendSplit` reads no history, so after a repair it does not notice that an edit has removed a paid recipient.
+**Cost.** A split that fails reads 256 ids. If every row was repeated, the split's id has no outcome, and its status by id is `unknown`. [An edited repeat](edited-split-pays-after-repair.md) can pay its new rows.
 
 **Tests.** `SplitTest`. The TypeScript check before a cancellation has no test of its own.

@@ -193,7 +193,7 @@ export class BatchPayer {
     return this.sendRows();
   }
 
-  /** Reads no history and leaves the balance to the ledger, so its cost is that of its rows. */
+  /** Leaves the balance to the ledger, and reads the history only after a repair has voided a part. */
   async sendUnreviewedRows(): Promise<RequestResult[]> {
     return this.#sendOpenRows(await this.#readBatch(false));
   }
@@ -255,7 +255,8 @@ export class BatchPayer {
       rowCounts.set(recipient, (rowCounts.get(recipient) ?? 0) + 1);
     await reader.readSlots(rowCounts);
     if (!plan.hasOpenRows) return reader;
-    if (readsHistory) {
+    // A part that a repair has voided may have had recipients that the rows lack.
+    if (readsHistory || reader.hasSlotWithoutPart) {
       await reader.readHistory();
       await reader.readSlots(history.countFirstSlots(rowCounts));
     }

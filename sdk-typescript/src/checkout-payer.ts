@@ -48,18 +48,17 @@ export async function readAttempts(
   recipient: string | undefined,
   signal: AbortSignal,
 ) {
-  const slots = Array.from({ length: MAX_ATTEMPT_COUNT }, (_, attempt) => [
-    getAttemptId(requestId, attempt),
-  ]);
+  const listSlotIds = (attempt: number) => [getAttemptId(requestId, attempt)];
   const ledger = recipient === undefined ? undefined : parseAddress(recipient).ledger;
-  const reader = new SlotReader(outcomes, slots, ledger);
+  const reader = new SlotReader(outcomes, MAX_ATTEMPT_COUNT, listSlotIds, ledger);
   let last: Awaited<ReturnType<OutcomeReader["followOutcome"]>> | undefined;
   for await (const { id, outcome } of reader.readUsedSlots(signal)) {
     const attempt = await outcomes.followOutcome(id, outcome, signal);
     const { status } = attempt.result;
     // No attempt was due under such an id, so a plain payment may have it.
-    const freeId = slots[reader.freeSlotIndex ?? MAX_ATTEMPT_COUNT]?.[0];
-    if (status === "completed" && (last || (freeId && id > freeId))) {
+    const { freeSlotIndex } = reader;
+    const followsGap = freeSlotIndex !== undefined && id > getAttemptId(requestId, freeSlotIndex);
+    if (status === "completed" && (last || followsGap)) {
       const entry = outcome.proof.result;
       const isDebit = isPosting(entry) && entry.type === "debit";
       if (!isDebit || !(await outcomes.isRequestPayment(requestId, entry, signal))) continue;
@@ -132,8 +131,8 @@ export async function sendRefund(
   const { action, checkFee } = createRepeatableTransfer({ to: payer, amount, memo, maxFee }, fee);
   if (refundId === undefined && amount < credit.amount)
     throw new FormatError(`amount=${amount} is a partial refund, which needs a refundId`);
+  const slots = new RefundSlots(outcomes, payer, credit.id);
   for (;;) {
-    const slots = new RefundSlots(outcomes, payer, credit.id);
     try {
       await slots.readSlots(signal, name);
     } catch (cause) {

@@ -130,3 +130,8 @@ export function computeRefundId(payer: string, paymentId: string, slotIndex = 0)
     `refund:${payer.toLowerCase()}${slotIndex === 0 ? "" : `:${slotIndex}`}`,
   );
 }
+
+/** Whether text is a UUID of a version that derivations produce, and so may be another request's id. */
+export function mayBeDerivedId(text: string): boolean {
+  return UUID_PATTERN.test(text) && /^.{14}[8d]/i.test(text);
+}

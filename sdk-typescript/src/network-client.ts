@@ -10,6 +10,7 @@ import {
   requireProof,
   VerificationError,
 } from "./errors.js";
+import { GapScanner } from "./gap-scanner.js";
 import { HttpTransport } from "./http.js";
 import { decodeJson, decodeScalar, normalizeRecord, parseJson } from "./json.js";
 import { parseJsonText } from "./json-text.js";
@@ -64,6 +65,7 @@ export class NetworkClient {
   readonly dispatcher: CallDispatcher;
   readonly getWatchSignal: ClientOptions["getWatchSignal"];
   readonly lagDetector: LagDetector;
+  readonly gapScanner: GapScanner;
   readonly #transport: HttpTransport;
   /** By header hash. */
   readonly #confirmations = new BoundedCache<Promise<void>>(4096);
@@ -90,6 +92,7 @@ export class NetworkClient {
     this.dispatcher = new CallDispatcher(this.chain, this.#transport, (ledger) =>
       this.lagDetector.onCredentialRefused(ledger),
     );
+    this.gapScanner = new GapScanner(this.dispatcher);
     this.verifier = new ProofVerifier(networkId, {
       findEpoch: (ledger, epoch) => this.chain.findEpoch(ledger, epoch),
       confirmCommit: (update) => this.#confirmCommit(update),

@@ -151,6 +151,28 @@ export class OutcomeReader {
     return new Map(entries.flatMap(([id, outcome]) => (outcome ? [[id, outcome]] : [])));
   }
 
+  /**
+   * Returns the outcomes that a repair has left among the ids after an unused one.
+   *
+   * @param page a linearizable read that began after that id's absence, unless the wallet is not open
+   * @param counterparty the ledger whose repair could still use an id
+   */
+  async findOutcomesAfterGap(
+    listIds: () => string[],
+    page: HistoryPage | undefined,
+    counterparty: number | undefined,
+    signal: AbortSignal,
+  ): Promise<Map<string, Answer_Outcome>> {
+    const { gapScanner } = this.client;
+    if (page && !(await gapScanner.mayHaveGaps(this.#ledger, page.chainHeight))) return new Map();
+    const bound = {
+      minChainHeight: page?.chainHeight ?? 0n,
+      isCounterparty: (ledger: number) => ledger === counterparty,
+    };
+    const scan = () => this.findOutcomes(listIds(), bound, signal);
+    return gapScanner.runScan(this.#ledger, counterparty, scan, signal);
+  }
+
   /** Reads the wallet linearizably, without entries. */
   readWallet(signal: AbortSignal): Promise<HistoryPage> {
     return this.history.readPage(NEWEST_ENTRIES, 0, signal);

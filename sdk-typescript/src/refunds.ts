@@ -2,7 +2,7 @@
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { parseAddress } from "./address.js";
 import { escapeText, FormatError, ProblemError } from "./errors.js";
-import { computeGatewayId, computeRefundId, hasRecoveryPrefix } from "./ids.js";
+import { computeGatewayId, computeRefundId, hasRecoveryPrefix, mayBeDerivedId } from "./ids.js";
 import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
 import { type SlotLookups, SlotReader, type UsedSlot } from "./slot-reader.js";
 import { isPosting, type Posting } from "./verification.js";
@@ -54,7 +54,10 @@ export function hasRefundName(memo: string, name: string | undefined): boolean {
 
 /** Returns the name that a gateway gives a refund whose Idempotency-Key is name's refund id. */
 function toGatewayName(name: string): string {
-  return name.replace(/^(refund \S+ )(.+)$/, (_, prefix, key) => prefix + computeGatewayId(key));
+  return name.replace(
+    /^(refund \S+ )(.+)$/,
+    (_, prefix, key) => prefix + (mayBeDerivedId(key) ? key : computeGatewayId(key)),
+  );
 }
 
 /** Whether a memo has the form that createRefundMemo returns. */
@@ -85,11 +88,10 @@ export function getCreditPayer(address: string, credit: Posting): string {
   return counterparty;
 }
 
-/** One read of a credit's slots. */
+/** The slots of one credit. A later readSlots adds the newly used ones. */
 export class RefundSlots implements RefundList {
   readonly refunds: SentRefund[] = [];
   refundedAmount = 0n;
-  readonly #slotIds: string[][];
   readonly #reader: SlotReader;
 
   constructor(
@@ -97,10 +99,8 @@ export class RefundSlots implements RefundList {
     private readonly payer: string,
     private readonly paymentId: string,
   ) {
-    this.#slotIds = Array.from({ length: SLOT_COUNT }, (_, slotIndex) =>
-      listSlotIds(payer, paymentId, slotIndex),
-    );
-    this.#reader = new SlotReader(outcomes, this.#slotIds, parseAddress(payer).ledger);
+    const listIds = (slotIndex: number) => listSlotIds(payer, paymentId, slotIndex);
+    this.#reader = new SlotReader(outcomes, SLOT_COUNT, listIds, parseAddress(payer).ledger);
   }
 
   async #recordRefund({ id, outcome }: UsedSlot, signal: AbortSignal) {
@@ -133,8 +133,9 @@ export class RefundSlots implements RefundList {
 
   /** Returns the id to sign for the first unused slot, or undefined if that slot is now used. */
   async selectFreeId(signal: AbortSignal): Promise<string | undefined> {
-    const { freeSlotIndex = SLOT_COUNT, page } = this.#reader;
-    const [id, alternateId] = this.#slotIds[freeSlotIndex] ?? [];
+    const { freeSlotIndex, page } = this.#reader;
+    const [id, alternateId] =
+      freeSlotIndex === undefined ? [] : listSlotIds(this.payer, this.paymentId, freeSlotIndex);
     if (id === undefined) {
       throw new ProblemError(
         "conflict",

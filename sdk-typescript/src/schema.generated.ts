@@ -95,6 +95,7 @@ export type Call =
   | ({ kind: "check_open" } & Call_CheckOpen)
   | ({ kind: "get_totals" } & Call_GetTotals)
   | ({ kind: "get_row_outcomes" } & Call_GetRowOutcomes)
+  | ({ kind: "get_declaration" } & Call_GetDeclaration)
   | ({ kind: "get_grant" } & Call_GetGrant)
   | ({ kind: "get_key_succession" } & Call_GetKeySuccession)
   | ({ kind: "get_feed_head" } & Call_GetFeedHead)
@@ -115,6 +116,8 @@ export interface Call_GetCommit {
 export interface Call_GetCredit {
   source: number;
   channelSequence: bigint;
+}
+export interface Call_GetDeclaration {
 }
 export interface Call_GetFeedHead {
   key: string;
@@ -346,7 +349,8 @@ export interface SignedFact {
 }
 export type Statement =
   | ({ kind: "absence" } & Statement_Absence)
-  | ({ kind: "commit" } & Statement_Commit);
+  | ({ kind: "commit" } & Statement_Commit)
+  | ({ kind: "declaration" } & Statement_Declaration);
 export interface Statement_Absence {
   wallet: string;
   chainHeight: bigint;
@@ -355,6 +359,11 @@ export interface Statement_Absence {
 }
 export interface Statement_Commit {
   update: UpdateId;
+}
+export interface Statement_Declaration {
+  ledger: number;
+  chainHeight: bigint;
+  hasDeclaredBase: boolean;
 }
 export interface UnprovenWithdrawal {
   height: bigint;
@@ -1491,6 +1500,7 @@ export interface Schema {
   "Call.GetAgreementKey": Call_GetAgreementKey;
   "Call.GetCommit": Call_GetCommit;
   "Call.GetCredit": Call_GetCredit;
+  "Call.GetDeclaration": Call_GetDeclaration;
   "Call.GetFeedHead": Call_GetFeedHead;
   "Call.GetFeedPage": Call_GetFeedPage;
   "Call.GetGrant": Call_GetGrant;
@@ -1536,6 +1546,7 @@ export interface Schema {
   "Statement": Statement;
   "Statement.Absence": Statement_Absence;
   "Statement.Commit": Statement_Commit;
+  "Statement.Declaration": Statement_Declaration;
   "UnprovenWithdrawal": UnprovenWithdrawal;
   "UpdateLink": UpdateLink;
   "AccountOrder": AccountOrder;
@@ -1749,7 +1760,7 @@ export interface Schema {
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.PayoutStatus" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "SelectedBase" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.GrantOutcome" | "Result.KeySuccession" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestNonce" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.SentKeyNotice" | "Result.WalletEntry" | "RunningTotals" | "UpdateBody" | "UpdateEvidence" | "Grant" | "GrantIds.ScopeInput" | "GrantIds.SuffixInput" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.PayoutStatus" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "Statement.Declaration" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "SelectedBase" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.GrantOutcome" | "Result.KeySuccession" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestNonce" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.SentKeyNotice" | "Result.WalletEntry" | "RunningTotals" | "UpdateBody" | "UpdateEvidence" | "Grant" | "GrantIds.ScopeInput" | "GrantIds.SuffixInput" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
 
 export type Definition =
   | {
@@ -1780,12 +1791,13 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Batch": {"fields":[["calls","calls","LedgerCall[]"]]},
   "Batch.Item": {"fields":[["index","index","int"],["answer","answer","Answer"]]},
   "BlockPage": {"fields":[["tipHeight","tip_height","long"],["blocks","blocks","SignedBlock[]"]]},
-  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"],[12,"get_totals","Call.GetTotals"],[13,"get_row_outcomes","Call.GetRowOutcomes"],[20,"get_grant","Call.GetGrant"],[21,"get_key_succession","Call.GetKeySuccession"],[30,"get_feed_head","Call.GetFeedHead"],[31,"get_feed_page","Call.GetFeedPage"],[60,"get_agreement_key","Call.GetAgreementKey"]]},
+  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"],[12,"get_totals","Call.GetTotals"],[13,"get_row_outcomes","Call.GetRowOutcomes"],[14,"get_declaration","Call.GetDeclaration"],[20,"get_grant","Call.GetGrant"],[21,"get_key_succession","Call.GetKeySuccession"],[30,"get_feed_head","Call.GetFeedHead"],[31,"get_feed_page","Call.GetFeedPage"],[60,"get_agreement_key","Call.GetAgreementKey"]]},
   "Call.CheckOpen": {"fields":[["wallet","wallet","public_key"]]},
   "Call.GetAbsence": {"fields":[["wallet","wallet","public_key"],["ids","ids","uuid[]"]]},
   "Call.GetAgreementKey": {"fields":[]},
   "Call.GetCommit": {"fields":[["height","height","long"]]},
   "Call.GetCredit": {"fields":[["source","source","int"],["channelSequence","channel_sequence","long"]]},
+  "Call.GetDeclaration": {"fields":[]},
   "Call.GetFeedHead": {"fields":[["key","key","public_key"],["nonce","nonce","uuid"]]},
   "Call.GetFeedPage": {"fields":[["key","key","public_key"],["after","after","long"],["waits","waits","boolean"]]},
   "Call.GetGrant": {"fields":[["wallet","wallet","public_key"],["grantId","grant_id","uuid"],["nonce","nonce","uuid"]]},
@@ -1828,9 +1840,10 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "ReadGrant": {"domain":120,"fields":[["ledger","ledger","int"],["node","node","int"],["expiry","expiry","long"]]},
   "SelectionStatus": {"fields":[["selection","selection","SignedSelection?"],["provenHeight","proven_height","long"],["headers","headers","Header[]"],["withdrawals","withdrawals","UnprovenWithdrawal[]"],["rejectedLinks","rejected_links","UpdateLink[]"],["awaitedNodes","awaited_nodes","int[]"],["hasFork","has_fork","boolean"]]},
   "SignedFact": {"fields":[["fact","fact","ChainFact"],["signature","signature","signature"]]},
-  "Statement": {"variants":[[1,"absence","Statement.Absence"],[2,"commit","Statement.Commit"]]},
+  "Statement": {"variants":[[1,"absence","Statement.Absence"],[2,"commit","Statement.Commit"],[3,"declaration","Statement.Declaration"]]},
   "Statement.Absence": {"domain":63,"fields":[["wallet","wallet","Address"],["chainHeight","chain_height","long"],["ids","ids","uuid[]"],["heldLedgers","held_ledgers","int[]"]],"plainFieldCount":3,"formats":[1,1,1,4]},
   "Statement.Commit": {"domain":64,"fields":[["update","update","UpdateId"]]},
+  "Statement.Declaration": {"domain":198,"fields":[["ledger","ledger","int"],["chainHeight","chain_height","long"],["hasDeclaredBase","has_declared_base","boolean"]]},
   "UnprovenWithdrawal": {"fields":[["height","height","long"],["wallet","wallet","public_key"],["id","id","uuid"]]},
   "UpdateLink": {"fields":[["update","update","UpdateId"],["parent","parent","hash"]]},
   "AccountOrder": {"domain":17,"fields":[["account","account","public_key"],["nonce","nonce","long"],["instruction","instruction","AccountOrder.Instruction"]]},

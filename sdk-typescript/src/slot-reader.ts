@@ -1,5 +1,6 @@
 // Reads every used slot of a sequence of ids (docs/client-operations.md, "Sequences of ids"). A repair
-// repeats a debit without the failures before it, so an unused slot shows nothing about the later ones.
+// repeats a debit without the failures before it, so after a declared base an unused slot shows nothing
+// about the later ones.
 import { hasProblemCode } from "./errors.js";
 import type { HistoryPage } from "./history-reader.js";
 import type { OutcomeReader } from "./outcome-reader.js";
@@ -10,58 +11,80 @@ export interface UsedSlot {
   outcome: Answer_Outcome;
 }
 
-export type SlotLookups = Pick<OutcomeReader, "findOutcome" | "findOutcomes" | "readWallet">;
+export type SlotLookups = Pick<
+  OutcomeReader,
+  "findOutcome" | "findOutcomesAfterGap" | "readWallet"
+>;
 
 export class SlotReader {
   /** The index of the first unused slot. Set before readUsedSlots yields a later one, or ends. */
   freeSlotIndex?: number;
-  /** The linearizable read that the absences cover, unless the wallet is not open. */
+  /** The linearizable read that followed that slot's lookup, unless the wallet is not open. */
   page?: HistoryPage;
+  readonly #usedIds = new Set<string>();
+  #slotIndex = 0;
 
   /**
-   * @param slots per slot, the ids of which any one uses it
+   * @param listSlotIds returns the ids of which any one uses a slot
    * @param counterparty the ledger whose repair could still use a slot
    */
   constructor(
     private readonly outcomes: SlotLookups,
-    private readonly slots: string[][],
+    private readonly slotCount: number,
+    private readonly listSlotIds: (slotIndex: number) => string[],
     private readonly counterparty?: number,
   ) {}
 
-  /** Use the bound "confirmed" to report the slots, and "current" to sign one. */
+  /**
+   * Use the bound "confirmed" to report the slots, and "current" to sign one. After one iteration has
+   * ended, the next yields only the newly used slots.
+   */
   async *readUsedSlots(
     signal: AbortSignal,
     leadingBound: "current" | "confirmed" = "current",
   ): AsyncGenerator<UsedSlot> {
-    const { outcomes, slots } = this;
-    const pendingPage = outcomes.readWallet(signal).catch((error) => {
+    const { outcomes, slotCount, counterparty } = this;
+    this.freeSlotIndex = undefined;
+    // A ledger that cannot commit still serves the leading slots.
+    for (;;) {
+      if (this.#slotIndex === slotCount) return;
+      const slot = await this.#findUsedSlot(
+        this.listSlotIds(this.#slotIndex),
+        leadingBound,
+        signal,
+      );
+      if (!slot) break;
+      this.#addUsedIds([slot.id]);
+      yield slot;
+    }
+    // The read must start after the absence, so that it follows every declared base that can have caused it.
+    this.page = await outcomes.readWallet(signal).catch((error) => {
       if (!hasProblemCode(error, "not_found")) throw error;
       return undefined;
     });
-    // Only the slots after an unused one await it: a ledger that cannot commit serves the others.
-    pendingPage.catch(() => {});
-    let leadingCount = 0;
-    for (const ids of slots) {
-      const slot = await this.#findUsedSlot(ids, leadingBound, signal);
-      if (!slot) break;
-      leadingCount++;
-      yield slot;
-    }
-    if (leadingCount === slots.length) return;
-    this.page = await pendingPage;
     // A wallet that is not open has no debit to report. Only a signer must also exclude a later repair.
     if (!this.page && leadingBound === "confirmed") return;
-    // An absence at the read's chain height follows every declared base before that read.
-    const bound = {
-      minChainHeight: this.page?.chainHeight ?? 0n,
-      isCounterparty: (ledger: number) => ledger === this.counterparty,
-    };
-    const remaining = await outcomes.findOutcomes(slots.slice(leadingCount).flat(), bound, signal);
-    const freeIndex = slots.findIndex(
-      (ids, index) => index >= leadingCount && !ids.some((id) => remaining.has(id)),
-    );
-    if (freeIndex >= 0) this.freeSlotIndex = freeIndex;
-    for (const [id, outcome] of remaining) yield { id, outcome };
+    const listIds = () => this.#listUnusedIds();
+    const later = await outcomes.findOutcomesAfterGap(listIds, this.page, counterparty, signal);
+    this.#addUsedIds(later.keys());
+    if (this.#slotIndex < slotCount) this.freeSlotIndex = this.#slotIndex;
+    for (const [id, outcome] of later) yield { id, outcome };
+  }
+
+  #listUnusedIds(): string[] {
+    const length = this.slotCount - this.#slotIndex;
+    return Array.from({ length }, (_, offset) => this.listSlotIds(this.#slotIndex + offset))
+      .flat()
+      .filter((id) => !this.#usedIds.has(id));
+  }
+
+  #addUsedIds(ids: Iterable<string>): void {
+    for (const id of ids) this.#usedIds.add(id);
+    while (
+      this.#slotIndex < this.slotCount &&
+      this.listSlotIds(this.#slotIndex).some((id) => this.#usedIds.has(id))
+    )
+      this.#slotIndex++;
   }
 
   async #findUsedSlot(ids: string[], bound: "current" | "confirmed", signal: AbortSignal) {

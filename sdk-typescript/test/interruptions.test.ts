@@ -3,7 +3,13 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { sendRefund, sendRequestPayment } from "../src/checkout-payer.js";
-import { createPaymentRequest, ExcessiveRefundError, parseAddress } from "../src/index.js";
+import {
+  ConflictError,
+  createPaymentRequest,
+  ExcessiveRefundError,
+  InvalidRowError,
+  parseAddress,
+} from "../src/index.js";
 import { createKey, getKeyAddress } from "../src/keys.js";
 import { RefundSlots } from "../src/refunds.js";
 import { computeSplitRowId, summarizeRows } from "../src/row-status.js";
@@ -92,6 +98,42 @@ test("a refund after unused slots is listed, and counts towards the sum", async 
   const slots = new RefundSlots(ledger.createCheckoutContext().outcomes, REMOTE, ID);
   await slots.readAllSlots(signal);
   assert.equal(slots.refundedAmount, 500n);
+});
+
+test("after a repair, a split with a replaced recipient pays nothing", async () => {
+  const ledger = new MemoryLedger();
+  const sendSplit = (courier: string) => {
+    const rows = [REMOTE, courier].map((to) => ({ to, amount: 5n }));
+    return ledger.createPayer({ id: ID, rows, isAtomic: true }).sendUnreviewedRows();
+  };
+  await sendSplit(getKeyAddress(createKey(1)));
+  ledger.repairChannels();
+  await assert.rejects(sendSplit(getKeyAddress(createKey(1))), InvalidRowError);
+  assert.equal(ledger.debits.size, 2);
+});
+
+test("concurrent refunds of one credit follow each slot once", async () => {
+  const context = new MemoryLedger().createCheckoutContext();
+  const { followOutcome } = context.outcomes;
+  let followedCount = 0;
+  context.outcomes.followOutcome = (...parameters) => {
+    followedCount++;
+    return followOutcome(...parameters);
+  };
+  const { submitOnce } = context.sender;
+  const signedIds = new Set<string>();
+  context.sender.submitOnce = async (submission, signal) => {
+    if (signedIds.has(submission.id)) throw new ConflictError("the slot is used");
+    signedIds.add(submission.id);
+    return submitOnce(submission, signal);
+  };
+  await Promise.all(
+    Array.from({ length: 10 }, (_, index) =>
+      sendRefund(context, CREDIT, { amount: 1n, refundId: `item-${index}`, mayBeAmbiguous: false }),
+    ),
+  );
+  assert.equal(signedIds.size, 10);
+  assert.equal(followedCount, (10 * 9) / 2);
 });
 
 test("a split's row ids are those of the gateway", () => {

@@ -142,6 +142,12 @@ export class MemoryLedger {
       await this.interceptCall(undefined, signal);
       return this.outcomes.get(id);
     };
+    const findOutcomes = async (ids: string[]) =>
+      new Map(
+        ids
+          .filter((id) => this.outcomes.has(id))
+          .map((id) => [id, this.outcomes.get(id) as Answer_Outcome]),
+      );
     const completeOutcome = async (id: string) => {
       const { result } = this.outcomes.get(id)?.proof ?? {};
       const debit = this.debits.get(id);
@@ -155,12 +161,8 @@ export class MemoryLedger {
     return {
       requireUpdate: () => {},
       findOutcome,
-      findOutcomes: async (ids: string[]) =>
-        new Map(
-          ids
-            .filter((id) => this.outcomes.has(id))
-            .map((id) => [id, this.outcomes.get(id) as Answer_Outcome]),
-        ),
+      findOutcomes,
+      findOutcomesAfterGap: (listIds: () => string[]) => findOutcomes(listIds()),
       readWallet: async () => ({ chainHeight: this.chainHeight, keys: {} }) as HistoryPage,
       fetchOutcome: async (id: string, signal: AbortSignal) =>
         (await findOutcome(id, 0n, signal)) as Answer_Outcome,

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { computeGatewayId } from "../src/ids.js";
 import { createRefundMemo, formatRefundName, hasRefundName } from "../src/refunds.js";
 
 const PAYMENT_ID = "01900000-0000-7000-8000-00000000000a";
@@ -17,5 +18,6 @@ test("a refund id equals the id that a gateway derives from it", () => {
   assert.ok(isRepeat("Order-17", "order-17"));
   assert.ok(isRepeat(undefined, undefined));
   assert.ok(!isRepeat(GATEWAY_ID, "order-18"));
+  assert.ok(!isRepeat(GATEWAY_ID, computeGatewayId(GATEWAY_ID)));
   assert.ok(!isRepeat(GATEWAY_ID, undefined));
 });

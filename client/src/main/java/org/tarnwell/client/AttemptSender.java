@@ -4,8 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Answer;
@@ -50,33 +49,32 @@ final class AttemptSender {
       UUID requestId, Action.Transfer transfer, Runnable checkFee, long deadlineNs)
       throws InterruptedException {
     int ledger = transfer.recipient().ledger();
-    try (SlotReader attempts = readAttempts(requestId, peer -> peer == ledger, deadlineNs)) {
-      RequestResult earlier = findDecisiveAttempt(requestId, attempts, deadlineNs);
-      if (earlier != null && !allowsNextAttempt(earlier)) {
-        RequestTracker.requireSameContent(
-            new Request(wallet.address(), earlier.id(), 0, transfer),
-            Objects.requireNonNull(earlier.outcome()));
-        return confirmAttempt(requestId, earlier, deadlineNs).markAsRepeat();
-      }
-      if (attempts.getFreeSlotIndex() < 0) {
-        throw new ClientException(
-            ProblemCode.CONFLICT,
-            "all %d attempts to pay id=%s have failed"
-                .formatted(RequestIds.MAX_ATTEMPTS, requestId));
-      }
-      checkFee.run();
-      UUID id = RequestIds.deriveAttemptId(requestId, attempts.getFreeSlotIndex());
-      RequestResult result = Scheduler.awaitResult(sender.sendIfAbsent(id, transfer, deadlineNs));
-      return confirmAttempt(requestId, result, deadlineNs);
+    SlotReader attempts = createAttemptReader(requestId, ledger);
+    RequestResult earlier = findDecisiveAttempt(requestId, attempts, deadlineNs);
+    if (earlier != null && !allowsNextAttempt(earlier)) {
+      RequestTracker.requireSameContent(
+          new Request(wallet.address(), earlier.id(), 0, transfer),
+          Objects.requireNonNull(earlier.outcome()));
+      return confirmAttempt(requestId, earlier, deadlineNs).markAsRepeat();
     }
+    if (attempts.getFreeSlotIndex() < 0) {
+      throw new ClientException(
+          ProblemCode.CONFLICT,
+          "all %d attempts to pay id=%s have failed".formatted(RequestIds.MAX_ATTEMPTS, requestId));
+    }
+    checkFee.run();
+    UUID id = RequestIds.deriveAttemptId(requestId, attempts.getFreeSlotIndex());
+    RequestResult result = Scheduler.awaitResult(sender.sendIfAbsent(id, transfer, deadlineNs));
+    return confirmAttempt(requestId, result, deadlineNs);
   }
 
-  private SlotReader readAttempts(UUID requestId, IntPredicate isCounterparty, long deadlineNs) {
-    List<List<UUID>> slots =
-        IntStream.range(0, RequestIds.MAX_ATTEMPTS)
-            .mapToObj(attempt -> List.of(RequestIds.deriveAttemptId(requestId, attempt)))
-            .toList();
-    return new SlotReader(client, wallet, slots, isCounterparty, deadlineNs);
+  private SlotReader createAttemptReader(UUID requestId, @Nullable Integer counterparty) {
+    return new SlotReader(
+        client,
+        wallet,
+        RequestIds.MAX_ATTEMPTS,
+        attempt -> List.of(RequestIds.deriveAttemptId(requestId, attempt)),
+        counterparty);
   }
 
   /**
@@ -86,7 +84,7 @@ final class AttemptSender {
   private @Nullable RequestResult findDecisiveAttempt(
       UUID requestId, SlotReader attempts, long deadlineNs) throws InterruptedException {
     RequestResult failed = null;
-    for (RequestResult attempt; (attempt = attempts.readNextResult()) != null; ) {
+    for (RequestResult attempt; (attempt = attempts.readNextResult(deadlineNs)) != null; ) {
       int freeIndex = attempts.getFreeSlotIndex();
       // No attempt was due under such an id, so a plain payment may have it.
       boolean isOutOfOrder =
@@ -146,10 +144,8 @@ final class AttemptSender {
 
   /** Returns the status of this wallet's attempts to pay requestId. */
   RequestResult getPayerStatus(UUID requestId, long deadlineNs) throws InterruptedException {
-    RequestResult attempt;
-    try (SlotReader attempts = readAttempts(requestId, _ -> false, deadlineNs)) {
-      attempt = findDecisiveAttempt(requestId, attempts, deadlineNs);
-    }
+    RequestResult attempt =
+        findDecisiveAttempt(requestId, createAttemptReader(requestId, null), deadlineNs);
     if (attempt != null && !allowsNextAttempt(attempt)) {
       return confirmAttempt(requestId, attempt, deadlineNs);
     }
@@ -189,38 +185,35 @@ final class AttemptSender {
       throws InterruptedException {
     Result.Posting credit = refund.credit();
     Address payer = transfer.recipient();
-    List<List<UUID>> slotIds =
-        IntStream.range(0, MAX_REFUND_SLOTS)
-            .mapToObj(slot -> RequestIds.listRefundIds(credit.id(), payer, slot))
-            .toList();
-    while (true) {
-      long remainingAmount = credit.amount();
-      UUID id;
-      try (SlotReader slots =
-          new SlotReader(client, wallet, slotIds, peer -> peer == payer.ledger(), deadlineNs)) {
-        for (RequestResult earlier; (earlier = slots.readNextResult()) != null; ) {
-          Payment payment = findPayment(earlier, payer);
-          if (payment != null
-              && refund.matchesMemo(payment.memo())
-              && (refund.isFailureFinal() || !earlier.hasFailed())) {
-            return describeRepeat(earlier, payment, refund);
-          }
-          if (payment != null && earlier.status() == Status.UNKNOWN) {
-            return RequestResult.createUnknown(
-                NO_ID, "an earlier refund of the payment has no final status: " + earlier.detail());
-          }
-          if (payment != null && !earlier.hasFailed()) {
-            remainingAmount -= payment.amount();
-          }
+    IntFunction<List<UUID>> listSlotIds =
+        slot -> RequestIds.listRefundIds(credit.id(), payer, slot);
+    SlotReader slots =
+        new SlotReader(client, wallet, MAX_REFUND_SLOTS, listSlotIds, payer.ledger());
+    long remainingAmount = credit.amount();
+    for (; ; slots.resumeReading()) {
+      for (RequestResult earlier; (earlier = slots.readNextResult(deadlineNs)) != null; ) {
+        Payment payment = findPayment(earlier, payer);
+        if (payment != null
+            && refund.matchesMemo(payment.memo())
+            && (refund.isFailureFinal() || !earlier.hasFailed())) {
+          return describeRepeat(earlier, payment, refund);
         }
-        if (slots.getFreeSlotIndex() < 0) {
-          throw new ClientException(
-              ProblemCode.CONFLICT,
-              "payment id=%s has reached the limit of %d refunds, counting failed ones"
-                  .formatted(credit.id(), MAX_REFUND_SLOTS));
+        if (payment != null && earlier.status() == Status.UNKNOWN) {
+          return RequestResult.createUnknown(
+              NO_ID, "an earlier refund of the payment has no final status: " + earlier.detail());
         }
-        id = selectRefundId(slotIds.get(slots.getFreeSlotIndex()), slots.awaitView(), deadlineNs);
+        if (payment != null && !earlier.hasFailed()) {
+          remainingAmount -= payment.amount();
+        }
       }
+      if (slots.getFreeSlotIndex() < 0) {
+        throw new ClientException(
+            ProblemCode.CONFLICT,
+            "payment id=%s has reached the limit of %d refunds, counting failed ones"
+                .formatted(credit.id(), MAX_REFUND_SLOTS));
+      }
+      UUID id =
+          selectRefundId(listSlotIds.apply(slots.getFreeSlotIndex()), slots.getView(), deadlineNs);
       if (id == null) {
         continue;
       }

@@ -74,6 +74,7 @@ final class BatchReader {
 
   private long historyCursor;
   private boolean hasReadHistory;
+  private boolean hasSlotWithoutPart;
   private long startTimeMillis;
   private int partCount;
   private volatile boolean isSending;
@@ -124,6 +125,10 @@ final class BatchReader {
   /** Returns the index of the first part that the plan lacks. */
   int getPartCount() {
     return partCount;
+  }
+
+  boolean hasSlotWithoutPart() {
+    return hasSlotWithoutPart;
   }
 
   /** Returns the earliest ledger time of this run and of the batch's outcomes. */
@@ -341,6 +346,7 @@ final class BatchReader {
   }
 
   private void addLegacySlot(Address recipient, RequestResult result) {
+    hasSlotWithoutPart = true;
     recordTime(Objects.requireNonNull(result.outcome()));
     Payment payment = AttemptSender.findPayment(result, recipient);
     if (payment == null) {

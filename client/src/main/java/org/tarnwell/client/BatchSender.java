@@ -18,6 +18,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.Limits;
@@ -113,10 +114,13 @@ final class BatchSender implements BatchReader.Listener {
     return sendOpenRows(() -> reviewNewDebits(review, checkReview));
   }
 
-  /** Reads no history and leaves the balance to the ledger, so its cost is that of its rows. */
+  /**
+   * Leaves the balance to the ledger. Reads the history only if a repair has voided a part, which
+   * may have had recipients that the rows lack.
+   */
   List<RequestResult> sendUnreviewedRows() throws InterruptedException {
     reader.readPayments();
-    findOpenRows(null);
+    findOpenRows(reader.hasSlotWithoutPart() ? new BatchHistory(batchUuid, Stream.empty()) : null);
     return sendOpenRows(null);
   }
 
@@ -124,7 +128,7 @@ final class BatchSender implements BatchReader.Listener {
    * Decides what any run may send: a row is open only if every debit of it is proven to have
    * failed.
    *
-   * @param history null for a run without a review
+   * @param history null for a run that does not read it
    */
   private void findOpenRows(@Nullable BatchHistory history) throws InterruptedException {
     if (!plan.hasOpenRows()) {

@@ -62,6 +62,7 @@ public final class NetworkClient implements AutoCloseable {
   private final ProofVerifier proofs;
   private final HistoryReader history;
   private final RequestTracker requests;
+  private final GapScanner gapScanner;
   private final Map<Address, WalletReader> readers = new ConcurrentHashMap<>();
   private final Map<Address, Map<PublicKey, Signer>> signers = new ConcurrentHashMap<>();
   private volatile @Nullable Signer defaultViewKey;
@@ -99,6 +100,7 @@ public final class NetworkClient implements AutoCloseable {
     this.proofs = caller.getProofs();
     this.history = new HistoryReader(caller, proofs, clock);
     this.requests = new RequestTracker(caller, history, verifier);
+    this.gapScanner = new GapScanner(caller.getMemberPoller());
   }
 
   public static NetworkClient openNetwork(Path networkFile) throws IOException {
@@ -721,6 +723,10 @@ public final class NetworkClient implements AutoCloseable {
 
   Timing getTiming() {
     return caller.getTiming();
+  }
+
+  GapScanner getGapScanner() {
+    return gapScanner;
   }
 
   RequestTracker getRequestTracker() {

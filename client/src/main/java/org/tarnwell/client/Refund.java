@@ -58,8 +58,13 @@ record Refund(
     }
     String savedId = name.substring(prefix.length());
     return savedId.equalsIgnoreCase(refundId)
-        || savedId.equalsIgnoreCase(RequestIds.deriveGatewayId(refundId).toString())
-        || refundId.equalsIgnoreCase(RequestIds.deriveGatewayId(savedId).toString());
+        || isGatewayId(savedId, refundId)
+        || isGatewayId(refundId, savedId);
+  }
+
+  private static boolean isGatewayId(String id, String idempotencyKey) {
+    return !RequestIds.mayBeDerivedId(idempotencyKey)
+        && id.equalsIgnoreCase(RequestIds.deriveGatewayId(idempotencyKey).toString());
   }
 
   /** The memo ends in a new nonce, so that the debit shows which of several calls has applied. */

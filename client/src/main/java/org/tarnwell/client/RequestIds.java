@@ -19,6 +19,9 @@ public final class RequestIds {
   private static final Pattern VERSION_7_UUID =
       Pattern.compile(
           "\\p{XDigit}{8}-\\p{XDigit}{4}-7\\p{XDigit}{3}-[89abAB]\\p{XDigit}{3}-\\p{XDigit}{12}");
+  private static final Pattern DERIVED_UUID =
+      Pattern.compile(
+          "\\p{XDigit}{8}-\\p{XDigit}{4}-[8dD]\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
   private static final UUID VIEW_KEY_NAMESPACE =
       UUID.fromString("00000000-0000-8000-8000-000000000000");
   private static final UUID RECOVERY_NAMESPACE = WalletKeys.createRecoveryId(VIEW_KEY_NAMESPACE);
@@ -53,6 +56,14 @@ public final class RequestIds {
     return VERSION_7_UUID.matcher(idempotencyKey).matches()
         ? UUID.fromString(idempotencyKey)
         : deriveLabelId("key:" + idempotencyKey);
+  }
+
+  /**
+   * Returns whether text is a UUID of a version that derivations produce. Such a key may be another
+   * request's id, so it has no alias.
+   */
+  public static boolean mayBeDerivedId(String text) {
+    return DERIVED_UUID.matcher(text).matches();
   }
 
   /** Returns true for every id of {@link #deriveLabelId}, and for 1 in 4 others of version 8. */

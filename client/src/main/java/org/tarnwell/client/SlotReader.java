@@ -1,108 +1,127 @@
 package org.tarnwell.client;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
-import org.tarnwell.protocol.verification.AbsenceBound;
 
 /**
  * Reads every used slot of a sequence of ids (docs/client-operations.md, "Sequences of ids"). A
- * repair repeats a debit without the failures before it, so an unused slot shows nothing about the
- * later ones. Its methods block a virtual thread.
+ * repair repeats a debit without the failures before it, so after a declared base an unused slot
+ * shows nothing about the later ones. Its methods block a virtual thread.
  */
-final class SlotReader implements AutoCloseable {
-  private final RequestTracker tracker;
+final class SlotReader {
+  private final NetworkClient client;
   private final WalletReader wallet;
-  private final List<List<UUID>> slots;
-  private final IntPredicate isCounterparty;
-  private final long deadlineNs;
+  private final int slotCount;
+  private final IntFunction<List<UUID>> listSlotIds;
+  private final @Nullable Integer counterparty;
 
-  /** Empty if the wallet is not open. */
-  private final CompletableFuture<Optional<WalletView>> view;
-
-  private int leadingSlotCount;
-  private @Nullable Queue<Map.Entry<UUID, Answer.Outcome>> remainingOutcomes;
-  private int freeSlotIndex = -1;
+  private final Set<UUID> usedIds = new HashSet<>();
+  private final Queue<Map.Entry<UUID, Answer.Outcome>> unreportedOutcomes = new ArrayDeque<>();
+  private int slotIndex;
+  private boolean isComplete;
+  private Optional<WalletView> view = Optional.empty();
 
   /**
-   * Starts a linearizable read, which only the slots after an unused one await.
-   *
-   * @param slots per slot, the ids of which any one uses it
-   * @param isCounterparty matches the ledgers whose repair could still use a slot
+   * @param listSlotIds returns the ids of which any one uses a slot
+   * @param counterparty as in {@link GapScanner#findOutcomes}
    */
   SlotReader(
       NetworkClient client,
       WalletReader wallet,
-      List<List<UUID>> slots,
-      IntPredicate isCounterparty,
-      long deadlineNs) {
-    this.tracker = client.getRequestTracker();
+      int slotCount,
+      IntFunction<List<UUID>> listSlotIds,
+      @Nullable Integer counterparty) {
+    this.client = client;
     this.wallet = wallet;
-    this.slots = slots;
-    this.isCounterparty = isCounterparty;
-    this.deadlineNs = deadlineNs;
-    view = Scheduler.mapNotFound(client.getHistoryReader().readState(wallet, deadlineNs));
+    this.slotCount = slotCount;
+    this.listSlotIds = listSlotIds;
+    this.counterparty = counterparty;
   }
 
-  /** Returns the result of the next used id, or null after the last. */
-  @Nullable RequestResult readNextResult() throws InterruptedException {
-    if (remainingOutcomes == null && leadingSlotCount < slots.size()) {
-      // A ledger that cannot commit still serves the leading slots.
-      for (UUID id : slots.get(leadingSlotCount)) {
-        Optional<Answer.Outcome> outcome =
-            Scheduler.awaitResult(tracker.askLeader(wallet, id, deadlineNs));
-        if (outcome.isPresent()) {
-          leadingSlotCount++;
-          return followOutcome(id, outcome.get());
-        }
-      }
-      remainingOutcomes = readRemainingOutcomes();
+  /** Returns the result of the next used id, or null after the last. No id is returned twice. */
+  @Nullable RequestResult readNextResult(long deadlineNs) throws InterruptedException {
+    // A ledger that cannot commit still serves the leading slots.
+    if (!isComplete && slotIndex < slotCount && !readFirstUnusedSlot(deadlineNs)) {
+      readLaterSlots(deadlineNs);
+      isComplete = true;
     }
-    Map.Entry<UUID, Answer.Outcome> next =
-        remainingOutcomes == null ? null : remainingOutcomes.poll();
-    return next == null ? null : followOutcome(next.getKey(), next.getValue());
+    Map.Entry<UUID, Answer.Outcome> next = unreportedOutcomes.poll();
+    return next == null
+        ? null
+        : Scheduler.awaitResult(
+            client
+                .getRequestTracker()
+                .finishOutcome(wallet, next.getKey(), next.getValue(), deadlineNs));
+  }
+
+  /** Makes {@link #readNextResult}, which has returned null, look for newly used slots. */
+  void resumeReading() {
+    isComplete = false;
   }
 
   /** Returns the first unused slot's index, or -1 if the results so far have passed none. */
   int getFreeSlotIndex() {
-    return freeSlotIndex;
+    return isComplete && slotIndex < slotCount ? slotIndex : -1;
   }
 
-  Optional<WalletView> awaitView() throws InterruptedException {
-    return Scheduler.awaitResult(view);
+  /** Returns the read that followed the unused slot's lookup; empty if the wallet is not open. */
+  Optional<WalletView> getView() {
+    return view;
   }
 
-  /** An absence at the read's chain height follows every declared base before that read. */
-  private Queue<Map.Entry<UUID, Answer.Outcome>> readRemainingOutcomes()
-      throws InterruptedException {
-    long chainHeight = awaitView().map(current -> current.header().chainHeight()).orElse(0L);
-    List<UUID> ids = slots.stream().skip(leadingSlotCount).flatMap(List::stream).toList();
-    Map<UUID, Answer.Outcome> outcomes =
-        Scheduler.awaitResult(
-            wallet
-                .outcomes()
-                .findOutcomes(ids, new AbsenceBound(chainHeight, isCounterparty), deadlineNs));
-    for (int index = leadingSlotCount; freeSlotIndex < 0 && index < slots.size(); index++) {
-      if (slots.get(index).stream().noneMatch(outcomes::containsKey)) {
-        freeSlotIndex = index;
+  /** Returns whether the slot has an outcome now. */
+  private boolean readFirstUnusedSlot(long deadlineNs) throws InterruptedException {
+    for (UUID id : listSlotIds.apply(slotIndex)) {
+      Optional<Answer.Outcome> outcome =
+          client.getRequestTracker().findCurrentOutcome(wallet, id, deadlineNs);
+      if (outcome.isPresent()) {
+        addOutcomes(Map.of(id, outcome.get()));
+        return true;
       }
     }
-    return new ArrayDeque<>(outcomes.entrySet());
+    return false;
   }
 
-  private RequestResult followOutcome(UUID id, Answer.Outcome outcome) throws InterruptedException {
-    return Scheduler.awaitResult(tracker.finishOutcome(wallet, id, outcome, deadlineNs));
+  /**
+   * The linearizable read must start after the slot's absence, so that its chain height follows
+   * every declared base that can have caused that absence.
+   */
+  private void readLaterSlots(long deadlineNs) throws InterruptedException {
+    view =
+        Scheduler.awaitResult(
+            Scheduler.mapNotFound(client.getHistoryReader().readState(wallet, deadlineNs)));
+    long chainHeight = view.map(current -> current.header().chainHeight()).orElse(0L);
+    GapScanner scanner = client.getGapScanner();
+    if (view.isEmpty() || scanner.mayHaveGaps(wallet.address().ledger(), chainHeight)) {
+      addOutcomes(
+          scanner.findOutcomes(wallet, this::listUnusedIds, chainHeight, counterparty, deadlineNs));
+    }
   }
 
-  @Override
-  public void close() {
-    Scheduler.abandonFuture(view);
+  private List<UUID> listUnusedIds() {
+    return IntStream.range(slotIndex, slotCount)
+        .mapToObj(listSlotIds)
+        .flatMap(List::stream)
+        .filter(id -> !usedIds.contains(id))
+        .toList();
+  }
+
+  private void addOutcomes(Map<UUID, Answer.Outcome> outcomes) {
+    usedIds.addAll(outcomes.keySet());
+    unreportedOutcomes.addAll(outcomes.entrySet());
+    while (slotIndex < slotCount
+        && listSlotIds.apply(slotIndex).stream().anyMatch(usedIds::contains)) {
+      slotIndex++;
+    }
   }
 }

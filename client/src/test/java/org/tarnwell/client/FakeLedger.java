@@ -74,6 +74,8 @@ final class FakeLedger {
   volatile long chainHeight = 100;
   volatile List<Integer> heldLedgers = List.of();
 
+  volatile boolean hasDeclaredBase;
+
   /** 0 makes the entries and headers of format 1. */
   volatile long timeMillis = 1_800_000_000_000L;
 
@@ -251,6 +253,7 @@ final class FakeLedger {
    * Voids every result, and repeats the entries of payments with other ledgers, as a repair does.
    */
   synchronized void repairChannels() {
+    declareBase();
     List<Result.WalletEntry> entries =
         List.copyOf(histories.keySet()).stream().flatMap(key -> listEntries(key).stream()).toList();
     histories.clear();
@@ -273,6 +276,11 @@ final class FakeLedger {
         }
       }
     }
+  }
+
+  synchronized void declareBase() {
+    hasDeclaredBase = true;
+    chainHeight++;
   }
 
   /** Returns why transfer cannot pay its payment request, or null. */

@@ -33,6 +33,7 @@ import org.tarnwell.protocol.api.ChainFact;
 import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.api.SignedFact;
+import org.tarnwell.protocol.api.Statement;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.LedgerRecord;
@@ -145,6 +146,10 @@ final class FakeNetwork implements AutoCloseable {
     }
     if (call.call() instanceof Call.GetCommit get) {
       return ledger.signCommit(node, get.height());
+    }
+    if (call.call() instanceof Call.GetDeclaration) {
+      return FakeLedger.signStatement(
+          node, new Statement.Declaration(ledger.id, ledger.chainHeight, ledger.hasDeclaredBase));
     }
     int leader = leaders.get(call.ledger());
     return node == leader || call.escalate() ? answerHonestly(call) : createRedirect(leader);

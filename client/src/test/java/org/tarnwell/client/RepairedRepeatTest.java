@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.Statement;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Request;
@@ -49,9 +53,10 @@ class RepairedRepeatTest extends NetworkFixture {
 
   @Test
   void refundWaitsForTheRepairOfItsChannel() {
+    source.declareBase();
     source.heldLedgers = List.of(1);
     CompletableFuture<RequestResult> refund = wallet.refundPayment(credit, 500);
-    waitUntil(() -> refund.isDone() || countAbsenceCalls() > 9);
+    waitUntil(() -> refund.isDone() || listAbsenceCalls().size() > 12);
     assertThat(listSubmissions().filter(signed -> signed.request().wallet().ledger() == 0))
         .isEmpty();
     source.applyTransfer(createRefund(1), network.ledgers.get(1));
@@ -60,10 +65,62 @@ class RepairedRepeatTest extends NetworkFixture {
     assertThat(listPayments()).hasSize(1);
   }
 
-  private long countAbsenceCalls() {
+  @Test
+  void ledgerWithoutADeclaredBaseIsAskedOnlyForTheFirstUnusedId() {
+    assertThat(wallet.refundPayment(credit, 500).join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(wallet.payRequest(network.createRequest(RECIPIENT, 5)).join().status())
+        .isEqualTo(Status.COMPLETED);
+    assertThat(listAbsenceCalls()).isNotEmpty().allMatch(call -> call.ids().size() == 1);
+  }
+
+  @Test
+  void oneMemberCannotHideADeclaredBase() {
+    rejectRefund("item-1");
+    wallet.refundPayment(credit, 300, "item-1").join();
+    source.repairChannels();
+    // Member 2 lies, and member 3 has not seen the declaration's block.
+    Map.of(2, 999L, 3, source.chainHeight - 1)
+        .forEach(
+            (node, chainHeight) ->
+                network.behaviors.put(
+                    node,
+                    call ->
+                        call.call() instanceof Call.GetDeclaration
+                            ? FakeLedger.signStatement(
+                                node, new Statement.Declaration(0, chainHeight, false))
+                            : network.answerByRole(node, call)));
+    assertThat(wallet.refundPayment(credit, 300, "item-1").join().isRepeat()).isTrue();
+    assertThat(listPayments()).hasSize(1);
+  }
+
+  @Test
+  void scansOfAHeldChannelAreBounded() {
+    source.declareBase();
+    source.heldLedgers = List.of(1);
+    List<CompletableFuture<RequestResult>> payments =
+        Stream.generate(() -> wallet.payRequest(network.createRequest(RECIPIENT, 1)))
+            .limit(2 * GapScanner.MAX_CONCURRENT_SCANS)
+            .toList();
+    // Each scan asks 3 members per round.
+    waitUntil(() -> streamScannedIds().count() > 9 * GapScanner.MAX_CONCURRENT_SCANS);
+    assertThat(streamScannedIds().distinct().count())
+        .isLessThanOrEqualTo(GapScanner.MAX_CONCURRENT_SCANS);
+    source.heldLedgers = List.of();
+    assertThat(payments).allMatch(payment -> payment.join().status() == Status.COMPLETED);
+  }
+
+  /** Returns the id of the last attempt of each request in each call. */
+  private Stream<UUID> streamScannedIds() {
+    return listAbsenceCalls().stream()
+        .flatMap(call -> call.ids().stream())
+        .filter(id -> RequestIds.getAttemptNumber(id) == RequestIds.MAX_ATTEMPTS);
+  }
+
+  private List<Call.GetAbsence> listAbsenceCalls() {
     return network.receivedCalls.stream()
         .filter(call -> call.ledger() == 0 && call.call() instanceof Call.GetAbsence)
-        .count();
+        .map(call -> (Call.GetAbsence) call.call())
+        .toList();
   }
 
   private Request createRefund(int slot) {

@@ -1,6 +1,7 @@
 package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.UUID;
@@ -80,6 +81,33 @@ class SplitTest extends NetworkFixture {
       source.repairChannels();
     }
     assertThat(listPayments()).containsExactly(SELLER, COURIER);
+  }
+
+  @Test
+  void appendedRowConflictsAfterARepair() {
+    submitSplit(SELLER);
+    source.repairChannels();
+    wallet.submitSplit(ID, List.of(SELLER, COURIER)).exceptionally(_ -> List.of()).join();
+    expectFailure(
+        "edited-split-pays-after-repair", () -> assertThat(listPayments()).containsExactly(SELLER));
+  }
+
+  @Test
+  void replacedRecipientConflictsAfterARepair() {
+    Payment removed = new Payment(new Address(1, LOCAL.recipient().key()), 25, "courier");
+    wallet.sendSplit(ID, List.of(SELLER, removed)).join();
+    source.repairChannels();
+    assertFailsWith(wallet.sendSplit(ID, List.of(SELLER, LOCAL)), ProblemCode.CONFLICT);
+    assertThat(listPayments()).containsExactlyInAnyOrder(SELLER, removed);
+  }
+
+  @Test
+  void replacementOfEveryRecipientConflictsAfterARepair() {
+    wallet.sendSplit(ID, List.of(SELLER)).join();
+    source.repairChannels();
+    wallet.sendSplit(ID, List.of(LOCAL)).exceptionally(_ -> List.of()).join();
+    expectFailure(
+        "edited-split-pays-after-repair", () -> assertThat(listPayments()).containsExactly(SELLER));
   }
 
   @Test

@@ -14,10 +14,15 @@ final class IdempotencyKeys {
     return RequestIds.deriveGatewayId(removeQuotes(header));
   }
 
-  /** Returns the key itself if it is a UUID, which another client may have used as an id. */
+  /**
+   * Returns the key itself if it is a UUID that another client, and no gateway, may have used as an
+   * id.
+   */
   static List<UUID> listAliases(String header) {
     String key = removeQuotes(header);
-    return key.matches(UUID_PATTERN) ? List.of(UUID.fromString(key)) : List.of();
+    return key.matches(UUID_PATTERN) && !RequestIds.mayBeDerivedId(key)
+        ? List.of(UUID.fromString(key))
+        : List.of();
   }
 
   /** The header may be a quoted string, as in the IETF's draft. */

@@ -12,7 +12,9 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.RequestIds;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Bytes;
+import org.tarnwell.protocol.wallet.GrantIds;
 
 class GatewayTest {
   private static final GatewayKeys KEYS =
@@ -37,6 +39,19 @@ class GatewayTest {
         .hasToString("2dda1913-1de2-810f-a180-6ee940897157");
     String version7 = "01900000-0000-7000-8000-00000000000a";
     assertThat(IdempotencyKeys.parseKey(version7)).hasToString(version7);
+  }
+
+  @Test
+  void keyThatIsAnEarlierOutcomesIdHasNoAlias() {
+    UUID id = IdempotencyKeys.parseKey("order-17");
+    long scope =
+        GrantIds.computeScope(
+            PublicKey.parseHex("01".repeat(32)), PublicKey.parseHex("02".repeat(32)), id);
+    for (UUID derived : List.of(id, GrantIds.deriveId(scope, id))) {
+      assertThat(IdempotencyKeys.listAliases(derived.toString())).isEmpty();
+    }
+    UUID random = UUID.fromString("3f2b8c1e-5a47-4d09-9c3e-7b1a2d4e6f80");
+    assertThat(IdempotencyKeys.listAliases(random.toString())).containsExactly(random);
   }
 
   @Test

@@ -100,6 +100,15 @@ class CallScenariosTest {
   }
 
   @Test
+  void membersStateThatTheLedgerHasNoDeclaredBase() {
+    StatementTally tally = askMembers(new Call.GetDeclaration());
+    long chainHeight = scenario.world.getChain().getHeight();
+    assertThat(tally.confirmsDeclaration(false, chainHeight - 2)).isTrue();
+    assertThat(tally.confirmsDeclaration(false, chainHeight + 1)).isFalse();
+    assertThat(tally.confirmsDeclaration(true, 0)).isFalse();
+  }
+
+  @Test
   void membersConfirmOnlyCommittedUpdates() {
     UpdateId committed = scenario.getCommittedHead();
     assertThat(askMembers(new Call.GetCommit(committed.height())).isCommitted(committed)).isTrue();

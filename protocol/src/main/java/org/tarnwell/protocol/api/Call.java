@@ -124,6 +124,10 @@ public sealed interface Call {
   @Tag(9)
   record GetCommit(long height) implements Call {}
 
+  /** Answered by any member, with a signed {@link Statement.Declaration}. */
+  @Tag(14)
+  record GetDeclaration() implements Call {}
+
   /**
    * Answered with the {@link Answer.Outcome} of the wallet's CREDIT or REFUND with this id, or with
    * NOT_FOUND, which proves nothing.

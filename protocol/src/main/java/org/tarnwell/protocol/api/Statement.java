@@ -30,4 +30,9 @@ public sealed interface Statement {
   @Tag(2)
   @Domain(64)
   record Commit(UpdateId update) implements Statement {}
+
+  /** Whether any block through chainHeight has resumed ledger from a declared base. */
+  @Tag(3)
+  @Domain(198)
+  record Declaration(int ledger, long chainHeight, boolean hasDeclaredBase) implements Statement {}
 }

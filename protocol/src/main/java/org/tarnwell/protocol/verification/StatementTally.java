@@ -24,6 +24,7 @@ public final class StatementTally {
   private final Map<AbsentId, Map<Integer, Statement.Absence>> absences = new HashMap<>();
 
   private final Map<UpdateId, Set<Integer>> commits = new HashMap<>();
+  private final Map<Integer, Statement.Declaration> declarations = new HashMap<>();
 
   /** epoch must be its ledger's current epoch. */
   public StatementTally(EpochRecord epoch, Verifier verifier) {
@@ -60,6 +61,10 @@ public final class StatementTally {
             "update.ledger", epoch.ledger(), commit.update().ledger());
         commits.computeIfAbsent(commit.update(), _ -> new HashSet<>()).add(signer);
       }
+      case Statement.Declaration declaration -> {
+        VerificationException.requireEqual("ledger", epoch.ledger(), declaration.ledger());
+        declarations.put(signer, declaration);
+      }
     }
   }
 
@@ -72,6 +77,15 @@ public final class StatementTally {
   public synchronized boolean isAbsent(Address wallet, UUID id, AbsenceBound bound) {
     return absences.getOrDefault(new AbsentId(wallet, id), Map.of()).values().stream()
             .filter(bound::isCoveredBy)
+            .count()
+        >= epoch.getThresholds().majority();
+  }
+
+  /** Returns whether a majority has stated hasDeclaredBase, at minChainHeight or above. */
+  public synchronized boolean confirmsDeclaration(boolean hasDeclaredBase, long minChainHeight) {
+    return declarations.values().stream()
+            .filter(stated -> stated.hasDeclaredBase() == hasDeclaredBase)
+            .filter(stated -> stated.chainHeight() >= minChainHeight)
             .count()
         >= epoch.getThresholds().majority();
   }

@@ -62,6 +62,13 @@ final class MemberStatements {
         : signStatement(new Statement.Commit(update));
   }
 
+  Answer getDeclaration() {
+    int ledger = log.getLedgerId();
+    return signStatement(
+        new Statement.Declaration(
+            ledger, context.chain().getHeight(), context.chain().hasDeclaredBaseSince(ledger, 0)));
+  }
+
   private Answer signStatement(Statement statement) {
     return new Answer.SignedStatement(
         statement, new NodeSignature(context.self(), context.signRecord((Record) statement)));

@@ -91,6 +91,7 @@ final class QueryHandler {
           pendingCalls.findOutcome(index.findKeySuccession(get.key()));
       case Call.GetAbsence get -> statements.getAbsence(get);
       case Call.GetCommit get -> statements.getCommit(get);
+      case Call.GetDeclaration _ -> statements.getDeclaration();
       case Call.GetFeedPage get -> pendingCalls.getFeeds().findPage(get);
       default -> null;
     };
@@ -136,7 +137,8 @@ final class QueryHandler {
           Call.GetAgreementKey _,
           Call.GetUpdates _,
           Call.GetAbsence _,
-          Call.GetCommit _ ->
+          Call.GetCommit _,
+          Call.GetDeclaration _ ->
           reply.accept(NO_CERTIFICATE);
     }
   }

@@ -60,6 +60,7 @@ public final class ReadAuthorizer {
           Call.GetTotals _,
           Call.GetAgreementKey _,
           Call.GetCommit _,
+          Call.GetDeclaration _,
           Call.CheckOpen _ ->
           node.onCall(client, call, reply);
       case Call.Read read -> readWallet(client, call, verifier, read.wallet(), reply);

@@ -161,7 +161,8 @@ public final class OriginClient implements AutoCloseable {
           new Response(head.getCode(), needsBody ? readBody(head) : discardBody(request, head));
       isSuccess = response.isSuccess();
       return response;
-    } catch (IOException | IllegalStateException failure) {
+    } catch (IOException | RuntimeException failure) {
+      // The parser throws unchecked exceptions for some malformed responses.
       throw new IOException(
           timer.isDone()
               ? "no response within timeout_s=" + timeout.toSeconds()
@@ -201,7 +202,7 @@ public final class OriginClient implements AutoCloseable {
                 ? InputStream.nullInputStream()
                 : response.getEntity().getContent()) {
       content.transferTo(OutputStream.nullOutputStream());
-    } catch (IOException _) {
+    } catch (IOException | RuntimeException _) {
       // The status stands, and the connection is closed.
     } finally {
       timer.complete(false);

@@ -145,6 +145,13 @@ class OriginClientTest {
   }
 
   @Test
+  void invalidStatusIsAFailedRequest() throws Exception {
+    startServer(subnet + 1, "HTTP/1.1 000 None\r\nContent-Length: 0\r\n\r\n");
+    OriginClient client = createClient(TIMEOUT);
+    assertThatIOException().isThrownBy(() -> postEvent(client));
+  }
+
+  @Test
   void timesOutAtASilentAddress() throws Exception {
     startServer(subnet + 1, "");
     OriginClient client = createClient(Duration.ofSeconds(1));

@@ -1,0 +1,19 @@
+# A gateway's key as `--id` misses its request in flight
+
+**Status:** open.
+
+**Found by** the developer who made each side look up the other's id. It was shown only on the fake ledger.
+
+**How it shows.** The gateway has signed a payment under the id that it derives from a version 4 key. A command with that key as its `--id` finds no outcome, and pays under the key itself. Both apply. The id from `gateway request-id`, or a version 7 key, is safe.
+
+**Cause.** The ledger orders requests only by id, these have two, and no read shows a signature in flight.
+
+**What was considered.** None of these was built.
+
+- The gateway signs such a key as its id. Then a copy of 0.4.0 and a new one pay one request twice during an upgrade.
+- The command signs the derived id. Then it pays beside an SDK or a command of 0.4.0 with the same id.
+- The command first cancels the derived ids. That adds two requests to each such payment, and a gateway of 0.4.0 would answer 402 for a paid key.
+
+A request that consumes both ids would fix it, and needs a new field.
+
+**Test.** `GatewayIdTest.keyAsAnIdIsNotPaidBesideTheGatewaysRequestInFlight` is marked as expected to fail.
