@@ -17,12 +17,12 @@ Now one selection serves both commands and [a freeze without its witnesses](bugs
 ## How offers travel
 
 The command could have collected them and put the candidates on the chain, which would give all members the same input. But an epoch can freeze long after a declaration, and a recovery can start without one. So members ask the holders themselves, and the command only publishes who need not be awaited, and an order for forks.
-Members offer what they have executed, so their selections converge. A holder can introduce 16 forks and 1,024 updates, which bounds the work that a dishonest one causes.
+Members offer what they have executed, so their selections converge. A holder can offer 16 forks among its own updates, and 1,024 updates, which bounds the work that a dishonest one causes.
 
 ## Forks
 
 Two valid branches without a proof [cannot be decided](bugs/two-unproven-logs.md). Taking the longest lets any participant void a commit with a longer sibling. Taking the one that a majority reports fails with two liars and a bypassed member of 5.
-So members wait for an order that lists every valid branch. The command's default ranks by intact reports, then holders, then length. Ranking by holders first failed three tests: restored members copy the operator's abandoned branch.
+So members wait for an order that lists every valid branch. The command needs `--keep` even with `--force`, because a dishonest survivor can sign a sibling and report it. It lists the branches by intact reports, then holders, then length. Ranking by holders first failed three tests: restored members copy the operator's abandoned branch.
 
 ## A valid update is not always harmless
 
@@ -37,7 +37,8 @@ A dishonest participant can still sign an unproven update that spends a balance 
 ## Races
 
 A holder that returned between the search and the block of `declare-base` let payments complete that the declaration then voided. Members now vote for nothing during 3 blocks after each signature, and the chain refuses older ones. A freeze before the declaration would be stronger, but takes another transaction and a held window.
-The fence is in memory, so it does not cover members that restart within those blocks. Likewise a pending epoch commits nothing during a recovery, which cancels it.
+The fence is stored, and stops proposals too. It has one gap: with 5 or 7 members, a full dishonest minority can sign the selection and still vote beside the honest members that did not sign. Requiring more signatures would let that minority block the command.
+Likewise a pending epoch commits nothing during a recovery, which cancels it.
 
 A recovery always starts a new epoch, also at a handover: a listed handover may never have committed, and only a new epoch holds the channels.
 

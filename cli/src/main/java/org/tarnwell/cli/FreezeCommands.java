@@ -111,7 +111,8 @@ final class FreezeCommands {
         names = "--keep",
         split = ",",
         paramLabel = "HASH",
-        description = "Among conflicting branches, keep the one with this update, if it is valid.")
+        description =
+            "Among conflicting branches, keep the one with this update, if it is valid. Each conflict needs one.")
     private List<String> keptUpdates = List.of();
 
     @Option(
@@ -137,6 +138,10 @@ final class FreezeCommands {
         printDiagnostic(
             "tarnwell: the nodes of operators=%s answer, and no frozen ledger waits for them"
                 .formatted(result.runningOperators()));
+      }
+      if (result.needsChoice()) {
+        throw new CommandException(
+            "nothing was declared. Repeat the command with --force, and with --keep HASH for one update of each conflict. Prefer an update that a receipt names; a dishonest participant can sign another");
       }
       if (!result.applied()) {
         throw new CommandException(

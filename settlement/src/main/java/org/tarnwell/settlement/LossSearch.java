@@ -35,9 +35,14 @@ public final class LossSearch implements HolderSearch {
    *
    * @param lossRisks one sentence for each way in which it can lose completed payments
    * @param silentHolders one sentence for each ledger with holders that do not answer
+   * @param needsChoice whether updates conflict, and neither keptUpdates nor an earlier declaration
+   *     orders them
    */
   public record Outcome(
-      Transaction.DeclareLost transaction, List<String> lossRisks, List<String> silentHolders) {}
+      Transaction.DeclareLost transaction,
+      List<String> lossRisks,
+      List<String> silentHolders,
+      boolean needsChoice) {}
 
   private final ChainState state;
   private final Signer chainSigner;
@@ -137,9 +142,11 @@ public final class LossSearch implements HolderSearch {
                     "ledger=%d does not wait for the updates that operator=%d holds"
                         .formatted(query.ledger(), query.node())));
     List<UpdateId> preferredUpdates = new ArrayList<>();
+    boolean needsChoice = false;
     for (OfferTree tree : trees.values()) {
       for (List<UpdateLink> fork : tree.listForks()) {
         List<UpdateLink> ranked = rankLinks(tree, fork, excludedNodes, keptUpdates);
+        needsChoice |= !isKept(tree, ranked.getFirst(), keptUpdates) && !isOrdered(fork);
         ranked.forEach(link -> preferredUpdates.add(link.update()));
         risks.add(
             tree.describeFork(ranked)
@@ -171,7 +178,23 @@ public final class LossSearch implements HolderSearch {
                 entry ->
                     "ledger=%d resumes without the copies of operators=%s, which do not answer"
                         .formatted(entry.getKey(), entry.getValue()))
-            .toList());
+            .toList(),
+        needsChoice);
+  }
+
+  private static boolean isKept(OfferTree tree, UpdateLink link, Collection<Hash> keptUpdates) {
+    return tree.listSubtrees(List.of(link)).stream()
+        .anyMatch(later -> keptUpdates.contains(later.update().hash()));
+  }
+
+  private List<Hash> getEarlierOrder(List<UpdateLink> fork) {
+    return state.requireLedger(fork.getFirst().update().ledger()).preferredUpdates;
+  }
+
+  private boolean isOrdered(List<UpdateLink> fork) {
+    return fork.stream()
+        .map(link -> link.update().hash())
+        .allMatch(getEarlierOrder(fork)::contains);
   }
 
   /**
@@ -194,10 +217,9 @@ public final class LossSearch implements HolderSearch {
             .map(report -> ReportedChain.createChain(ledger.getCurrentEpoch(), report))
             .toList();
     Comparator<UpdateLink> ascending =
-        Comparator.comparing(
-                (UpdateLink link) ->
-                    tree.listSubtrees(List.of(link)).stream()
-                        .anyMatch(later -> keptUpdates.contains(later.update().hash())))
+        Comparator.comparing((UpdateLink link) -> isKept(tree, link, keptUpdates))
+            .thenComparingInt(
+                link -> isOrdered(fork) ? -getEarlierOrder(fork).indexOf(link.update().hash()) : 0)
             .thenComparingLong(
                 link ->
                     reports.stream().filter(report -> report.containsUpdate(link.update())).count())

@@ -56,10 +56,12 @@ public final class OfferTree {
     for (UpdateLink link : links) {
       boolean isNew = !holdersByLink.containsKey(link);
       Position parent = getParent(link);
-      if ((!isNew && listHolders(link).contains(holder))
+      // Only the holder's own links count, or another holder could use up its limit.
+      if (listHolders(link).contains(holder)
           || linkCounts.getOrDefault(holder, 0) >= MAX_LINKS_PER_HOLDER
-          || (isNew
-              && childrenByParent.containsKey(parent)
+          || (childrenByParent.getOrDefault(parent, List.of()).stream()
+                  .anyMatch(sibling -> listHolders(sibling).contains(holder))
+              && isNew
               && forkCounts.merge(holder, 1, Integer::sum) > MAX_FORKS_PER_HOLDER)) {
         continue;
       }

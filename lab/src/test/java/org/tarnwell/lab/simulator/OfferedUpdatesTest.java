@@ -332,6 +332,18 @@ class OfferedUpdatesTest {
     scenario.simulation.runBlocks(8);
     assertThat(scenario.listOutcomes()).isEmpty();
     assertThat(readStatus(scenario).hasFork()).isTrue();
+    LossSearch search =
+        chain
+            .getState()
+            .beginLossSearch(
+                chain.getState().createLedgerDeclaration(0, List.of(1, 2, 3), true).declaration());
+    chain.runSearch(search);
+    assertThat(search.completeDeclaration(_ -> true, List.of(), List.of()).needsChoice()).isTrue();
+    assertThat(
+            search
+                .completeDeclaration(_ -> true, List.of(), List.of(committed.hash()))
+                .needsChoice())
+        .isFalse();
 
     assertThat(
             declareLost(scenario, List.of(1, 2, 3), true, List.of(), committed.hash()).lossRisks())

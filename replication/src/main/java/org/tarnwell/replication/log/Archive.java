@@ -48,7 +48,8 @@ public final class Archive {
             replaced ->
                 !replaced.updates().isEmpty()
                     // The store may be that of another network.
-                    && !context.chain().conflictsWith(replaced.updates().getFirst())
+                    && replaced.certificate() != null
+                    && context.verifyProof(replaced.certificate())
                     && !epochs.isVoid(replaced.updates().getFirst().header().computeId()))
         .findFirst()
         .orElse(page);

@@ -66,7 +66,13 @@ public final class HeldUpdates {
     LedgerLog.SignedHeader head = log.findHeader(height);
     EpochRecord epoch = head == null ? null : epochs.findEpoch(head.header().epoch());
     UpdateId end = epoch == null ? null : epoch.end();
-    return end == null ? height : Math.min(height, end.height());
+    if (end == null || height < end.height()) {
+      return height;
+    }
+    LedgerLog.SignedHeader last = log.findHeader(end.height());
+    return last != null && last.header().computeId().conflictsWith(end)
+        ? end.height() - 1
+        : end.height();
   }
 
   private static Offer readOffer(Store store, int ledger, LedgerEpochs epochs) {

@@ -158,7 +158,7 @@ final class EpochSession {
             rules,
             peers,
             witnessWriter,
-            failover::isYielding)
+            () -> failover.isYielding() || sync.recovery.isFenced(epoch))
         : new Role.Follower(rules.getView().view());
   }
 

@@ -48,7 +48,8 @@ public enum Table {
   REPAIR_MESSAGE,
   CONFIRMED_UPDATE,
   ROLLBACK,
-  VOID_SNAPSHOT;
+  VOID_SNAPSHOT,
+  SELECTION_FENCE;
 
   /**
    * The tables, keyed by ledger, that hold a copy of a ledger. What the node has signed, and the

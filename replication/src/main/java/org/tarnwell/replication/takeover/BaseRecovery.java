@@ -22,14 +22,16 @@ import org.tarnwell.replication.log.HeldUpdates;
 import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.LedgerLog;
+import org.tarnwell.replication.storage.Rows;
+import org.tarnwell.replication.storage.Table;
 import org.tarnwell.replication.sync.LogWriter;
 import org.tarnwell.replication.sync.Synchronizer;
 import org.tarnwell.settlement.BaseSearch;
 
 /**
  * Selects a declared base from the updates that any node still holds (docs/protocol-freeze.md): in
- * a recovery as a member of the next quorum, and below a lost base as a current member. Nothing is
- * stored.
+ * a recovery as a member of the next quorum, and below a lost base as a current member. Only the
+ * fence is stored.
  */
 public final class BaseRecovery {
   /** How long a recovery waits for the offers that it does not await. */
@@ -79,6 +81,11 @@ public final class BaseRecovery {
     this.synchronizer = synchronizer;
     this.isDownloading = isDownloading;
     headAtLastTick = log.getId();
+    fence = new Rows(context.store()).findRow(SelectedBase.class, createFenceKey());
+  }
+
+  private byte[] createFenceKey() {
+    return Table.SELECTION_FENCE.createKey(log.getLedgerId());
   }
 
   private EpochRecord getCurrentEpoch() {
@@ -92,9 +99,9 @@ public final class BaseRecovery {
   }
 
   /**
-   * Returns whether this node must append no uncommitted update of epoch, because a declared base
-   * could void it unseen: a recovery cancels the pending epochs, and a lower base empties the
-   * current one.
+   * Returns whether this node must propose or append no uncommitted update of epoch, because a
+   * declared base could void it unseen: a recovery cancels the pending epochs, and a lower base
+   * empties the current one.
    */
   public boolean isFenced(int epoch) {
     return (fence != null
@@ -240,7 +247,11 @@ public final class BaseRecovery {
     } else if (base != null
         && idleTickCount >= MIN_IDLE_TICKS
         && log.getId().equals(headAtLastTick)) {
-      fence = new SelectedBase(base, context.chain().getHeight());
+      SelectedBase next = new SelectedBase(base, context.chain().getHeight());
+      if (!next.equals(fence)) {
+        new Rows(context.store()).putRow(SelectedBase.class, createFenceKey(), next);
+      }
+      fence = next;
       signSelection(current, fence, scope.floor().height());
     }
     return false;

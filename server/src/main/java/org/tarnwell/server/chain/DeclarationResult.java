@@ -8,6 +8,8 @@ import java.util.List;
  * @param applied false if it has risks and was not forced; then nothing has changed
  * @param lossRisks one sentence for each way in which it can lose completed payments
  * @param silentHolders one sentence for each ledger with possible holders that do not answer
+ * @param needsChoice whether updates conflict and the request names none to keep, so that it is not
+ *     applied even if forced
  * @param runningOperators those whose nodes answer, although no freeze awaits them
  * @param blocked the state after the declaration
  */
@@ -15,5 +17,6 @@ public record DeclarationResult(
     boolean applied,
     List<String> lossRisks,
     List<String> silentHolders,
+    boolean needsChoice,
     List<Integer> runningOperators,
     BlockedLedgers blocked) {}

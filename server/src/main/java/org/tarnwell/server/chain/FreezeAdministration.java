@@ -129,7 +129,9 @@ final class FreezeAdministration {
       Exchange exchange, LossSearch.Outcome outcome, List<Integer> runningOperators) {
     LossDeclaration declaration = outcome.transaction().declaration();
     boolean isApplied =
-        declaration.forced() || (outcome.lossRisks().isEmpty() && runningOperators.isEmpty());
+        !outcome.needsChoice()
+            && (declaration.forced()
+                || (outcome.lossRisks().isEmpty() && runningOperators.isEmpty()));
     Runnable respond =
         () ->
             exchange.sendResponse(
@@ -139,6 +141,7 @@ final class FreezeAdministration {
                     isApplied,
                     outcome.lossRisks(),
                     outcome.silentHolders(),
+                    outcome.needsChoice(),
                     runningOperators,
                     listBlockedLedgers(List.of())));
     if (!isApplied) {
