@@ -27,7 +27,7 @@ An exemption may stay if the brief does not promise its case. Otherwise it must 
 | A member whose disk hangs, and a substitute, may lose its seat. | Stays. | The first cannot vote, and no draw chose the second ([J16](bugs/j16-substitute-seat.md)). |
 | `BoundedWork` allows three messages per completed call. | Stays. | It is no promise. The allowance is per ledger, a loop completes no call, and `SimulatedNetworkTest` shows that both limits can fail. |
 
-With the deadline from the submission, none of the scripted scenarios changed its result. [The runbook checker](runbook-checker.md#results) has the runs of random seeds.
+With the deadline from the submission, none of the scripted scenarios changed its result. Of 700 random seeds, 5 had a late transfer beside J31's condition, and none without a named bug. [The runbook checker](runbook-checker.md#results) has its own results.
 
 ## Black-box checker
 

@@ -12,10 +12,21 @@
 - **Wallets abandon their calls when a base voids commits.** A call may wait for a void debit, whose channel sequence is used again. Each completed payment is sent again at the end instead.
 - **One running node keeps each ledger's genesis.** Without it the wallets do not exist, and no traffic can follow.
 - **The administrator postpones steps, and omits none.** A first version could skip the salvage for good, and so blamed 0.4.0 for waits that the runbook ends.
-- **Not covered:** dishonest nodes beside lost disks (`OfferedUpdatesTest` scripts some), missing liquidity, `waive-repair`, `--withheld` and `--keep`.
+- **Not covered:** dishonest nodes beside lost disks (`OfferedUpdatesTest` scripts some), missing liquidity, `waive-repair`, `--withheld`, and in the simulator `--keep`.
 
 ## Results
 
 On 22cc4dc4, with the commands ported, 4 of the first 40 seeds void a payment that a running node holds, and one refunds a completed payment.
 
-On the rewritten declaration, the first 950 seeds found a withdrawal that was paid twice, a base that no member appended, and [a refunded payment](bugs/competing-payment-refunds-completed-one.md).
+Of five runs of the black-box checker on that release, four passed, and one failed because a payment after the recovery expired; its cause was not traced. A run draws only one loss, so it finds far less than the seeds.
+
+On the rewritten declaration, the new seeds found three bugs, and the ordinary seeds a fourth:
+
+| bug | rate | state |
+| --- | --- | --- |
+| `declare-base` kept an abandoned branch with a withdrawal, and also repeated its paid copy, so the wallet was debited twice | 1 seed in 200 | Fixed |
+| An abandoned branch at the lost base's height made `declare-base` refuse for good | 1 in 250 | Fixed |
+| [A competing payment gets the completed one refunded](bugs/competing-payment-refunds-completed-one.md) | once | Open |
+| Serving a replaced store crashed a node that had skipped blocks | once | Fixed |
+
+Four runs on real processes passed, with quorums of 3, 5, 5 and 7. In two of them 72 and 96 completed payments vanished as the commands had said, and no running node held them.

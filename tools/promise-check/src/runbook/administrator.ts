@@ -127,12 +127,14 @@ export class RandomAdministrator {
     const omitsAbsentNodes = absentNodes.size > 0 && random.drawFraction() < 0.5;
     if (operators.size > 0 && !ledger.is_endorsed) {
       const scope = isScoped ? [`--ledger=${ledger.id}`] : [];
-      const result = await this.runChainCommand(
-        "declare-lost",
-        `${[...operators]}`,
-        ...scope,
-        ...force,
-      );
+      const args = [`${[...operators]}`, ...scope, ...force];
+      let result = await this.runChainCommand("declare-lost", ...args);
+      if (isForced && result.stderr.includes("--keep HASH")) {
+        const hashes = (result.stderr.match(/has conflicting updates.*/g) ?? []).map((conflict) =>
+          random.drawItem(conflict.match(/[0-9a-f]{64}/g) ?? []),
+        );
+        result = await this.runChainCommand("declare-lost", ...args, `--keep=${hashes}`);
+      }
       this.recordWarnings(result, result.stderr.match(/can lose completed payments: .*/g) ?? []);
     }
     if (Number(ledger.missing_base_height) > 0) {
