@@ -35,4 +35,4 @@ A ledger trusts the notices of other ledgers: a dishonest majority there can sto
 - A ledger forgets a notice on which no grant depends after about 8,192 later ones, and a grant that is made for that key afterwards works for it.
 - A client of release 0.4 announces nothing. The next rotation by a newer one does.
 
-**Tests.** `KeySuccessionTest`, with expected failures for the first two; `GrantsIT`; `grants.test.ts`.
+**Tests.** `KeySuccessionTest`, with expected failures for the first three; `GrantsIT`; `grants.test.ts`.

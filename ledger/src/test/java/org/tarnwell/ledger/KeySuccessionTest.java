@@ -274,6 +274,24 @@ final class KeySuccessionTest {
   }
 
   @Test
+  void floodOfNoticesRevivesNoReplacedKeyForALaterGrant() {
+    replaceKey(shop, RECOVERY_KEY, NEW_KEY);
+    for (int index = 0; index < 2 * KeySuccessions.MIN_SLOTS; index++) {
+      PublicKey key = TestChain.createKey("flood " + index);
+      for (Ledger replica : List.of(ledger.operator, ledger.member)) {
+        replica
+            .getState()
+            .successions
+            .applyNotice(
+                1, new ChannelMessage.KeyNotice(key, THIEF_KEY, List.of(key), List.of(0L)));
+      }
+    }
+    String charge = chargeGrant(createHold(shop.key(), shop), shop.key(), shop);
+    expectFailure(
+        "replaced-key-charges-mandates", () -> assertThat(charge).isEqualTo("UNAUTHORIZED"));
+  }
+
+  @Test
   void noticeIsQueuedForAFrozenLedger() {
     upgradeLedgers();
     chain.freezeEpoch(ledger.id);
