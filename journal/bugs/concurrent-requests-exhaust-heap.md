@@ -19,8 +19,8 @@ Without one, a call reads only up to the first unused id. Otherwise `GapScanner`
 | Java, 200 sequential `payRequest` | 6.5 s | 6.7 s |
 | Java, 4,000 concurrent `payRequest` | 5.2 s | 6.0 s |
 
-A ledger with a declared base keeps the cost of the scan for good, so a burst of thousands of calls there can end `unknown` at its timeout.
+A ledger with a declared base keeps the cost of the scan for good, so a burst of thousands of calls there can end `unknown` at its timeout. With the scan forced on, 4,000 concurrent TypeScript calls of `payRequest` completed in 54 s and 400 MiB.
 
 **Other designs.** The epoch's number is no signal, since epochs are renewed daily. A window of a few ids misses a longer gap.
 
-**Tests.** `RepairedRepeatTest`, `CallScenariosTest.membersStateThatTheLedgerHasNoDeclaredBase`, `gap-scanner.test.ts`.
+**Tests.** `RepairedRepeatTest`, `CallScenariosTest.membersStateThatTheLedgerHasNoDeclaredBase`, `LoweredBaseTest.ledgerResumesWithEveryPaymentAfterTheLossOfItsUncommittedBase`, `gap-scanner.test.ts`.

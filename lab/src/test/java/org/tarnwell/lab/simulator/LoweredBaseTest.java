@@ -14,10 +14,14 @@ import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest.State;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.api.Answer;
+import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.chain.EpochRequest;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.update.UpdateId;
+import org.tarnwell.protocol.verification.StatementTally;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.storage.LedgerLog;
 import org.tarnwell.replication.storage.Table;
@@ -92,6 +96,22 @@ class LoweredBaseTest {
 
     assertThat(getBase(scenario)).isEqualTo(committed);
     assertResumes(scenario);
+    assertMembersStateTheDeclaration(scenario);
+  }
+
+  private static void assertMembersStateTheDeclaration(Scenario scenario) {
+    StatementTally tally = new StatementTally(scenario.getEpoch(), scenario.world.getVerifier());
+    LedgerCall call = new LedgerCall(0, false, new Call.GetDeclaration());
+    for (int member : scenario.listMembers()) {
+      scenario
+          .world
+          .getNode(member)
+          .postInput(
+              events ->
+                  events.onCall(call, answer -> tally.addAnswer((Answer.SignedStatement) answer)));
+    }
+    scenario.simulation.runBlocks(1);
+    assertThat(tally.confirmsDeclaration(true, 0)).isTrue();
   }
 
   /**
