@@ -112,7 +112,7 @@ final class FreezeCommands {
         split = ",",
         paramLabel = "HASH",
         description =
-            "Among conflicting branches, keep the one with this update, if it is valid. Each conflict needs one.")
+            "Among the conflicting updates that the command lists, keep this one if it is valid. Each conflict needs one.")
     private List<String> keptUpdates = List.of();
 
     @Option(
@@ -141,7 +141,7 @@ final class FreezeCommands {
       }
       if (result.needsChoice()) {
         throw new CommandException(
-            "nothing was declared. Repeat the command with --force, and with --keep HASH for one update of each conflict. Prefer an update that a receipt names; a dishonest participant can sign another");
+            "nothing was declared. Repeat the command with --force, and with --keep HASH for one update of each conflict. A dishonest participant can sign a conflicting update, so consider who holds each");
       }
       if (!result.applied()) {
         throw new CommandException(

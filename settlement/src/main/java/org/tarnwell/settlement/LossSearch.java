@@ -120,7 +120,7 @@ public final class LossSearch implements HolderSearch {
    *
    * @param isAnswering tells whether a node runs that the search has not asked, such as a witness
    * @param excludedNodes those that the administrator gives up, although they may answer
-   * @param keptUpdates the hashes of the updates whose branches precede all others
+   * @param keptUpdates the hashes of the updates that precede their siblings
    */
   public Outcome completeDeclaration(
       IntPredicate isAnswering, Collection<Integer> excludedNodes, Collection<Hash> keptUpdates) {
@@ -146,7 +146,7 @@ public final class LossSearch implements HolderSearch {
     for (OfferTree tree : trees.values()) {
       for (List<UpdateLink> fork : tree.listForks()) {
         List<UpdateLink> ranked = rankLinks(tree, fork, excludedNodes, keptUpdates);
-        needsChoice |= !isKept(tree, ranked.getFirst(), keptUpdates) && !isOrdered(fork);
+        needsChoice |= !isKept(ranked.getFirst(), keptUpdates) && !isOrdered(fork);
         ranked.forEach(link -> preferredUpdates.add(link.update()));
         risks.add(
             tree.describeFork(ranked)
@@ -182,9 +182,11 @@ public final class LossSearch implements HolderSearch {
         needsChoice);
   }
 
-  private static boolean isKept(OfferTree tree, UpdateLink link, Collection<Hash> keptUpdates) {
-    return tree.listSubtrees(List.of(link)).stream()
-        .anyMatch(later -> keptUpdates.contains(later.update().hash()));
+  /**
+   * A descendant's hash does not count, because a dishonest holder can offer it under any parent.
+   */
+  private static boolean isKept(UpdateLink link, Collection<Hash> keptUpdates) {
+    return keptUpdates.contains(link.update().hash());
   }
 
   private List<Hash> getEarlierOrder(List<UpdateLink> fork) {
@@ -217,7 +219,7 @@ public final class LossSearch implements HolderSearch {
             .map(report -> ReportedChain.createChain(ledger.getCurrentEpoch(), report))
             .toList();
     Comparator<UpdateLink> ascending =
-        Comparator.comparing((UpdateLink link) -> isKept(tree, link, keptUpdates))
+        Comparator.comparing((UpdateLink link) -> isKept(link, keptUpdates))
             .thenComparingInt(
                 link -> isOrdered(fork) ? -getEarlierOrder(fork).indexOf(link.update().hash()) : 0)
             .thenComparingLong(

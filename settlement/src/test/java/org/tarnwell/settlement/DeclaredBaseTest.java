@@ -2,6 +2,7 @@ package org.tarnwell.settlement;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.HashMap;
 import java.util.List;
@@ -471,5 +472,29 @@ class DeclaredBaseTest {
                 .createVoidPayouts()
                 .getBase())
         .isEqualTo(base.computeId());
+  }
+
+  /**
+   * If two of the three signers lie, they form a vote threshold with the two members that are not
+   * fenced.
+   */
+  @Test
+  void selectionsFenceAnHonestMemberOfEveryVoteThreshold() {
+    TestNetwork five = TestNetwork.createNetwork(5);
+    Header lower = five.createHeader(0, 10);
+    five.commitTransactions(five.createRequest(0, 1, EpochRequest.Kind.RENEW));
+    five.commitTransactions(five.createHandover(0));
+    EpochRecord epoch = five.getCurrentEpoch(0);
+    VoidPayouts payouts = new VoidPayouts(0, lower);
+    five.follower.blocks.stream().skip(payouts.getNextHeight() - 1).forEach(payouts::addBlock);
+    List<SignedSelection> selections = five.selectBase(epoch, lower.computeId(), five.getHeight());
+    five.submitValid(
+        five.chain.createBaseDeclaration(requireNonNull(epoch.start()), payouts, null, selections));
+
+    expectFailure(
+        "dishonest-minority-evades-base-fence",
+        () ->
+            assertThat(selections)
+                .hasSizeGreaterThanOrEqualTo(epoch.getThresholds().agreementThreshold()));
   }
 }

@@ -2,6 +2,8 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -445,5 +447,54 @@ class OfferedUpdatesTest {
     assertThat(scenario.getCommittedHead().epoch()).isOne();
     assertThat(scenario.awaitOutcome(payment, 15)).isEqualTo(SimulatedRequest.State.COMPLETED);
     assertThat(scenario.getEpoch().start()).isNotEqualTo(lostBase);
+  }
+
+  @Test
+  void forceGivesUpNoHolderThatThePreviewDidNotName() {
+    Scenario scenario = createScenario(3);
+    List<Integer> members = scenario.listMembers();
+    scenario.faults.wipeDisks(members, 0.1);
+    scenario.simulation.runBlocks(5);
+    assertThatThrownBy(() -> declareLost(scenario, members, false, List.of()))
+        .hasMessageContaining("can lose completed payments");
+    crashNode(scenario, 0);
+
+    Throwable refusal = catchThrowable(() -> declareLost(scenario, members, true, List.of()));
+
+    expectFailure("force-gives-up-newly-silent-holder", () -> assertThat(refusal).isNotNull());
+  }
+
+  /** The abandoned update pays 7 from a balance that the committed branch has withdrawn in full. */
+  @Test
+  void unprovenUpdateSpendsNothingThatAVoidWithdrawalHasPaidOut() {
+    Scenario scenario = Scenario.createWithLostCommits(Topology.createTopology(12, 3), 1, 0);
+    scenario.simulation.runBlocks(0.8);
+    long balance = scenario.getBalance(0);
+    List<Integer> members = scenario.listMembers();
+    abandonProposal(scenario, () -> submitOnce(scenario, 0));
+    assertThat(
+            scenario.awaitOutcome(
+                scenario.wallets.withdrawFunds(scenario.getWallet(0), balance), 3))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+    scenario.simulation.runUntil(
+        "the payout", 5, () -> scenario.world.getChain().getLedger(0).vault().withdrawn() > 0);
+    members.forEach(member -> crashNode(scenario, member));
+    members.forEach(
+        member -> scenario.world.getNode(member).replaceDisk(new SimulatedDisk(), false));
+    startNodes(scenario, List.of(0, 1, 2, 3));
+    Runbook.declareRecoveredMembers(scenario);
+    scenario.simulation.runBlocks(12);
+    Runbook.declareBase(scenario, 0);
+    scenario.simulation.runBlocks(4);
+
+    long owedAmount =
+        scenario
+            .simulation
+            .getInvariants()
+            .getDurability()
+            .getReferenceLedger(0)
+            .getOwedAmount(scenario.getWallet(0).key());
+    expectFailure(
+        "unproven-update-precedes-void-withdrawal", () -> assertThat(owedAmount).isZero());
   }
 }
