@@ -115,9 +115,11 @@ One file per design decision: the problem, the options with their numbers, the f
 - [replication-structure](replication-structure.md): The structure of the replication core
 - [request-tags](request-tags.md): Request tags in place of the members' signature checks
 - [reserves-and-netting](reserves-and-netting.md): Reserves and netting
+- [review-0-5](review-0-5.md): Independent review of release 0.5.0's declarations, changed tests and limits
 - [rollback](rollback.md): Rolling back by reloading a snapshot
 - [roofline](roofline.md): Roofline
 - [rotation-pause](rotation-pause.md): The pause when one conviction rotates 30 quorums
+- [runbook-checker](runbook-checker.md): Checkers that declare a loss
 - [saturated-pacing](saturated-pacing.md): Fewer updates on saturated machines
 - [scale](scale.md): Long and large runs in the simulator
 - [seats](seats.md): The chain draws the seats
@@ -156,13 +158,18 @@ One file per design decision: the problem, the options with their numbers, the f
 
 ## Open bugs
 
+- [competing-payment-refunds-completed-one](bugs/competing-payment-refunds-completed-one.md): After a declaration, a competing payment of a request gets the completed one refunded
 - [depositions-leave-no-candidate](bugs/depositions-leave-no-candidate.md): After many depositions, one dead node stalls every ledger
+- [dishonest-minority-evades-base-fence](bugs/dishonest-minority-evades-base-fence.md): A dishonest minority can complete a payment that `declare-base` then voids
 - [diverged-channel-stays-closed](bugs/diverged-channel-stays-closed.md): A channel that diverged under 0.3.0 or earlier stays closed, with its wrong amounts
+- [edited-split-pays-after-repair](bugs/edited-split-pays-after-repair.md): After a repair, an edited split pays its new rows
+- [force-gives-up-newly-silent-holder](bugs/force-gives-up-newly-silent-holder.md): `declare-lost --force` gives up a holder that fell silent after the preview
 - [forwards-gain-lead](bugs/forwards-gain-lead.md): A member gains a quiet ledger's lead by forwarding requests
 - [gap-blocks-rotation-to-existing-key](bugs/gap-blocks-rotation-to-existing-key.md): After a permanent gap, a rotation to an existing key times out
 - [gap-blocks-statement](bugs/gap-blocks-statement.md): After a permanent gap, a statement of a later period can time out
 - [gateway-capture-ignores-final-flag](bugs/gateway-capture-ignores-final-flag.md): Open: the gateway cannot compare a capture's `is_final`
 - [gateway-copy-misses-withheld-events](bugs/gateway-copy-misses-withheld-events.md): Open: a gateway's copy can miss a wallet's `wallet.withheld` events
+- [gateway-key-as-id-misses-request-in-flight](bugs/gateway-key-as-id-misses-request-in-flight.md): A gateway's key as `--id` misses its request in flight
 - [history-gap-refuses-derived-ids](bugs/history-gap-refuses-derived-ids.md): A permanent gap refuses payment requests, named batches and key recovery
 - [j1-concurrent-batch-row](bugs/j1-concurrent-batch-row.md): A batch row was paid twice by a payment or a batch that overlapped its run (J1)
 - [j17-minority-and-partitioned-member](bugs/j17-minority-and-partitioned-member.md): A dishonest minority and one partitioned member depose an honest operator (J17)
@@ -200,6 +207,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [slow-member-pauses-sources](bugs/slow-member-pauses-sources.md): One slow member makes a busy ledger pause its sources for longer than it needs
 - [underscore-name-loses-host-header](bugs/underscore-name-loses-host-header.md): For a name with an underscore, Java sends the IP address as `Host`
 - [undetected-member-rollback](bugs/undetected-member-rollback.md): An honest member on an old disk signs twice if no answering peer shows it what it signed
+- [unproven-update-precedes-void-withdrawal](bugs/unproven-update-precedes-void-withdrawal.md): An unproven update spends a balance before a void withdrawal is debited again
 - [unsigned-request-fails-audit](bugs/unsigned-request-fails-audit.md): One wallet and a dishonest leader fail a ledger's audit for good
 - [vacancy-without-candidate](bugs/vacancy-without-candidate.md): A deposed operator gets no successor while every member operates 8 ledgers
 - [view-keys-multiply-update-cost](bugs/view-keys-multiply-update-cost.md): View keys multiply the cost of a full update
@@ -268,6 +276,8 @@ One file per design decision: the problem, the options with their numbers, the f
 - [coarse-timer-exception](bugs/coarse-timer-exception.md): A timer that threw dropped other timers
 - [completed-request-refunded](bugs/completed-request-refunded.md): A declaration turned a completed payment from an intact ledger into a refund
 - [concurrent-batch-overwrites-results](bugs/concurrent-batch-overwrites-results.md): `pay-batch` overwrote the result file of a concurrent batch
+- [concurrent-refunds-reread-slots](bugs/concurrent-refunds-reread-slots.md): Concurrent refunds of one payment read every slot again after each conflict
+- [concurrent-requests-exhaust-heap](bugs/concurrent-requests-exhaust-heap.md): Concurrent refunds and payments of requests exhausted the heap
 - [conflict-names-queued-deposit](bugs/conflict-names-queued-deposit.md): A conflict named a deposit that never applied
 - [conversion-forfeits-stake](bugs/conversion-forfeits-stake.md): A long data conversion forfeits the stake
 - [conversion-hides-lost-log](bugs/conversion-hides-lost-log.md): Damage during a conversion went unnoticed, and the store lost its newest rows
@@ -284,6 +294,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [damaged-chain-store-blocks-later-reboot](bugs/damaged-chain-store-blocks-later-reboot.md): A damaged store from a finished restore stopped the chain after a later reboot
 - [dead-member-hides-paid-request](bugs/dead-member-hides-paid-request.md): While a ledger could not commit, a paid request's status was `unknown`
 - [debit-before-divergence-notice](bugs/debit-before-divergence-notice.md): A debit on a diverged channel was lost if the source had no notice yet
+- [declaration-ignores-salvaged-outsider](bugs/declaration-ignores-salvaged-outsider.md): A declaration ignored a copy on a node outside the ledger
 - [declaration-voids-readable-updates](bugs/declaration-voids-readable-updates.md): A forced declaration voided updates that a salvage had read
 - [declare-base-ignores-replaced-store](bugs/declare-base-ignores-replaced-store.md): `declare-base` voided payments that a running node's replaced store held
 - [delayed-recovery-reinstalls-rotated-key](bugs/delayed-recovery-reinstalls-rotated-key.md): A delayed recovery reinstalls a key that the signing key has installed and replaced
@@ -344,6 +355,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [gateway-excess-refund-gets-400](bugs/gateway-excess-refund-gets-400.md): A refund above its payment got 400
 - [gateway-exits-on-full-disk](bugs/gateway-exits-on-full-disk.md): The gateway exited on a full disk
 - [gateway-json-error-not-retried](bugs/gateway-json-error-not-retried.md): TypeScript's chain queries did not retry a gateway's JSON error
+- [gateway-key-equal-to-earlier-id](bugs/gateway-key-equal-to-earlier-id.md): A key that equalled an earlier outcome's id got that outcome
 - [gateway-sends-withheld-events-of-stranger](bugs/gateway-sends-withheld-events-of-stranger.md): A stranger caused signed `wallet.withheld` events
 - [gateway-takes-foreign-wallet-as-own](bugs/gateway-takes-foreign-wallet-as-own.md): A leader made the gateway adopt a foreign wallet
 - [genesis-host-with-trailing-dot](bugs/genesis-host-with-trailing-dot.md): A network whose host name ended with a dot never started
@@ -670,6 +682,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [webhook-204-with-length-repeats](bugs/webhook-204-with-length-repeats.md): A 204 with a length acknowledged no webhook
 - [webhook-2xx-waits-for-body](bugs/webhook-2xx-waits-for-body.md): A webhook's 2xx waited for its body
 - [webhook-name-with-dead-first-address](bugs/webhook-name-with-dead-first-address.md): Webhooks went only to a name's first address
+- [webhook-status-000-stops-gateway](bugs/webhook-status-000-stops-gateway.md): A webhook response with status 000 stopped the gateway
 - [withdrawal-backlog-drops-urgent-transactions](bugs/withdrawal-backlog-drops-urgent-transactions.md): A backlog of withdrawals kept a node's freezes off the chain
 - [withdrawal-hides-slot-fee](bugs/withdrawal-hides-slot-fee.md): A payout hid its slot fee
 - [withdrawal-repeat-after-rotation](bugs/withdrawal-repeat-after-rotation.md): The repeat of a paid withdrawal was a conflict after a key rotation
