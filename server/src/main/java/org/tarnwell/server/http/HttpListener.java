@@ -57,6 +57,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
 
   private final CoreLoop loop;
   private final HandshakeThrottle handshakes = new HandshakeThrottle();
+  private final InputThrottle inputThrottle = new InputThrottle();
   private final Settings settings;
   private final Consumer<Exchange> handler;
   private final int port;
@@ -166,6 +167,7 @@ public final class HttpListener implements CoreLoop.BackgroundWork {
         .setWriteBufferWaterMark(WATER_MARK)
         .setTcpUserTimeout(30_000)
         .setAllowHalfClosure(true);
+    inputThrottle.addGate(channel);
     if (settings.tls() != null) {
       handshakes.addTls(channel, settings.tls().createHandler(channel.alloc()));
     }

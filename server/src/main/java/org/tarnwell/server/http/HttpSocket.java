@@ -51,10 +51,7 @@ final class HttpSocket extends ChannelInboundHandlerAdapter {
   }
 
   private void updateReading() {
-    // Netty closes a channel that resumes reading after the end of its input.
-    if (!inputEnded) {
-      channel.config().setAutoRead(!paused && queuedBytes.get() <= MAX_QUEUED_BYTES);
-    }
+    channel.config().setAutoRead(!paused && queuedBytes.get() <= MAX_QUEUED_BYTES);
   }
 
   @Override
@@ -99,6 +96,7 @@ final class HttpSocket extends ChannelInboundHandlerAdapter {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     postEvents();
+    updateReading();
   }
 
   private void postEvents() {
@@ -117,7 +115,6 @@ final class HttpSocket extends ChannelInboundHandlerAdapter {
             Sockets.runOnSocketThread(channel, this::updateReading);
           }
         });
-    updateReading();
   }
 
   @Override

@@ -86,9 +86,9 @@ public final class HandshakeThrottle {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       input.add(message);
+      context.channel().config().setAutoRead(false);
       if (holding == null) {
         holding = context;
-        context.channel().config().setAutoRead(false);
         queue.addGate(this);
       }
     }

@@ -14,8 +14,11 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.runtime.CoreLoop;
 import org.tarnwell.server.runtime.DescriptorBudget;
@@ -26,6 +29,8 @@ import org.tarnwell.server.testing.Polling;
 class HttpFairnessTest {
   private static final String FLOOD_ADDRESS = "127.0.0.2";
   private static final String OTHER_ADDRESS = "127.0.0.3";
+  private static final String CHUNKED_HEAD =
+      "POST / HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n";
 
   private final List<Socket> sockets = new ArrayList<>();
   private final List<Exchange> exchanges = new CopyOnWriteArrayList<>();
@@ -47,7 +52,12 @@ class HttpFairnessTest {
     port = Polling.findFreePort();
     HttpListener.Settings settings =
         new HttpListener.Settings(
-            "" + port, null, ResourceLimits.DEFAULTS, DescriptorBudget.API_CONNECTIONS, 1, false);
+            "" + port,
+            null,
+            ResourceLimits.DEFAULTS,
+            DescriptorBudget.API_CONNECTIONS,
+            1 << 20,
+            false);
     thread =
         new LoopThread(
             runLoop -> {
@@ -125,6 +135,54 @@ class HttpFairnessTest {
 
     waitUntil("the other request is handled", () -> paths.contains("/other"));
     assertThat(paths.indexOf("/other")).isLessThan(20);
+  }
+
+  /** Writes request to each socket while the loop is blocked, so that one poll finds them all. */
+  private void sendInOnePoll(List<Socket> targets, Function<Socket, String> request)
+      throws Exception {
+    waitUntil("all are accepted", () -> listener.getConnectionCount() == targets.size());
+    thread.callOnLoop(
+        () -> {
+          for (Socket socket : targets) {
+            socket
+                .getOutputStream()
+                .write(request.apply(socket).getBytes(StandardCharsets.US_ASCII));
+            socket.shutdownOutput();
+          }
+          return null;
+        });
+  }
+
+  /** Each flood connection ends in a syntax error, whose 400 shows that all of it was decoded. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1\r\nx\r\n", "1;a=b\r\nx\r\n"})
+  void requestOvertakesTheUndecodedInputOfAnotherAddress(String chunk) throws Exception {
+    AtomicLong decodedCount = new AtomicLong();
+    startListener(
+        exchange -> {
+          decodedCount.set(listener.getResponseCounts().getOrDefault(400, 0L));
+          exchange.respondEmpty(204);
+        });
+    openSockets(FLOOD_ADDRESS, 200);
+    Socket other = openSockets(OTHER_ADDRESS, 1).getFirst();
+    String flood = CHUNKED_HEAD + chunk.repeat(30_000 / chunk.length()) + "invalid\r\n";
+
+    sendInOnePoll(sockets, socket -> socket.equals(other) ? "GET / HTTP/1.0\r\n\r\n" : flood);
+
+    waitUntil("the other request is handled", () -> exchanges.size() == 1);
+    assertThat(decodedCount.get()).isLessThan(100);
+  }
+
+  @Test
+  void throttledChunksOfHalfClosedConnectionsAreAnswered() throws Exception {
+    startListener(exchange -> exchange.respondEmpty(204));
+    openSockets(FLOOD_ADDRESS, 100);
+
+    sendInOnePoll(sockets, _ -> CHUNKED_HEAD + "1\r\nx\r\n".repeat(5000) + "0\r\n\r\n");
+
+    for (Socket socket : sockets) {
+      assertThat(socket.getInputStream()).asString(StandardCharsets.US_ASCII).contains(" 204 ");
+    }
   }
 
   @Test
