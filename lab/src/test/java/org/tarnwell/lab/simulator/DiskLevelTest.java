@@ -79,6 +79,24 @@ class DiskLevelTest {
   }
 
   @Test
+  void restartedMembersWithoutAReplacementStayPausedOnFullDisks() {
+    Scenario scenario = new Scenario(Topology.createTopology(4, 3), 1);
+    List<Integer> nodes = List.of(0, 1, 2, 3);
+    nodes.forEach(node -> setLevel(scenario, node, DiskLevel.SEATS_PAUSED));
+    scenario.simulation.runBlocks(20);
+    nodes.forEach(node -> setLevel(scenario, node, DiskLevel.FULL));
+    nodes.forEach(node -> scenario.faults.stopNode(node, 1));
+
+    scenario.simulation.runBlocks(25);
+
+    assertThat(nodes).allSatisfy(node -> assertThat(listReplicas(scenario, node)).isEmpty());
+    nodes.forEach(node -> setLevel(scenario, node, DiskLevel.NORMAL));
+    scenario.simulation.runBlocks(10);
+    assertThat(scenario.awaitOutcome(scenario.payLocally(), 5))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+  }
+
+  @Test
   void nodeWithAFullDiskForfeitsNoStake() {
     Scenario scenario = new Scenario(Topology.createTopology(8, 5), 1);
     List<StakeEvent> forfeits = scenario.recordStakeEvents(StakeEvent.Kind.FORFEITED);

@@ -31,6 +31,12 @@ public final class ReplicaPauses {
   /** A running majority freezes or replaces a paused member well within this time. */
   private static final int MAX_STALL_BLOCKS = 6;
 
+  /**
+   * How long a member at {@link DiskLevel#FULL} runs until its removal starts. None starts if its
+   * seat was vacated before a restart.
+   */
+  private static final int REMOVAL_START_TIMEOUT_BLOCKS = 10;
+
   /** What a paused member learns from the others' heartbeats in one epoch. */
   private static final class Progress {
     final int epoch;
@@ -47,8 +53,8 @@ public final class ReplicaPauses {
   private final NodeContext context;
   private final Map<Integer, Progress> progressByLedger = new HashMap<>();
 
-  /** The ledgers that have stalled without this member. */
-  private final Set<Integer> dependentLedgers = new HashSet<>();
+  /** By ledger, the chain height at which it was found stalled without this member. */
+  private final Map<Integer, Long> dependentLedgers = new HashMap<>();
 
   /** The ledgers on which the chain has begun to remove this member. */
   private final Set<Integer> removingLedgers = new HashSet<>();
@@ -125,16 +131,18 @@ public final class ReplicaPauses {
     if (resumeMicros.containsKey(ledger)
         && current.state() == EpochRecord.State.ACTIVE
         && chainHeight >= progress.advancedAtChainHeight + MAX_STALL_BLOCKS) {
-      dependentLedgers.add(ledger);
+      dependentLedgers.putIfAbsent(ledger, chainHeight);
     }
   }
 
   /** The working space is not used once a removal has ended without a replacement. */
   private boolean runsUntilReplaced(int ledger, DiskLevel level, List<EpochRecord> open) {
-    return dependentLedgers.contains(ledger)
+    Long stalledAt = dependentLedgers.get(ledger);
+    return stalledAt != null
         && (level != DiskLevel.FULL
             || open.getLast().findSeat(context.self()) == null
-            || !removingLedgers.contains(ledger)
+            || (!removingLedgers.contains(ledger)
+                && context.chain().getHeight() < stalledAt + REMOVAL_START_TIMEOUT_BLOCKS)
             || isRemovalPending(ledger));
   }
 
