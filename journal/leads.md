@@ -52,6 +52,9 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 
 | suspicion | argument |
 | --- | --- |
+| A former participant deletes the last good copy of a history | The members' scrub reads through the page cache, so it can pass over bad sectors. Open, and not shown: a test needs a block device that fails beneath the cache. |
+| A hung `archive_directory` mount stops a node's core thread | Reads of history are synchronous there, with no timeout. Open, and not shown: a test needs a mount that blocks reads of an open file. |
+| A peer's tiny TLS records cost far more than their bytes | `InputThrottle` covers only HTTP listeners. Not run. |
 | A snapshot keeps a former leader's fork | `skipTo` truncates to the certified height first, and void certified updates are rolled back before a download. |
 | A second snapshot during a backfill loses history | It fetches again: `LedgerLogTest.findsEveryResultAfterTwoSnapshotsAndABackfill`. |
 | A lagging member forwards a repeated id to a backfilling leader | It forwards only expiries within 60 blocks of its own head, and the leader's state remembers 63. |

@@ -30,6 +30,7 @@ import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
+import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
 
 /** A ledger loses its newest updates, which its peer or its vault has acted on. */
@@ -451,6 +452,26 @@ final class ChannelRepairTest {
     expectFailure(
         "void-keys-invent-debits",
         () -> assertThat(EntryChecks.listChecks(repair, chain)).isNotEmpty());
+  }
+
+  @Test
+  void lostIdAppliesNoDifferentPaymentDuringTheRepair() {
+    UUID id = new UUID(7, 7);
+    long expiry = chain.getHeight() + Limits.MAX_EXPIRY_BLOCKS;
+    Request lost = new Request(payer, id, expiry, new Action.Transfer(payee, 5, FEE, ""));
+    Request different = new Request(payer, id, expiry, new Action.Transfer(neighbor, 70, FEE, ""));
+    ledger.applyEntries(TestLedger.wrapRequest(lost));
+    deliverMessages(ledger, peer);
+    resumeAtBase();
+    chain.advanceBlocks(HeldChannels.SPENDING_DELAY_BLOCKS);
+
+    ledger.offerEntry(TestLedger.wrapRequest(different));
+    repairChannel(ledger, peer);
+
+    assertThat(peer.getBalance(payee)).isEqualTo(BALANCE + 5);
+    expectFailure(
+        "lost-id-applies-second-payment",
+        () -> assertThat(ledger.getBalance(payer)).isEqualTo(BALANCE - 5 - FEE));
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.tarnwell.server.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -83,6 +84,30 @@ class DamagedRowsTest {
       assertThat(store.getTolerantView().getValue(key)).isNull();
       assertThat(store.getDamageCount(LEDGER + 1)).isEqualTo(2);
       assertThat(store.getDamageCount(LEDGER)).isZero();
+    }
+  }
+
+  /** A node moves its store aside when its loop stops with a CorruptStoreException. */
+  @Test
+  void damagedIndexPageAbortsOnlyItsRead() throws IOException {
+    byte[] key = Table.INDEX_PAGE.createKey(LEDGER, 1);
+    try (StorageEngine engine = new StorageEngine(directory, ResourceLimits.DEFAULTS, _ -> {})) {
+      engine.writeBatch(Map.of(key, value), true).join();
+      engine.createCheckpoint(root.resolve("second-copy")).join();
+    }
+    try (CoreLoop loop = new CoreLoop();
+        RocksStore store = new RocksStore(directory, ResourceLimits.DEFAULTS, loop);
+        DirectoryStream<Path> files =
+            Files.newDirectoryStream(directory, "*" + BulkFiles.FILE_SUFFIX)) {
+      for (Path file : files) {
+        Files.write(file, new byte[(int) Files.size(file)]);
+      }
+
+      loop.runEvent(() -> store.readUnlessDamaged(() -> store.getValue(key), _ -> value));
+
+      expectFailure(
+          "damaged-index-row-drops-store",
+          () -> assertThat(loop.isRunning() ? null : loop.runUntilStopped()).isNull());
     }
   }
 
