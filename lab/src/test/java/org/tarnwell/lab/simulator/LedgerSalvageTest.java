@@ -135,6 +135,24 @@ class LedgerSalvageTest {
   }
 
   @Test
+  void damageHidesNoUpdateOfAStoreWhoseIntactTipIsOlderThanTheLog() {
+    SimulatedDisk newerDisk = source;
+    source = backup;
+    byte[] stateKey = Table.LOG_STATE.createKey(0);
+    source.deleteKey(stateKey);
+    source.getDamagedKeys().add(Bytes.wrapArray(stateKey));
+
+    assertThat(salvageInto(newerDisk).isComplete()).isTrue();
+    assertThat(salvageInto(new SimulatedDisk()).isComplete()).isFalse();
+
+    byte[] tipKey = Table.BLOCK.createKey(1);
+    source.getDamagedKeys().add(Bytes.wrapArray(tipKey));
+    assertThat(salvageInto(newerDisk).isComplete()).isFalse();
+    source.deleteKey(tipKey);
+    assertThat(salvageInto(newerDisk).isComplete()).isFalse();
+  }
+
+  @Test
   void importsNoUpdateWithAnotherBody() {
     source.putValue(
         Table.BODY.createKey(0, certifiedHeight),

@@ -102,6 +102,12 @@ public final class ChainView implements ChainReader {
     scanTable(LedgerRecord.class, Table.LEDGER).forEach(row -> ledgers.put(row.id(), row));
   }
 
+  /** Returns the newest block that store has applied, or null if it is absent or may be lost. */
+  public static @Nullable Tip findIntactTip(Store store) {
+    byte[] key = createTipKey();
+    return store.mayHaveLostWrite(key) ? null : new Rows(store).findRow(Tip.class, key);
+  }
+
   private static byte[] createTipKey() {
     return Table.BLOCK.createKey(1);
   }

@@ -19,6 +19,7 @@ import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.verification.QuorumChecks;
+import org.tarnwell.replication.chain.ChainView;
 import org.tarnwell.replication.consensus.EpochState;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.log.BranchReader;
@@ -113,8 +114,21 @@ public final class LedgerSalvage {
         previousHeight,
         salvage.finalHeight,
         salvage.sourceLog.getState().certifiedHeight(),
-        source.mayHaveLostWrite(Table.LOG_STATE.createKey(ledgerId)),
+        source.mayHaveLostWrite(Table.LOG_STATE.createKey(ledgerId)) && !salvage.supersedesSource(),
         salvage.log.getState().backfillHeight());
+  }
+
+  /**
+   * Returns whether the log has no gap, and its last committed update is later than any that the
+   * source can hold. A node stores no update whose chainHeight is above its newest block.
+   */
+  private boolean supersedesSource() {
+    ChainView.Tip sourceTip = ChainView.findIntactTip(sourceStore);
+    LedgerLog.SignedHeader committed = finalHeight == 0 ? null : log.findHeader(finalHeight);
+    return sourceTip != null
+        && committed != null
+        && committed.header().chainHeight() > sourceTip.height()
+        && log.getState().backfillHeight() == 0;
   }
 
   /** The node may have stopped during a rollback. */
