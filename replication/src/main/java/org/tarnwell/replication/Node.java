@@ -45,6 +45,7 @@ import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.log.Archive;
 import org.tarnwell.replication.log.GenesisImport;
 import org.tarnwell.replication.log.LedgerEpochs;
+import org.tarnwell.replication.log.ReplacedBlocks;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.replica.FormerReplicas;
 import org.tarnwell.replication.replica.LedgerPurger;
@@ -502,7 +503,8 @@ public final class Node implements NodeEvents {
 
   @Override
   public NodeQueries getQueries() {
-    return new NodeInspector(chain, conflicts, replicas::get, () -> context);
+    return new NodeInspector(
+        chain, new ReplacedBlocks(chain, store), conflicts, replicas::get, () -> context);
   }
 
   @Override

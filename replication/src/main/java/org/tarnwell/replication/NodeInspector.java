@@ -18,11 +18,13 @@ import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.host.NodeQueries;
 import org.tarnwell.replication.host.NodeQueries.ReadAccess;
 import org.tarnwell.replication.log.HeldUpdates;
+import org.tarnwell.replication.log.ReplacedBlocks;
 import org.tarnwell.replication.replica.Replica;
 
 /** Answers a host's queries from a node's chain view and the heads of its ledgers. */
 record NodeInspector(
     ChainView chain,
+    ReplacedBlocks replacedBlocks,
     BlockConflicts conflicts,
     IntFunction<@Nullable Replica> replicas,
     Supplier<@Nullable NodeContext> context)
@@ -55,8 +57,14 @@ record NodeInspector(
   }
 
   @Override
+  public long getHeldHeight() {
+    return Math.max(chain.getHeight(), replacedBlocks.getHeight());
+  }
+
+  @Override
   public List<SignedBlock> listBlocks(long fromHeight) {
-    return chain.listBlocks(fromHeight);
+    List<SignedBlock> blocks = chain.listBlocks(fromHeight);
+    return blocks.isEmpty() ? replacedBlocks.listBlocks(fromHeight) : blocks;
   }
 
   @Override

@@ -147,6 +147,11 @@ final class StubNode implements NodeEvents, NodeQueries {
   }
 
   @Override
+  public long getHeldHeight() {
+    return getChainHeight();
+  }
+
+  @Override
   public List<SignedBlock> listBlocks(long fromHeight) {
     return fromHeight < oldestKeptHeight
         ? List.of()

@@ -108,6 +108,20 @@ public final class ChainView implements ChainReader {
     return store.mayHaveLostWrite(key) ? null : new Rows(store).findRow(Tip.class, key);
   }
 
+  /** As {@link #findVerifiedBlock}, at the tip of store. */
+  public @Nullable SignedBlock findNewestVerifiedBlock(Store store) {
+    Tip tip = new Rows(store).findRow(Tip.class, createTipKey());
+    return tip == null ? null : findVerifiedBlock(store, tip.height());
+  }
+
+  /** Returns the block at height in another store, if it has the chain's signature. */
+  public @Nullable SignedBlock findVerifiedBlock(Store store, long height) {
+    SignedBlock signed = new Rows(store).findRow(SignedBlock.class, createBlockKey(height));
+    return signed != null && isSignedByChain(Hashing.hashRecord(signed.block()), signed.signature())
+        ? signed
+        : null;
+  }
+
   private static byte[] createTipKey() {
     return Table.BLOCK.createKey(1);
   }

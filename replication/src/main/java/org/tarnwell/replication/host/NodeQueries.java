@@ -32,6 +32,9 @@ public interface NodeQueries {
   /** Returns whether this node belongs to networkId and signs with nodeKey. */
   boolean hasIdentity(Hash networkId, PublicKey nodeKey);
 
+  /** Returns the newest block's height, also counting replaced stores until the chain answers. */
+  long getHeldHeight();
+
   /** Returns a few kept blocks from fromHeight on; none if that block is no longer kept. */
   List<SignedBlock> listBlocks(long fromHeight);
 

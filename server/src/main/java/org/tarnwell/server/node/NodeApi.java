@@ -70,7 +70,7 @@ final class NodeApi {
         exchange,
         BlockPage.class,
         () -> {
-          long tipHeight = node.getChainHeight();
+          long tipHeight = node.getQueries().getHeldHeight();
           List<SignedBlock> blocks = node.getQueries().listBlocks(fromHeight);
           if (blocks.isEmpty() && fromHeight < tipHeight) {
             blocks = node.getQueries().listBlocks(tipHeight);
@@ -111,7 +111,9 @@ final class NodeApi {
                 ProblemCode.NOT_FOUND,
                 "this is not the node with node_key=" + nodeKey + " in network_id=" + networkId);
           }
-          Liveness liveness = new Liveness(node.getChainHeight());
+          Liveness liveness =
+              new Liveness(
+                  nodeKey == null ? node.getChainHeight() : node.getQueries().getHeldHeight());
           return () -> {
             if (nodeKey != null) {
               exchange.setHeader(Liveness.NODE_KEY_HEADER, nodeKey.toString());

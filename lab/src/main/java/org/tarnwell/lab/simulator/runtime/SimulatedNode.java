@@ -37,6 +37,7 @@ import org.tarnwell.replication.call.ReadAuthorizer;
 import org.tarnwell.replication.host.CheckpointSource;
 import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.host.NodeHost;
+import org.tarnwell.replication.host.NodeQueries;
 import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.NodeStatus;
 import org.tarnwell.replication.host.Store;
@@ -175,6 +176,11 @@ public final class SimulatedNode {
   /** Returns the node's status, or null while no process runs. */
   public @Nullable NodeStatus findStatus() {
     return process == null ? null : process.node.getStatus();
+  }
+
+  /** Throws while no process runs. */
+  public NodeQueries getQueries() {
+    return Objects.requireNonNull(process).node.getQueries();
   }
 
   /** Answers as the node's API does. Returns null while no process runs. */
