@@ -159,6 +159,7 @@ One file per design decision: the problem, the options with their numbers, the f
 ## Open bugs
 
 - [competing-payment-refunds-completed-one](bugs/competing-payment-refunds-completed-one.md): After a declaration, a competing payment of a request gets the completed one refunded
+- [damaged-index-row-drops-store](bugs/damaged-index-row-drops-store.md): One damaged index row makes a node move its whole store aside
 - [depositions-leave-no-candidate](bugs/depositions-leave-no-candidate.md): After many depositions, one dead node stalls every ledger
 - [dishonest-minority-evades-base-fence](bugs/dishonest-minority-evades-base-fence.md): A dishonest minority can complete a payment that `declare-base` then voids
 - [diverged-channel-stays-closed](bugs/diverged-channel-stays-closed.md): A channel that diverged under 0.3.0 or earlier stays closed, with its wrong amounts
@@ -192,6 +193,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [late-repair-needs-approval](bugs/late-repair-needs-approval.md): A repair needs the administrator's approval if the peer answers late, or no node holds its proof
 - [late-transfer-in-random-seeds](bugs/late-transfer-in-random-seeds.md): Late signatures keep a transfer open while an honest member is down
 - [liquidity-pays-for-void-payment](bugs/liquidity-pays-for-void-payment.md): A liquidity provider pays for a void local payment
+- [lost-id-applies-second-payment](bugs/lost-id-applies-second-payment.md): One id applies two different payments during a repair
 - [majority-with-slow-clocks](bugs/majority-with-slow-clocks.md): A majority whose clocks step back stalls a ledger during a chain outage
 - [minority-stalls-every-redraw](bugs/minority-stalls-every-redraw.md): A dishonest minority stalls a ledger for as long as every redraw seats it
 - [operator-in-own-quorum](bugs/operator-in-own-quorum.md): A lottery's winner stays a member of the ledger that it operates
@@ -456,9 +458,11 @@ One file per design decision: the problem, the options with their numbers, the f
 - [lost-results-pay-twice](bugs/lost-results-pay-twice.md): A node that had lost results paid their ids again
 - [lost-update-delays-payments](bugs/lost-update-delays-payments.md): Payments wait for up to a day after an update is lost everywhere
 - [lost-update-listed-as-complete](bugs/lost-update-listed-as-complete.md): A node listed a history with a lost update as complete
+- [lower-base-repeats-abandoned-withdrawal](bugs/lower-base-repeats-abandoned-withdrawal.md): A lower base debited a withdrawal twice
 - [lying-leader-passes-dry-run](bugs/lying-leader-passes-dry-run.md): One node's answer made an unopened wallet count as open
 - [manifest-bit-hangs-start](bugs/manifest-bit-hangs-start.md): One bit of the manifest made a start hang
 - [max-heap-option-stops-node](bugs/max-heap-option-stops-node.md): A node did not start with only `-Xmx` in `TARNWELL_JAVA_OPTS`
+- [member-runs-on-at-disk-full](bugs/member-runs-on-at-disk-full.md): A restarted member ran its ledgers at `disk_full` without end
 - [member-stuck-at-handover](bugs/member-stuck-at-handover.md): A member stays stuck at a handover
 - [members-without-links-refuse-lookups](bugs/members-without-links-refuse-lookups.md): Members that heard only their leader refused every lookup
 - [merged-result-file-pays-again](bugs/merged-result-file-pays-again.md): A result file with two payers let each pay the rows of the other
@@ -582,6 +586,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [rotation-during-command-exits-1](bugs/rotation-during-command-exits-1.md): A credited deposit exited with 1 if the key was rotated during it
 - [rotation-timeout-exits-1](bugs/rotation-timeout-exits-1.md): A rotation that timed out exited with 1
 - [salvage-blocked-by-uncommitted-update](bugs/salvage-blocked-by-uncommitted-update.md): An uncommitted update blocked the salvage, and the runbook then voided payments
+- [salvage-fails-for-later-seat](bugs/salvage-fails-for-later-seat.md): `operator salvage` exited with 1 for a ledger that the damaged store never held
 - [second-address-drops-credentials](bugs/second-address-drops-credentials.md): Java sent no credentials or cookies to a name's later address
 - [second-address-loses-host-header](bugs/second-address-loses-host-header.md): With a dead first address, Java sends the IP address as `Host`
 - [second-rename-hides-store](bugs/second-rename-hides-store.md): A second `mv` to `store-corrupt-1` hid the store
@@ -618,6 +623,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [success-before-effect](bugs/success-before-effect.md): `liquidity add` reported success before the ledger had booked it
 - [successor-import-is-rationed](bugs/successor-import-is-rationed.md): A successor's import stops after 32,768 rows that its predecessor imported
 - [text-that-starts-with-short-option](bugs/text-that-starts-with-short-option.md): A memo that started with `-h` or `-V` was refused
+- [tiny-chunks-freeze-ledgers](bugs/tiny-chunks-freeze-ledgers.md): Bodies of 1-byte chunks from one address froze a small node's ledgers
 - [token-ignores-ledger-lag](bugs/token-ignores-ledger-lag.md): Nodes without the chain refuse the tokens of `wallet token`
 - [token-needs-chain](bugs/token-needs-chain.md): `wallet token` failed while the chain was down
 - [trimmed-proposal-convicts-nobody](bugs/trimmed-proposal-convicts-nobody.md): An equivocation convicts nobody once the committed proposal is trimmed

@@ -14,4 +14,4 @@
 
 **Tests.** `SplitTest`, `interruptions.test.ts`.
 
-A tester of this fix found that `NetworkClient.getStatus` still said `COMPLETED`. Both forms now share the wallet's step: `SplitTest.everyLookupOfARefundedSplitHasTheStatusOfItsRows`.
+A tester of this fix found, with the script `java-client-status-of-refunded-split`, that `NetworkClient.getStatus` still said `COMPLETED`. Both forms now share the wallet's step: `SplitTest.everyLookupOfARefundedSplitHasTheStatusOfItsRows`.

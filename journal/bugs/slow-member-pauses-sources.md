@@ -36,3 +36,5 @@ It leaves more money in transit, and less time for the destination's own request
 
 `SlowDestinationTest.transfersEndInTimeAlthoughOneMemberOfTheDestinationRunsAtHalfSpeed` is marked as expected to fail. It also asserts that each credit follows its debit within a block.
 `quorumOfEqualMembersSustainsTheLoad` is the control.
+
+A tester's script, `slow-member-late-transfers`, showed it once on real processes.
