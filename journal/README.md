@@ -580,6 +580,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [review-hides-similar-payment-of-unknown-row](bugs/review-hides-similar-payment-of-unknown-row.md): A review with only paid and `unknown` rows hid a payment by hand
 - [revoked-view-key-returns](bugs/revoked-view-key-returns.md): A delayed request undid a later key change
 - [rollback-erases-last-copy](bugs/rollback-erases-last-copy.md): A node that returned after a declaration erased the last copy of a ledger
+- [rollback-forks-past-replaced-store](bugs/rollback-forks-past-replaced-store.md): A rolled-back chain host forked although replaced stores held its blocks
 - [rolling-restores-lose-history](bugs/rolling-restores-lose-history.md): Rolling restores of old backups lost a ledger's history
 - [rolling-start-freezes-ledger](bugs/rolling-start-freezes-ledger.md): A rolling start during a chain outage can freeze a ledger
 - [rotate-key-denies-gateway-recovery-key](bugs/rotate-key-denies-gateway-recovery-key.md): `rotate-key` denied that a gateway's recovery key was the wallet's

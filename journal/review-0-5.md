@@ -20,7 +20,7 @@ No crash, no conviction of an honest node and no way to forge a base was found. 
 
 | Test | Verdict |
 | --- | --- |
-| `SaturatedQuorumTest` | **Weaker.** Seed 1 began to freeze, and its assertion was dropped without a cause. 3 of 12 seeds freeze instead of 2, and the new bound is 4. The cause was [traced afterwards](bugs/saturated-member-freezes-ledger.md#test) |
+| `SaturatedQuorumTest` | **Weaker.** Seed 1 began to freeze, and its assertion was dropped without a cause. 3 of 12 seeds freeze instead of 2, and the new bound was 4. It is now 3, and the cause was [traced afterwards](bugs/saturated-member-freezes-ledger.md#test) |
 | `DeclarationTest`, the three replaced tests and the removed half | Follow the new rule, which the chain's side tests strictly. **Gap:** no test serves a signed invalid update from a dishonest survivor; only the model covers that |
 | `DeclarationTest`, the threshold of `--force` | Stricter. Tests whose helper selects the floor no longer check the base |
 | `DeclaredBaseTest`, the two replaced tests | Follow the new rule; `OfferedUpdatesTest` covers unproven heads |

@@ -41,7 +41,7 @@ In both, three members accuse within 2.6 s of each other. Which timer expires wa
 
 ## Test
 
-`SaturatedQuorumTest.noSeedFreezesBesideASaturatedMember` is marked as expected to fail, and also fails if over 4 of its 12 seeds freeze.
+`SaturatedQuorumTest.noSeedFreezesBesideASaturatedMember` is marked as expected to fail, and also fails if over 3 of its 12 seeds freeze.
 A separate test required that seed 1 does not freeze. It failed again in format 5, where seeds 1, 5 and 6 freeze. A bisection led to the commit that zeroes 32 bits of each salt, and with only that line reverted the seed passes.
 So the values of hashes decide which seeds freeze, and no single seed can guard the partial fix.
 

@@ -4,7 +4,6 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import org.tarnwell.lab.simulator.runbook.RunbookRun;
 
 /** What a seed simulates. option selects it on the command line. */
 public record SeedKind(

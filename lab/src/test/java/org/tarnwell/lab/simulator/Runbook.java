@@ -3,7 +3,6 @@ package org.tarnwell.lab.simulator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import org.tarnwell.lab.simulator.runbook.RunbookCommands;
 import org.tarnwell.lab.simulator.runtime.SimulatedChain;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.settlement.BaseSearch;

@@ -59,7 +59,7 @@ class SaturatedQuorumTest {
             .toList();
 
     // Which seeds freeze changes with any change of the messages, so this bounds their number.
-    assertThat(frozenSeeds).hasSizeLessThanOrEqualTo(4);
+    assertThat(frozenSeeds).hasSizeLessThanOrEqualTo(3);
     expectFailure("saturated-member-freezes-ledger", () -> assertThat(frozenSeeds).isEmpty());
   }
 }

@@ -1,4 +1,4 @@
-package org.tarnwell.lab.simulator.runbook;
+package org.tarnwell.lab.simulator;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,7 +11,6 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.tarnwell.lab.simulator.Simulation;
 import org.tarnwell.lab.simulator.invariant.DeclaredLosses;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;

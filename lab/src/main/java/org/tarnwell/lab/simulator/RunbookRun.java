@@ -1,8 +1,7 @@
-package org.tarnwell.lab.simulator.runbook;
+package org.tarnwell.lab.simulator;
 
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.tarnwell.lab.simulator.Simulation;
 import org.tarnwell.lab.simulator.invariant.DeclaredLosses;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;

@@ -1,4 +1,4 @@
-package org.tarnwell.lab.simulator.runbook;
+package org.tarnwell.lab.simulator;
 
 import java.util.List;
 import java.util.Objects;

@@ -1,4 +1,4 @@
-package org.tarnwell.lab.simulator.runbook;
+package org.tarnwell.lab.simulator;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,7 +8,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.lab.simulator.Simulation;
 import org.tarnwell.lab.simulator.invariant.DeclaredLosses;
 import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
