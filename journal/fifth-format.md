@@ -11,3 +11,16 @@
 | --- | --- |
 | An update of format 4 at a block of format 5 is invalid | Rejected. Nodes of 0.4.0 can decode such a block, so a chain that is upgraded first would make their committed updates invalid. |
 | **Members do not vote for it** | Chosen. It still executes if it is committed, or selected for a base. `HostilePeerTest.membersDoNotExecuteAProposalThatPostponesTheUpgrade` |
+
+## Speed
+
+`benchmarks/measure one-ledger` on 24 cores of a machine that also ran tests, alternating 22cc4dc4 with 6b2b6afa. All runs passed the promise check. The newer lab's wallets have a recovery key.
+
+| | 22cc4dc4 | 6b2b6afa |
+| --- | --- | --- |
+| Transfers/s | 110,166; 98,010; 72,138 | 103,493; 106,925; 99,760 |
+| Server µs per transfer | 140; 144; 150 | 149; 146; 147 |
+| p99 at 15,000/s, ms | 38; 30; 147 | 39; 67; 98 |
+
+So no cost shows there. On a virtual machine whose host withheld 360 to 710 CPU seconds per run, a53449ec lost all three pairs: 15,680, 27,670 and 14,729 against 46,891, 52,837 and 26,874.
+Its runs also lost more time to the host, so that is not settled. `InputThrottle` and the peers' shared allowance charge wall time, which includes the time that a thread was descheduled.

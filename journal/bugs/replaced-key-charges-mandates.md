@@ -33,6 +33,7 @@ A ledger trusts the notices of other ledgers: a dishonest majority there can sto
 - A key that a rotation installed before format 5 is announced only once it has signed a request of its wallet in format 5. A recovery before that leaves it its grants: the state has no evidence that it was the wallet's.
 - Through a second wallet, a thief can still stop or end a grant whose payee is not the recovered wallet. The payer's ledger cannot tell which wallet the payer meant.
 - A ledger forgets a notice on which no grant depends after about 8,192 later ones, and a grant that is made for that key afterwards works for it.
+- After 15 rotations in 90 days, a thief's 66 announced ones push the stolen key out of the succession: a later tester's script, `announced-rotations-displace-stolen-key`. It has no test.
 - A client of release 0.4 announces nothing. The next rotation by a newer one does.
 
 **Tests.** `KeySuccessionTest`, with expected failures for the first three; `GrantsIT`; `grants.test.ts`.

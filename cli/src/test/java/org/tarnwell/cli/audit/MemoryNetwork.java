@@ -24,8 +24,10 @@ import org.tarnwell.protocol.chain.LedgerRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Report;
 import org.tarnwell.protocol.chain.Seat;
+import org.tarnwell.protocol.chain.SelectedBase;
 import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.SignedReport;
+import org.tarnwell.protocol.chain.SignedSelection;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.VaultEvent;
 import org.tarnwell.protocol.chain.Verdict;
@@ -255,9 +257,19 @@ final class MemoryNetwork implements AuditSource {
             paidWithdrawals,
             withdrawn,
             blocks.size());
+    SelectedBase selected = new SelectedBase(declaration.base(), blocks.size());
+    List<SignedSelection> selections =
+        listMembers(ledger).stream()
+            .map(
+                member ->
+                    new SignedSelection(selected, member, getSigner(member).signRecord(selected)))
+            .toList();
     Transaction transaction =
         new Transaction.DeclareBase(
-            declaration, new HeaderProof(List.of(), base), chainSigner.signRecord(declaration));
+            declaration,
+            new HeaderProof(List.of(), base),
+            chainSigner.signRecord(declaration),
+            selections);
     assertThat(chain.submitTransaction(transaction)).isNull();
     createBlock();
     saveUpdate(ledger);
