@@ -194,6 +194,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [late-transfer-in-random-seeds](bugs/late-transfer-in-random-seeds.md): Late signatures keep a transfer open while an honest member is down
 - [liquidity-pays-for-void-payment](bugs/liquidity-pays-for-void-payment.md): A liquidity provider pays for a void local payment
 - [lost-id-applies-second-payment](bugs/lost-id-applies-second-payment.md): One id applies two different payments during a repair
+- [lowered-base-diverges-channel](bugs/lowered-base-diverges-channel.md): A base that is lowered beside a frozen peer diverges their channel
 - [majority-with-slow-clocks](bugs/majority-with-slow-clocks.md): A majority whose clocks step back stalls a ledger during a chain outage
 - [minority-stalls-every-redraw](bugs/minority-stalls-every-redraw.md): A dishonest minority stalls a ledger for as long as every redraw seats it
 - [operator-in-own-quorum](bugs/operator-in-own-quorum.md): A lottery's winner stays a member of the ledger that it operates
@@ -510,6 +511,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [presence-restores-unstaked-seats](bugs/presence-restores-unstaked-seats.md): A presence restored the seats of an operator without a stake
 - [prevotes-bypass-leader](bugs/prevotes-bypass-leader.md): A member that keeps its prevotes from the leader holds a debit without its credit
 - [quarantined-fork-hides-update](bugs/quarantined-fork-hides-update.md): A fork in one replaced store hid the committed update in another
+- [queued-declarations-hide-loss](bugs/queued-declarations-hide-loss.md): Declarations in one block void payments that none of them names
 - [queued-deposit-repeat-exits-1](bugs/queued-deposit-repeat-exits-1.md): The repeat of a queued deposit fails after a recovery, and the deposit applies
 - [raised-failover-timeout-flaps](bugs/raised-failover-timeout-flaps.md): An operator that raises `failover_timeout_ms` keeps losing the lead of its idle ledger
 - [raw-account-check-fails-in-outage](bugs/raw-account-check-fails-in-outage.md): A withdrawal to a raw key failed during an outage, and its repeat said that nothing was sent

@@ -29,4 +29,13 @@ On the rewritten declaration, the new seeds found three bugs, and the ordinary s
 | [A competing payment gets the completed one refunded](bugs/competing-payment-refunds-completed-one.md) | once | Open |
 | Serving a replaced store crashed a node that had skipped blocks | once | Fixed |
 
+A later run of some thousand seeds had five failures:
+
+| seeds | cause | state |
+| --- | --- | --- |
+| 51001263, 51003170 | [Declarations in one block](bugs/queued-declarations-hide-loss.md) named no loss | Fixed |
+| 51001511 | [A lowered base diverges a channel](bugs/lowered-base-diverges-channel.md) | Open |
+| 51001444 | The checker. One block lowered a base and returned a redeemed stake, which redraws the quorum. `SeatRetention` spent that redraw on the lowered base's epoch, whose members had not changed | Fixed |
+| 51003121 | The checker. A status keeps reporting a void update that a replaced store has certified as its `backfillHeight`, so that nobody deletes the store. `Liveness` took that for an unfinished backfill | Fixed |
+
 Four runs on real processes passed, with quorums of 3, 5, 5 and 7. In two of them 72 and 96 completed payments vanished as the commands had said, and no running node held them.

@@ -307,7 +307,7 @@ public final class Chain {
 
   /** Begins the search for the holders of the ledgers that declaration concerns. */
   public LossSearch beginLossSearch(LossDeclaration declaration) {
-    return new LossSearch(state, chainSigner, declaration);
+    return new LossSearch(state, mempool, chainSigner, declaration);
   }
 
   /** Begins a search in which the answers of ignoredHolders, or their absence, are no obstacle. */

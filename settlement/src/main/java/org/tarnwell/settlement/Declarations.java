@@ -209,11 +209,17 @@ final class Declarations {
     }
   }
 
+  static List<String> listRisks(ChainState state, LossDeclaration declaration) {
+    return listRisks(state, declaration, List.of());
+  }
+
   /**
    * Describes the epochs that would keep so few members that a commit can lack them all. A pending
-   * epoch counts, because it commits before its handover reaches the chain.
+   * epoch counts, because it commits before its handover reaches the chain. The members that
+   * queuedDeclarations name count as declared, because no block checks a forced declaration.
    */
-  static List<String> listRisks(ChainState state, LossDeclaration declaration) {
+  static List<String> listRisks(
+      ChainState state, LossDeclaration declaration, List<LossDeclaration> queuedDeclarations) {
     List<Integer> affected = listAffectedOperators(state, declaration);
     List<LedgerState> searched = listSearchedLedgers(state, declaration);
     List<String> risks = new ArrayList<>();
@@ -225,9 +231,17 @@ final class Declarations {
         if (isCurrent) {
           added.addAll(listRecoveredMembers(ledger, declaration));
         }
+        List<Integer> queuedMembers = new ArrayList<>();
+        for (LossDeclaration queued : queuedDeclarations) {
+          queuedMembers.addAll(queued.operators());
+          if (isCurrent) {
+            queuedMembers.addAll(listRecoveredMembers(ledger, queued));
+          }
+        }
         IntPredicate isDeclared =
             member ->
                 added.contains(member)
+                    || queuedMembers.contains(member)
                     || state.lostOperators.contains(member)
                     || (isCurrent && ledger.lostMembers.contains(member));
         IntPredicate isConvicted =

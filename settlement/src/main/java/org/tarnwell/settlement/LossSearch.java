@@ -45,6 +45,7 @@ public final class LossSearch implements HolderSearch {
       boolean needsChoice) {}
 
   private final ChainState state;
+  private final Mempool mempool;
   private final Signer chainSigner;
   private final LossDeclaration declaration;
   private final Set<Query> unanswered = new LinkedHashSet<>();
@@ -55,8 +56,9 @@ public final class LossSearch implements HolderSearch {
   /** The queries of the participants and other holders that have answered. */
   private final Set<Query> answered = new LinkedHashSet<>();
 
-  LossSearch(ChainState state, Signer chainSigner, LossDeclaration declaration) {
+  LossSearch(ChainState state, Mempool mempool, Signer chainSigner, LossDeclaration declaration) {
     this.state = state;
+    this.mempool = mempool;
     this.chainSigner = chainSigner;
     this.declaration = declaration;
     for (LedgerState ledger : Declarations.listSearchedLedgers(state, declaration)) {
@@ -169,7 +171,7 @@ public final class LossSearch implements HolderSearch {
                 .sorted(Comparator.comparingInt(Query::ledger).thenComparingInt(Query::node))
                 .map(query -> new LedgerHolder(query.ledger(), query.node()))
                 .toList());
-    risks.addAll(0, Declarations.listRisks(state, completed));
+    risks.addAll(0, Declarations.listRisks(state, completed, mempool.listDeclarations()));
     return new Outcome(
         new Transaction.DeclareLost(completed, chainSigner.signRecord(completed)),
         risks,

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.AccountOrder;
+import org.tarnwell.protocol.chain.LossDeclaration;
 import org.tarnwell.protocol.chain.OrderRequest;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.update.Header;
@@ -69,6 +70,14 @@ final class Mempool {
 
   boolean containsEffect(Transaction transaction) {
     return entries.containsKey(Deduplication.computeKey(transaction));
+  }
+
+  List<LossDeclaration> listDeclarations() {
+    return entries.values().stream()
+        .map(Queued::transaction)
+        .filter(Transaction.DeclareLost.class::isInstance)
+        .map(transaction -> ((Transaction.DeclareLost) transaction).declaration())
+        .toList();
   }
 
   int getSize() {

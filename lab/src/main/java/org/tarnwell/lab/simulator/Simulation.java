@@ -43,6 +43,7 @@ import org.tarnwell.protocol.chain.TakeoverOutcome;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.replication.chain.CheckpointIndex;
 import org.tarnwell.replication.host.NodeStatus;
+import org.tarnwell.replication.storage.LedgerLog;
 
 /**
  * One deterministic run of a network. Safety is checked after every event, and a violation throws
@@ -383,6 +384,28 @@ public final class Simulation {
     return join == null || model.isCaptured(world.getLedgerCount()) ? null : join.findPendingStep();
   }
 
+  /**
+   * Returns whether the live log has no gap, and replica's backfillHeight is that of a void update
+   * that a replaced store has certified. The status reports it for as long as that store exists.
+   */
+  private boolean reportsVoidUpdate(SimulatedNode node, NodeStatus.ReplicaStatus replica) {
+    LedgerLog.State state =
+        new LedgerLog(node.getDisk().getTolerantView(), replica.ledger()).getState();
+    long height = replica.backfillHeight();
+    return state.backfillHeight() == 0
+        && state.certifiedHeight() >= height
+        && node.getDisk().listQuarantinedStores().stream()
+            .map(store -> new LedgerLog(store, replica.ledger()))
+            .filter(log -> log.getState().certifiedHeight() == height)
+            .map(log -> log.findHeader(height))
+            .anyMatch(
+                signed ->
+                    signed != null
+                        && !getInvariants()
+                            .getDurability()
+                            .isCommitted(signed.header().computeId()));
+  }
+
   /** An honest node must catch up in every seat that it keeps, or be rotated out of it. */
   private @Nullable String findUnreadyReplica() {
     for (SimulatedNode node : world.getNodes()) {
@@ -395,7 +418,8 @@ public final class Simulation {
         boolean seated = epoch.operator() == node.getId() || epoch.findSeat(node.getId()) != null;
         if (seated
             && model.mustProgress(replica.ledger())
-            && (replica.phase() != NodeStatus.Phase.SERVING || replica.backfillHeight() != 0)) {
+            && (replica.phase() != NodeStatus.Phase.SERVING
+                || (replica.backfillHeight() != 0 && !reportsVoidUpdate(node, replica)))) {
           return "replica of node=" + node.getId() + " " + replica;
         }
       }

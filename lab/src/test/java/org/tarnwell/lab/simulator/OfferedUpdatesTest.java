@@ -450,6 +450,20 @@ class OfferedUpdatesTest {
   }
 
   @Test
+  void declarationNamesTheLossThatItCausesWithAQueuedDeclaration() {
+    Scenario scenario = createScenario(3);
+    List<Integer> members = scenario.listMembers();
+    scenario.faults.wipeDisks(members, 0.1);
+    scenario.simulation.runBlocks(5);
+    SimulatedChain chain = scenario.world.getChain();
+
+    assertThat(chain.declareLost(false, true, members.get(0)).lossRisks())
+        .noneMatch(risk -> risk.startsWith("ledger=0 "));
+    assertThat(chain.declareLost(false, true, members.get(1)).lossRisks())
+        .anyMatch(risk -> risk.startsWith("ledger=0 epoch=1 keeps only"));
+  }
+
+  @Test
   void forceGivesUpNoHolderThatThePreviewDidNotName() {
     Scenario scenario = createScenario(3);
     List<Integer> members = scenario.listMembers();

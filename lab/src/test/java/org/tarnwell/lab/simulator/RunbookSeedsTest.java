@@ -1,7 +1,9 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RunbookSeedsTest {
@@ -18,5 +20,14 @@ class RunbookSeedsTest {
         .extractingByKeys(
             "STORE_SALVAGED", "DECLARED_WITHOUT_FORCE", "BASE_LOWERED", "PAYMENT_VOIDED")
         .doesNotContain(0);
+  }
+
+  @Test
+  void baseThatIsLoweredBesideAFrozenPeerKeepsTheirChannelOpen() throws InterruptedException {
+    List<SeedRunner.Failure> failures =
+        new SeedRunner(SeedKind.RUNBOOK, 1, _ -> {}).runSeeds(51_001_511, 1, 1).failures();
+
+    assertThat(failures).allMatch(failure -> failure.detail().contains("waiting for transfer"));
+    expectFailure("lowered-base-diverges-channel", () -> assertThat(failures).isEmpty());
   }
 }

@@ -130,7 +130,7 @@ public final class SeatRetention implements SimulationObserver {
     seatsByLedger.forEach(this::markRemovableMembers);
     block.epochs().stream()
         .sorted(Comparator.comparingInt(EpochRecord::epoch))
-        .forEach(this::checkEpoch);
+        .forEach(epoch -> checkEpoch(epoch, block));
     seatsByLedger.forEach(this::markRemovableMembers);
     block.outcomes().forEach(outcome -> markSubstitute(block, outcome.base().ledger()));
   }
@@ -274,7 +274,7 @@ public final class SeatRetention implements SimulationObserver {
         .forEach(seats.removableMembers::add);
   }
 
-  private void checkEpoch(EpochRecord epoch) {
+  private void checkEpoch(EpochRecord epoch, Block block) {
     LedgerSeats seats = getSeats(epoch.ledger());
     boolean isNew = epoch.epoch() > seats.newestEpoch;
     if (epoch.epoch() < seats.newestEpoch
@@ -296,10 +296,15 @@ public final class SeatRetention implements SimulationObserver {
       }
     }
     redrawCount += seats.isRedrawDue && !epoch.listMembers().equals(seats.members) ? 1 : 0;
+    // A lowered base starts an epoch of the same members, before a redraw in the same block.
+    seats.isRedrawDue &=
+        epoch.listMembers().equals(seats.members)
+            && block.epochs().stream()
+                .anyMatch(
+                    later -> later.ledger() == epoch.ledger() && later.epoch() > epoch.epoch());
     seats.newestEpoch = epoch.epoch();
     seats.members = epoch.listMembers();
     seats.removableMembers.retainAll(seats.members);
-    seats.isRedrawDue = false;
   }
 
   private LedgerSeats getSeats(int ledger) {
