@@ -593,6 +593,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [second-address-drops-credentials](bugs/second-address-drops-credentials.md): Java sent no credentials or cookies to a name's later address
 - [second-address-loses-host-header](bugs/second-address-loses-host-header.md): With a dead first address, Java sends the IP address as `Host`
 - [second-rename-hides-store](bugs/second-rename-hides-store.md): A second `mv` to `store-corrupt-1` hid the store
+- [selection-reads-skipped-update](bugs/selection-reads-skipped-update.md): A member crashed while it selected a base
 - [separate-key-moves-balance-then-fails](bugs/separate-key-moves-balance-then-fails.md): `separate-key` moved the balance and then failed
 - [separate-key-revokes-ledger-view-key](bugs/separate-key-revokes-ledger-view-key.md): `operator separate-key` revoked the `--all-wallets` key
 - [short-absences-add-up](bugs/short-absences-add-up.md): Two short absences depose an honest operator

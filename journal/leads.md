@@ -63,7 +63,7 @@ A suspicion that repeated has a file of its own, `bug-NAME.md`.
 
 ## Seen in the simulator, and not settled
 
-Runbook seed 51004065 failed `HonestMembersKeepTheirSeats` on `6b2b6afa`: member 0 has no seat in epoch 6 of ledger 6. It was not traced, and may share the cause of seed 51001444, a mistake of that checker.
+Runbook seed 51004065 failed `HonestMembersKeepTheirSeats` on `6b2b6afa`: member 0 has no seat in epoch 6 of ledger 6. It was not traced, and passes since the correction of that checker for seed 51001444.
 
 Seed 9100947 fails `NewcomersGetTheWholeHistory`. By its trace, a handover to a pending epoch has committed, and the members have then frozen the old one. The final check runs before the next block, and asks the leaving member, which answers `unavailable`.
 That looks like the checker's timing, since the ledger had just served a payment. It was not run on real processes, and the checker has no exemption for it.

@@ -23,6 +23,12 @@ class RunbookSeedsTest {
   }
 
   @Test
+  void selectionSurvivesASnapshotAboveItsFloor() throws InterruptedException {
+    assertThat(new SeedRunner(SeedKind.RUNBOOK, 1, _ -> {}).runSeeds(51_005_735, 1, 1).failures())
+        .isEmpty();
+  }
+
+  @Test
   void baseThatIsLoweredBesideAFrozenPeerKeepsTheirChannelOpen() throws InterruptedException {
     List<SeedRunner.Failure> failures =
         new SeedRunner(SeedKind.RUNBOOK, 1, _ -> {}).runSeeds(51_001_511, 1, 1).failures();

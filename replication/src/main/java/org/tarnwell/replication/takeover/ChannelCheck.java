@@ -66,7 +66,10 @@ final class ChannelCheck {
     this.context = context;
     this.log = log;
     head = log.getId();
-    LongStream.rangeClosed(floorHeight + 1, height).forEach(this::addExtents);
+    // An installed snapshot has skipped updates, which no selection can undo.
+    long skippedHeight = log.getStorage().getState().backfillHeight();
+    LongStream.rangeClosed(Math.max(floorHeight, skippedHeight) + 1, height)
+        .forEach(this::addExtents);
     for (int peer : extentsByPeer.keySet()) {
       listMembers(peer).forEach(member -> scans.put(new Server(peer, member), new Scan()));
     }
