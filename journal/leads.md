@@ -103,3 +103,15 @@ Eight of 20,000 fail on `a886046a`. We only compared their traces with the known
 | 41007164, 41019888 | `Liveness`: an absence with `held_ledgers` | After a declaration, ledger 0 awaits the answer of ledger 1, whose own declaration was refused without `--force`. That wait is [a limit](bugs/lost-debit-stalls-ledger.md#independent-check) |
 | 41013320 | The same | Not read |
 | 41011282 | `NewcomersGetTheWholeHistory` | Node 5 had just left a full disk, and answered that the ledger was changing its leader |
+
+## Seeds that fail on 5360747e
+
+None is traced or has a test. Replay the first three with `simulate --runbook --seed N --trace`; 4,000 such seeds ran.
+
+| seed | check | what the trace shows |
+| --- | --- | --- |
+| 52003195 | `DeclaredLosses`: **a payment that a running node holds is void** | The holder had been declared lost, and started just before a `declare-base` whose `--without` did not name it |
+| 52002825 | `Atomicity`: two debits at one position of a channel | It follows a lowered base, so it may be [lowered-base-diverges-channel](bugs/lowered-base-diverges-channel.md) |
+| 52002499 | `Atomicity`: a transfer is undebited after 3 blocks | Not read |
+| 53001655, 53002425 | `Atomicity`: a debited transfer is open after 3 blocks | Not read |
+| 53000203 | `LoadIsNoFault`: a stall accusation | Not read |
