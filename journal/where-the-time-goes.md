@@ -10,6 +10,9 @@ The newest run comes first. Other entries' "national run" is [the one on 487 mac
 3. On 10, just before that: do its build and the floor run on one-core machines?
 4. On 16: do four operators that are pinned to one core each of a shared machine, with one tunnel and one disk, have the CPU use, syncs and latency of four one-core machines?
 5. On 251 such machines, whose links are permanent: does the network of all 700 operators meet the target for all transfers, and do the faults still cascade? The run for question 2 had 487 operators and failed links.
+6. On 40 machines with 72 operators (`workloads/national-busy.json`), before and after the changes to flow control and pacing: do the two busy ledgers carry their national load beside real steal, tunnels and 40 ms trips?
+   One machine lacks the cores for that load, and its processes are all slowed together. Did the limits on clients' and peers' input cost speed on such machines?
+7. On 251, once, with those changes: which rows of the target hold at full size, and what stands in the way of the others?
 
 Question 4 took 3.4 core-hours: 48 operators had syncs of 1.3 ms, half of each core idle, and a p50 of 280 ms. Question 5 took 278.
 
