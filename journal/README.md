@@ -313,6 +313,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [deposit-repeat-names-replaced-key](bugs/deposit-repeat-names-replaced-key.md): A deposit id applied twice if its repeat named a replaced key
 - [deposit-signed-after-rotation](bugs/deposit-signed-after-rotation.md): A waiting deposit signed its order after a key rotation, and applied twice
 - [derived-id-collisions](bugs/derived-id-collisions.md): Derived ids fell into reserved ranges
+- [descheduled-frame-starves-peers](bugs/descheduled-frame-starves-peers.md): A descheduled frame withheld all peers' frames for up to 25 turns
 - [discarded-branch-loses-payments](bugs/discarded-branch-loses-payments.md): The repair of a chain fork can lose completed payments
 - [dry-run-accepts-paid-request](bugs/dry-run-accepts-paid-request.md): `pay --dry-run` accepted a paid request and a reserved id
 - [dry-run-accepts-used-id](bugs/dry-run-accepts-used-id.md): A dry run accepted an id that was used for other content

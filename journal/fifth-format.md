@@ -23,4 +23,4 @@
 | p99 at 15,000/s, ms | 38; 30; 147 | 39; 67; 98 |
 
 So no cost shows there. On a virtual machine whose host withheld 360 to 710 CPU seconds per run, a53449ec lost all three pairs: 15,680, 27,670 and 14,729 against 46,891, 52,837 and 26,874.
-Its runs also lost more time to the host, so that is not settled. `InputThrottle` and the peers' shared allowance charge wall time, which includes the time that a thread was descheduled.
+Its runs also lost more time to the host, which [explains such ratios](bugs/descheduled-frame-starves-peers.md); that entry also fixes one guard that amplified the loss.

@@ -23,12 +23,19 @@ final class PeerScheduler implements CoreLoop.BackgroundWork {
   /** Twice what the wallets' calls get in a turn. */
   static final long SLICE_NANOS = 4_000_000;
 
+  /** Each nanosecond of the loop's other work repays this much of a slice's overrun. */
+  private static final int REPAYMENT_FACTOR = 2;
+
   /** Bounds the effect of a pause of the process during an event. */
   private static final long MAX_COST_NANOS = 100_000_000;
 
   private final FairQueue<PeerConnection, Runnable> queues = new FairQueue<>();
   private long sharedAllowanceEndNanos = System.nanoTime();
   private long sliceBalanceNanos;
+
+  /** The end of the last slice, plus the duration of the frames that ran at once since. */
+  private long otherWorkStartNanos = System.nanoTime();
+
   private long deferredCount;
 
   PeerScheduler(CoreLoop loop) {
@@ -50,6 +57,7 @@ final class PeerScheduler implements CoreLoop.BackgroundWork {
     } else {
       event.run();
       long costNanos = measureCost(startNanos);
+      otherWorkStartNanos += costNanos;
       link.allowanceEndNanos =
           chargeAllowance(link.allowanceEndNanos, startNanos, COST_FACTOR * costNanos);
       sharedAllowanceEndNanos =
@@ -76,10 +84,15 @@ final class PeerScheduler implements CoreLoop.BackgroundWork {
     return !queues.isEmpty();
   }
 
-  /** A frame that overruns the slice shortens the next ones. */
+  /**
+   * A frame that overruns the slice shortens the next ones. Long turns repay that sooner, because a
+   * descheduled process prolongs the other work as well.
+   */
   @Override
   public void runSlice() {
-    sliceBalanceNanos = Math.min(0, sliceBalanceNanos) + SLICE_NANOS;
+    long repaidNanos = REPAYMENT_FACTOR * (System.nanoTime() - otherWorkStartNanos);
+    sliceBalanceNanos =
+        Math.min(SLICE_NANOS, sliceBalanceNanos + Math.max(SLICE_NANOS, repaidNanos));
     while (sliceBalanceNanos > 0 && !queues.isEmpty()) {
       queues.runNext(
           event -> {
@@ -91,6 +104,7 @@ final class PeerScheduler implements CoreLoop.BackgroundWork {
           });
     }
     queues.removeIdleKeys();
+    otherWorkStartNanos = System.nanoTime();
   }
 
   private static long measureCost(long startNanos) {

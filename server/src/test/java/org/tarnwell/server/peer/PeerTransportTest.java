@@ -736,6 +736,65 @@ class PeerTransportTest {
         .isPositive();
   }
 
+  /** Returns the turns of the loop between frames of 100 ms, if other work takes otherNanos. */
+  private List<Integer> countTurnsBetweenLongFrames(long otherNanos) throws Exception {
+    TestPeer hub = new TestPeer(0);
+    TestPeer sender = new TestPeer(1);
+    introducePeers(hub, sender);
+    sender.sendMessage(0, createMessage(0));
+    waitUntil("the peers connect", () -> hub.received.size() == 1);
+    int frameCount = 5;
+    AtomicInteger turnCount = new AtomicInteger();
+    List<Integer> turnCounts = Collections.synchronizedList(new ArrayList<>());
+    hub.messageHook =
+        _ -> {
+          turnCounts.add(turnCount.getAndSet(0));
+          blockThread(100_000_000);
+        };
+    CoreLoop.BackgroundWork otherWork =
+        new CoreLoop.BackgroundWork() {
+          @Override
+          public boolean hasRunnableWork() {
+            return turnCounts.size() < frameCount;
+          }
+
+          @Override
+          public void runSlice() {
+            turnCount.incrementAndGet();
+            blockThread(otherNanos);
+          }
+        };
+    CompletableFuture<Void> resumed = hub.pauseLoop();
+    sender.thread.runOnLoop(
+        () ->
+            IntStream.rangeClosed(1, frameCount)
+                .forEach(index -> sender.transport.sendMessage(0, createMessage(index))));
+    resumed.complete(null);
+    hub.thread.runOnLoop(() -> hub.transport.getLoop().addBackgroundWork(otherWork));
+
+    waitUntil("all frames are handled", () -> turnCounts.size() == frameCount);
+    // The first frame is within the allowance, and the second begins a slice without a debt.
+    return List.copyOf(turnCounts.subList(2, frameCount));
+  }
+
+  private static void blockThread(long durationNanos) {
+    long endNanos = System.nanoTime() + durationNanos;
+    while (endNanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(endNanos - System.nanoTime());
+    }
+  }
+
+  /** A descheduled process prolongs frames and other work alike. */
+  @Test
+  void oneLongTurnRepaysTheOverrunOfALongFrame() throws Exception {
+    assertThat(countTurnsBetweenLongFrames(50_000_000)).containsOnly(1);
+  }
+
+  @Test
+  void otherWorkGetsSeveralShortTurnsAfterALongFrame() throws Exception {
+    assertThat(countTurnsBetweenLongFrames(100_000)).anyMatch(turnCount -> turnCount > 1);
+  }
+
   /** Both exceed their allowance, and the flooder's frames cost far more. */
   @Test
   void waitingPeersGetEqualTimeAndNotEqualFrameCounts() throws Exception {
