@@ -130,6 +130,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [simulator-findings](simulator-findings.md): Simulator findings
 - [slow-members](slow-members.md): One slow, cold or dead member
 - [snapshots](snapshots.md): Snapshots and index growth without pauses
+- [stalling-leader](stalling-leader.md): A leader whose machine loses time
 - [statement-origins](statement-origins.md): A statement's origins, and an operator's earnings
 - [storage](storage.md): Storage
 - [store-cpu](store-cpu.md): The store's processor time

@@ -1,5 +1,7 @@
 # When load moves the lead
 
+[A later rule](stalling-leader.md) handles a machine that loses time, and removed the trial of the successor.
+
 ## Problem
 
 A leader yielded when its thread was 90% busy and a peer's at most 50%. Batching fills a thread at any rate, and a percentage says nothing about

@@ -1,12 +1,13 @@
 package org.tarnwell.replication.failover;
 
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 import org.tarnwell.replication.context.Timeouts;
 import org.tarnwell.replication.message.Capacity;
 
 /**
- * Measures what a ledger costs on this machine, and whether the node's inputs queue. Every replica
- * executes the same updates, so their execution times compare the machines.
+ * Measures what a ledger costs on this machine, and whether the node stalls or its inputs queue.
+ * Every replica executes the same updates, so their execution times compare the machines.
  */
 public final class CapacityMeter {
   private static final double TIME_CONSTANT_MICROS = 1e6;
@@ -17,10 +18,16 @@ public final class CapacityMeter {
   /** Below this rate, the fixed cost of an update hides the cost of a result. */
   private static final double MIN_RESULTS_PER_SECOND = 100;
 
+  /** One poll counts as at most this share of stall, so that a single pause moves no lead. */
+  private static final double MAX_STALL_SHARE = 0.7;
+
+  private static final int MIN_STALL_CHANGE_PERCENT = 5;
+
   /** The costs of the last updates with results. Their minimum ignores pauses of the process. */
   private final long[] recentNanosPerResult = new long[8];
 
   private final Timeouts timeouts;
+  private final LongSupplier getStalledMicros;
 
   /** When this process last started, or paused for long enough to lose a lead. */
   private long pausedAtMicros;
@@ -32,9 +39,14 @@ public final class CapacityMeter {
   private double executionShare;
   private double resultsPerSecond;
   private double queueDelayMicros;
+  private long sampledStalledMicros;
+  private double stallShare;
 
-  public CapacityMeter(Timeouts timeouts, long startedAtMicros, long nowMicros) {
+  public CapacityMeter(
+      Timeouts timeouts, long startedAtMicros, long nowMicros, LongSupplier getStalledMicros) {
     this.timeouts = timeouts;
+    this.getStalledMicros = getStalledMicros;
+    sampledStalledMicros = getStalledMicros.getAsLong();
     pausedAtMicros = startedAtMicros;
     sampledAtMicros = nowMicros;
   }
@@ -65,9 +77,31 @@ public final class CapacityMeter {
     // One long pause is no queue.
     queueDelayMicros +=
         weight * (Math.min(delayMicros, 4 * MIN_QUEUE_DELAY_MICROS) - queueDelayMicros);
+    updateStallShare(elapsedMicros);
     sampledAtMicros = nowMicros;
     executionMicros = 0;
     resultCount = 0;
+  }
+
+  private void updateStallShare(double elapsedMicros) {
+    long stalledMicros = getStalledMicros.getAsLong();
+    double share = (stalledMicros - sampledStalledMicros) / elapsedMicros;
+    double weight = timeouts.getPollMicros() / TIME_CONSTANT_MICROS;
+    stallShare += weight * (Math.min(share, MAX_STALL_SHARE) - stallShare);
+    sampledStalledMicros = stalledMicros;
+  }
+
+  public int getStallPercent() {
+    return (int) (100 * stallShare);
+  }
+
+  /**
+   * Returns whether the peers should hear of a new stall before the next heartbeat. A hot ledger's
+   * leader yields at once, and must know whether its members stall as it does.
+   */
+  public boolean hasStallChanged(int sentStallPercent) {
+    return resultsPerSecond >= LoadPolicy.HOT_RESULTS_PER_SECOND
+        && Math.abs(getStallPercent() - sentStallPercent) >= MIN_STALL_CHANGE_PERCENT;
   }
 
   void recordPause(long nowMicros) {
@@ -87,6 +121,7 @@ public final class CapacityMeter {
         resultsPerSecond < MIN_RESULTS_PER_SECOND
             ? 0
             : (int) (1e9 * executionShare / resultsPerSecond),
-        queueDelayMicros >= MIN_QUEUE_DELAY_MICROS);
+        queueDelayMicros >= MIN_QUEUE_DELAY_MICROS,
+        getStallPercent());
   }
 }

@@ -53,6 +53,9 @@ public final class LeadPolicy {
   private long enteredAtMicros;
   private int operatorLossCount;
 
+  /** This leader has proposed every update above this height in the current view. */
+  private long inheritedHeight = Long.MAX_VALUE;
+
   /** Limits the rate of views, each of which is announced to all operators. */
   private long yieldAllowedAtMicros = Long.MIN_VALUE;
 
@@ -94,6 +97,7 @@ public final class LeadPolicy {
     enteredAtMicros = clock.getTimeMicros();
     ledUntilMicros.put(leader, enteredAtMicros);
     leader = rules.getLeader();
+    inheritedHeight = Long.MAX_VALUE;
     long timeoutMicros = context.settings().failoverTimeoutMicros();
     yieldAllowedAtMicros =
         timeoutMicros
@@ -117,10 +121,17 @@ public final class LeadPolicy {
 
   /** Records that an update has committed under this node's lead. */
   public void onLed() {
+    inheritedHeight = Math.min(inheritedHeight, log.getHeight());
     // A minority can end a view before the members have seen any proposal of it.
-    if (clock.getTimeMicros() - enteredAtMicros >= context.getBlockMicros()) {
+    if (clock.getTimeMicros() - enteredAtMicros >= context.getBlockMicros()
+        || (haveAllMembersVotedInView() && takeSample().isStalling())) {
       leadDue.restartTimeout(getSilenceMicros() * 2 / 3);
     }
+  }
+
+  private boolean haveAllMembersVotedInView() {
+    return rules.getRecord().listMembers().stream()
+        .allMatch(member -> peers.getVotedHeight(member) > inheritedHeight);
   }
 
   /** Returns whether this node is the operator, and must lead however loaded it is. */
@@ -265,10 +276,7 @@ public final class LeadPolicy {
     Integer successor =
         members.stream()
             .filter(id -> isCandidate(id) && !hasLedRecently(id) && !isImpaired(id))
-            .min(
-                Comparator.<Integer>comparingLong(
-                        id -> ledUntilMicros.getOrDefault(id, Long.MIN_VALUE))
-                    .thenComparingInt(this::getNextViewOf))
+            .min(this::compareTurns)
             .orElse(null);
     if (successor != null) {
       reachability.startBackoff();
@@ -276,18 +284,52 @@ public final class LeadPolicy {
     return successor;
   }
 
+  /** Orders participants by their turns, which no claim of theirs can advance. */
+  private int compareTurns(int first, int second) {
+    return Comparator.<Integer>comparingLong(id -> ledUntilMicros.getOrDefault(id, Long.MIN_VALUE))
+        .thenComparingInt(this::getNextViewOf)
+        .compare(first, second);
+  }
+
+  private LoadPolicy.Sample takeSample() {
+    List<Capacity> members =
+        rules.getRecord().listMembers().stream()
+            .filter(id -> id == context.self() || peers.findLiveStatus(id) != null)
+            .map(this::getCapacity)
+            .toList();
+    return new LoadPolicy.Sample(
+        measureCapacity(), meter.getResultsPerSecond(), LoadPolicy.computeMedianStall(members));
+  }
+
+  /** A stall moves the lead to the operator or else in turn, whatever capacity a member claims. */
+  private @Nullable Integer findFasterPeer(LoadPolicy.Sample sample) {
+    Predicate<Integer> isFaster =
+        id -> sample.isSlowerThan(getCapacity(id)) && !isImpaired(id) && !hasLedRecently(id);
+    if (!sample.isStalling()) {
+      return sample.own().hasQueue() ? findSuccessor(isFaster) : null;
+    }
+    return rules.listParticipants().stream()
+        .filter(this::isCandidate)
+        .filter(isFaster)
+        .min(
+            Comparator.<Integer, Boolean>comparing(id -> id != getOperator())
+                .thenComparing(this::compareTurns))
+        .orElse(null);
+  }
+
   /** Returns a peer that would serve clearly better than this leader. Called once per poll. */
   @Nullable Integer pollSuccessor() {
-    Capacity own = measureCapacity();
+    LoadPolicy.Sample sample = takeSample();
+    Integer faster = isLeadDue() ? null : findFasterPeer(sample);
+    if (load.pollTransfer(sample, faster != null)) {
+      return faster;
+    }
     boolean hasHighLatency =
         context.host().getLoadPercent() <= MAX_IDLE_LOAD_PERCENT
             && isHighLatency(peers.getMinRoundTripMicros(), peers.getPeersRoundTripMicros())
-            && !own.hasQueue()
+            && !sample.own().hasQueue()
             && !peers.hasQueuedPeer();
-    Integer successor = (own.hasQueue() || hasHighLatency) && !isLeadDue() ? findSuccessor() : null;
-    Capacity offered = successor == null || isImpaired(successor) ? null : getCapacity(successor);
-    boolean isTransferDue = load.pollTransfer(own, offered, meter.getResultsPerSecond());
-    return isTransferDue || (hasHighLatency && offered != null) ? successor : null;
+    return hasHighLatency && !isLeadDue() ? findSuccessor(id -> !isImpaired(id)) : null;
   }
 
   /** Returns whether this node is the operator and should ask for the lead. */
@@ -296,16 +338,12 @@ public final class LeadPolicy {
     if (self != getOperator() || self == leader || isIneligible(self) || isClockBehind()) {
       return false;
     }
-    PeerMessage.Status status = peers.findRecentStatus(leader);
     return leadDue.isExpired()
         || (log.getEpochs().getRecord().vacancy() == null
             && log.getHeight() >= log.getProvenHeight()
             && !isImpaired(self)
             && !reachability.isBackingOff()
-            && load.pollReturn(
-                measureCapacity(),
-                status == null ? null : status.capacity(),
-                meter.getResultsPerSecond()));
+            && load.pollReturn(takeSample()));
   }
 
   /** Returns whether a member should support peer's request for view. */

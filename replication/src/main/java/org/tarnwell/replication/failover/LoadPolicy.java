@@ -1,17 +1,26 @@
 package org.tarnwell.replication.failover;
 
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import org.tarnwell.replication.context.Deadline;
 import org.tarnwell.replication.context.RunClock;
 import org.tarnwell.replication.message.Capacity;
 
 /**
- * Decides when load moves the lead away from this node, and when that is undone. A busy thread is
- * no reason, because batching fills it at any rate (journal/lead-policy.md).
+ * Decides when the lead moves to a machine that would run the ledger faster, and when that is
+ * undone. A busy thread is no reason, because batching fills it at any rate
+ * (journal/lead-policy.md).
  */
 final class LoadPolicy {
-  /** A queue must last this long, and a successor gets twice as long to drain it. */
-  static final long LASTING_QUEUE_MICROS = 3_000_000;
+  /** A peer must be faster for this long, unless this node stalls while its ledger is hot. */
+  static final long CONFIRMATION_MICROS = 3_000_000;
+
+  /** From this rate, a stall delays more requests in a second than a transfer does. */
+  static final double HOT_RESULTS_PER_SECOND = 1000;
+
+  /** A node stalls if it loses this much more of its time than the median member. */
+  private static final int MIN_EXCESS_STALL_PERCENT = 35;
+
+  private static final int MIN_HOT_EXCESS_STALL_PERCENT = 20;
 
   /** A successor's spare capacity must exceed this node's whole capacity by this factor. */
   private static final double MIN_CAPACITY_RATIO = 1.25;
@@ -19,29 +28,64 @@ final class LoadPolicy {
   /** A saturated machine preempts its own executions, which makes every other one look faster. */
   private static final double MAX_SPEED_RATIO = 1.5;
 
-  private static final double MIN_RATE_GAIN = 1.1;
   private static final double RETURN_RATE_RATIO = 0.5;
 
-  /** After a transfer that did not help, this node keeps the lead for this long. */
-  static final long FAILED_TRANSFER_MICROS = 120_000_000;
+  /** This node's measurements, beside the result of {@link #computeMedianStall}. */
+  record Sample(Capacity own, double resultsPerSecond, int medianStallPercent) {
+    boolean isHot() {
+      return resultsPerSecond >= HOT_RESULTS_PER_SECOND;
+    }
 
-  private final Deadline lastingQueue;
-  private final Deadline successorTrial;
-  private final Deadline failedTransfer;
+    boolean isStalling() {
+      return own.stallPercent() - medianStallPercent
+          >= (isHot() ? MIN_HOT_EXCESS_STALL_PERCENT : MIN_EXCESS_STALL_PERCENT);
+    }
 
-  /** The ledger's results per second when this node gave the lead away; 0 once it leads again. */
+    /** Returns whether peer would lead clearly faster than this node. */
+    boolean isSlowerThan(Capacity peer) {
+      if (!peer.isWarm() || peer.hasQueue()) {
+        return false;
+      }
+      if (isStalling()) {
+        return getStallPercent(peer) <= medianStallPercent
+            && (!own.isBusy() || computeRunningCores(peer) >= computeRunningCores(own));
+      }
+      return own.hasQueue() && computeSpareCores(peer, own) >= MIN_CAPACITY_RATIO * own.coreCount();
+    }
+  }
+
+  private final Deadline confirmation;
+  private boolean hasYielded;
+
+  /** The ledger's results per second when this node yielded; 0 if the ledger was not busy. */
   private double transferRate;
 
   LoadPolicy(RunClock clock) {
-    lastingQueue = new Deadline(clock, LASTING_QUEUE_MICROS);
-    successorTrial = new Deadline(clock, 0);
-    failedTransfer = new Deadline(clock, 0);
+    confirmation = new Deadline(clock, CONFIRMATION_MICROS);
+  }
+
+  /** Returns the stall that no minority of members can move beyond an honest member's. */
+  static int computeMedianStall(List<Capacity> members) {
+    return members.stream()
+        .mapToInt(LoadPolicy::getStallPercent)
+        .sorted()
+        .skip(members.size() / 2)
+        .findFirst()
+        .orElse(100);
+  }
+
+  private static int getStallPercent(Capacity capacity) {
+    return Math.clamp(capacity.stallPercent(), 0, 100);
+  }
+
+  private static double computeRunningCores(Capacity capacity) {
+    return capacity.coreCount() * (100.0 - getStallPercent(capacity)) / 100;
   }
 
   /** Returns the cores that peer has to spare, in cores of the machine that measured own. */
   static double computeSpareCores(Capacity peer, Capacity own) {
     double speedRatio =
-        own.nanosPerResult() > 0 && peer.nanosPerResult() > 0
+        own.isBusy() && peer.isBusy()
             ? Math.min((double) own.nanosPerResult() / peer.nanosPerResult(), MAX_SPEED_RATIO)
             : 1;
     return peer.coreCount()
@@ -51,42 +95,31 @@ final class LoadPolicy {
   }
 
   void onLeadGained() {
-    transferRate = 0;
-    lastingQueue.restartTimeout(LASTING_QUEUE_MICROS);
+    hasYielded = false;
+    confirmation.restartTimeout(CONFIRMATION_MICROS);
   }
 
-  /** Returns whether this leader should transfer the lead to successor. Called once per poll. */
-  boolean pollTransfer(Capacity own, @Nullable Capacity successor, double resultsPerSecond) {
-    if (!own.hasQueue()) {
-      lastingQueue.restartTimeout(LASTING_QUEUE_MICROS);
-    }
-    if (!lastingQueue.isExpired()
-        || !failedTransfer.isExpired()
-        || successor == null
-        || !successor.isWarm()
-        || successor.hasQueue()
-        || computeSpareCores(successor, own) < MIN_CAPACITY_RATIO * own.coreCount()) {
+  /** Returns whether this leader should yield to a faster peer now. Called once per poll. */
+  boolean pollTransfer(Sample sample, boolean hasFasterPeer) {
+    if (!hasFasterPeer) {
+      confirmation.restartTimeout(CONFIRMATION_MICROS);
       return false;
     }
-    transferRate = resultsPerSecond;
-    lastingQueue.restartTimeout(LASTING_QUEUE_MICROS);
-    successorTrial.restartTimeout(2 * LASTING_QUEUE_MICROS);
+    if (!confirmation.isExpired() && !(sample.isHot() && sample.isStalling())) {
+      return false;
+    }
+    hasYielded = true;
+    transferRate = sample.own().isBusy() ? sample.resultsPerSecond() : 0;
+    confirmation.restartTimeout(CONFIRMATION_MICROS);
     return true;
   }
 
   /**
-   * Returns whether this node could carry the ledger again: it has no queue, and after a transfer
-   * either the load has fallen, or the leader has a queue too and commits no more.
+   * Returns whether this node could carry the ledger. A follower cannot tell whether it would be
+   * slow again as the leader, so after a transfer the ledger's load must have fallen.
    */
-  boolean pollReturn(Capacity own, @Nullable Capacity leader, double resultsPerSecond) {
-    if (transferRate > 0 && successorTrial.isExpired()) {
-      if (leader != null && leader.hasQueue() && resultsPerSecond < MIN_RATE_GAIN * transferRate) {
-        failedTransfer.restartTimeout(FAILED_TRANSFER_MICROS);
-        transferRate = 0;
-      } else if (resultsPerSecond < RETURN_RATE_RATIO * transferRate) {
-        transferRate = 0;
-      }
-    }
-    return transferRate == 0 && !own.hasQueue();
+  boolean pollReturn(Sample sample) {
+    hasYielded &= sample.resultsPerSecond() >= RETURN_RATE_RATIO * transferRate;
+    return !hasYielded && !sample.own().hasQueue() && !sample.isStalling();
   }
 }

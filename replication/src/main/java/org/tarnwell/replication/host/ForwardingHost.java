@@ -113,6 +113,11 @@ public abstract class ForwardingHost implements NodeHost {
   }
 
   @Override
+  public long getStalledMicros() {
+    return host.getStalledMicros();
+  }
+
+  @Override
   public int getCoreCount() {
     return host.getCoreCount();
   }

@@ -105,6 +105,9 @@ public interface NodeHost {
   /** Returns the share of the last half second in which the node's thread was not idle. */
   int getLoadPercent();
 
+  /** Returns the total time in which the process could not run, for reasons outside its threads. */
+  long getStalledMicros();
+
   /** Returns the number of processors that the process may use. */
   int getCoreCount();
 

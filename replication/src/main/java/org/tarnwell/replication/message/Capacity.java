@@ -9,6 +9,16 @@ package org.tarnwell.replication.message;
  *     this ledger's updates
  * @param nanosPerResult its recent execution time on this ledger; 0 if the ledger is nearly idle
  * @param hasQueue whether its inputs wait for long
+ * @param stallPercent the share of the last second in which its process could not run
  */
 public record Capacity(
-    boolean isWarm, int coreCount, int otherLoadPercent, int nanosPerResult, boolean hasQueue) {}
+    boolean isWarm,
+    int coreCount,
+    int otherLoadPercent,
+    int nanosPerResult,
+    boolean hasQueue,
+    int stallPercent) {
+  public boolean isBusy() {
+    return nanosPerResult > 0;
+  }
+}

@@ -30,6 +30,7 @@ final class Heartbeats {
   private final SigningRules rules;
   private final PeerTable peers;
   private NodeStatus.@Nullable Phase sentPhase;
+  private int sentStallPercent;
   private boolean hasSetProposalFloor;
 
   /**
@@ -163,7 +164,7 @@ final class Heartbeats {
   }
 
   void broadcastIfChanged() {
-    if (session.getPhase() != sentPhase) {
+    if (session.getPhase() != sentPhase || timers.meter.hasStallChanged(sentStallPercent)) {
       broadcastStatus();
     }
   }
@@ -173,6 +174,7 @@ final class Heartbeats {
    */
   void broadcastStatus() {
     sentPhase = session.getPhase();
+    sentStallPercent = timers.meter.getStallPercent();
     sendStatus(isPending() ? log.getEpochs().listParticipants() : rules.listParticipants());
   }
 

@@ -82,7 +82,12 @@ final class ReplicaTimers {
     clock =
         new RunClock(
             context::getTimeMicros, Math.min(timeouts.getPollMicros(), timeouts.getTickMicros()));
-    meter = new CapacityMeter(timeouts, context.startedAtMicros(), context.getTimeMicros());
+    meter =
+        new CapacityMeter(
+            timeouts,
+            context.startedAtMicros(),
+            context.getTimeMicros(),
+            context.host()::getStalledMicros);
     handoverPolicy = new HandoverPolicy(context, log, clock);
     timeBounds = new TimeBounds(timeouts.convertToTicks(timeouts.getQueueingMicros()));
     rows = new Rows(context.store());

@@ -2,6 +2,7 @@ package org.tarnwell.replication.failover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,13 +13,17 @@ import org.tarnwell.replication.message.Capacity;
 class LoadPolicyTest {
   private static final long POLL_MICROS = 200_000;
   private static final double RATE = 1000;
-  private static final Capacity QUEUED = new Capacity(true, 1, 70, 20_000, true);
-  private static final Capacity DRAINED = new Capacity(true, 1, 100, 20_000, false);
-  private static final Capacity LARGE = new Capacity(true, 4, 30, 20_000, false);
+  private static final Capacity QUEUED = new Capacity(true, 1, 70, 20_000, true, 0);
+  private static final Capacity DRAINED = new Capacity(true, 1, 100, 20_000, false, 0);
+  private static final Capacity LARGE = new Capacity(true, 4, 30, 20_000, false, 0);
 
   private long hostMicros;
   private final RunClock clock = new RunClock(() -> hostMicros, POLL_MICROS);
   private final LoadPolicy policy = new LoadPolicy(clock);
+
+  private static Capacity createStalling(int coreCount, int stallPercent, boolean isBusy) {
+    return new Capacity(true, coreCount, 50, isBusy ? 20_000 : 0, false, stallPercent);
+  }
 
   /** Polls for durationMicros, and returns whether any poll returned true. */
   private boolean pollFor(long durationMicros, BooleanSupplier poll) {
@@ -33,7 +38,9 @@ class LoadPolicyTest {
   }
 
   private boolean pollTransfer(long durationMicros, Capacity own, Capacity successor) {
-    return pollFor(durationMicros, () -> policy.pollTransfer(own, successor, RATE));
+    LoadPolicy.Sample sample = new LoadPolicy.Sample(own, own.isBusy() ? RATE : 10, 0);
+    return pollFor(
+        durationMicros, () -> policy.pollTransfer(sample, sample.isSlowerThan(successor)));
   }
 
   @Test
@@ -62,28 +69,59 @@ class LoadPolicyTest {
       int nanos,
       boolean hasQueue,
       boolean expected) {
-    Capacity successor = new Capacity(isWarm, coreCount, loadPercent, nanos, hasQueue);
+    Capacity successor = new Capacity(isWarm, coreCount, loadPercent, nanos, hasQueue, 0);
     assertThat(pollTransfer(60_000_000, QUEUED, successor)).isEqualTo(expected);
   }
 
   @ParameterizedTest
-  @CsvSource({"false,1000,false", "true,2000,false", "true,1000,true", "false,400,true"})
-  void leadReturnsIfTheTransferDidNotHelpOrTheLoadFell(
-      boolean hasQueue, double rate, boolean expected) {
-    assertThat(pollTransfer(3_000_000, QUEUED, LARGE)).isTrue();
-    Capacity leader = hasQueue ? QUEUED : DRAINED;
-    assertThat(pollFor(5_800_000, () -> policy.pollReturn(DRAINED, leader, rate))).isFalse();
-    assertThat(pollFor(60_000_000, () -> policy.pollReturn(DRAINED, leader, rate)))
+  @CsvSource({
+    "true,  30, 10, 8, 10, true",
+    "true,  29, 10, 8,  0, false",
+    "true,  50, 40, 8,  0, false",
+    "true,  50, 10, 8, 11, false",
+    "true,  50, 10, 4, 10, false",
+    "true,  60, 10, 4, 10, true",
+    "false, 44, 10, 8, 10, false",
+    "false, 45, 10, 1, 10, true"
+  })
+  void stallMovesTheLeadOnlyToAPeerThatRunsMore(
+      boolean isBusy,
+      int ownStallPercent,
+      int medianStallPercent,
+      int peerCoreCount,
+      int peerStallPercent,
+      boolean expected) {
+    Capacity peer = createStalling(peerCoreCount, peerStallPercent, isBusy);
+    Capacity own = createStalling(8, ownStallPercent, isBusy);
+    LoadPolicy.Sample sample = new LoadPolicy.Sample(own, isBusy ? RATE : 10, medianStallPercent);
+    assertThat(sample.isSlowerThan(peer)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-9 0 40 41 42, 40", "0 0 40 41, 40", "1 2 3 999 999, 3"})
+  void minorityCannotMoveTheMedianStall(String claims, int expected) {
+    assertThat(
+            LoadPolicy.computeMedianStall(
+                Arrays.stream(claims.split(" "))
+                    .map(claim -> createStalling(1, Integer.parseInt(claim), true))
+                    .toList()))
         .isEqualTo(expected);
   }
 
   @Test
-  void transferThatDidNotHelpIsNotRepeatedSoon() {
+  void onlyAHotLedgerLeavesAStallingLeaderAtOnce() {
+    assertThat(pollTransfer(POLL_MICROS, createStalling(1, 30, true), LARGE)).isTrue();
+    assertThat(pollTransfer(2_800_000, createStalling(1, 40, false), LARGE)).isFalse();
+    assertThat(pollTransfer(POLL_MICROS, createStalling(1, 40, false), LARGE)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1000,false", "0,2000,false", "0,400,true", "40,400,false"})
+  void leadReturnsIfTheLoadFellAndTheNodeDoesNotStall(
+      int stallPercent, double rate, boolean expected) {
     assertThat(pollTransfer(3_000_000, QUEUED, LARGE)).isTrue();
-    assertThat(pollFor(6_000_000, () -> policy.pollReturn(DRAINED, QUEUED, RATE))).isTrue();
-    policy.onLeadGained();
-    assertThat(pollTransfer(LoadPolicy.FAILED_TRANSFER_MICROS - POLL_MICROS, QUEUED, LARGE))
-        .isFalse();
-    assertThat(pollTransfer(POLL_MICROS, QUEUED, LARGE)).isTrue();
+    LoadPolicy.Sample sample =
+        new LoadPolicy.Sample(createStalling(1, stallPercent, true), rate, 0);
+    assertThat(pollFor(60_000_000, () -> policy.pollReturn(sample))).isEqualTo(expected);
   }
 }

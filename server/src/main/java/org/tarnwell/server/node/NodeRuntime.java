@@ -54,6 +54,7 @@ import org.tarnwell.server.runtime.DescriptorBudget;
 import org.tarnwell.server.runtime.HeapUsage;
 import org.tarnwell.server.runtime.LoadMeter;
 import org.tarnwell.server.runtime.Log;
+import org.tarnwell.server.runtime.StallMeter;
 import org.tarnwell.server.runtime.TenuredHeapLimiter;
 import org.tarnwell.server.storage.RocksStore;
 
@@ -93,6 +94,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
 
   private final NodeCondition condition;
   private final LoadMeter loadMeter;
+  private final StallMeter stallMeter = new StallMeter();
 
   /** Garbage within the initial heap costs no further memory. */
   private final TenuredHeapLimiter heapLimiter =
@@ -397,6 +399,11 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   }
 
   @Override
+  public long getStalledMicros() {
+    return stallMeter.getStalledMicros();
+  }
+
+  @Override
   public int getCoreCount() {
     return CORE_COUNT;
   }
@@ -420,6 +427,7 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
   public void close() {
     background.close();
     offloads.close();
+    stallMeter.close();
     verifier.close();
     transport.close();
     api.close();

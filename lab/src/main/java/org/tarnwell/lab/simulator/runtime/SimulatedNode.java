@@ -75,6 +75,8 @@ public final class SimulatedNode {
   private int startCount;
   private long startMicros;
   private int pauseCount;
+  private long pauseChangedAtMicros;
+  private long pausedMicros;
   private long extraSyncMicros;
   private long failoverTimeoutMicros;
   private boolean isHeapLow;
@@ -300,6 +302,9 @@ public final class SimulatedNode {
 
   /** Pauses nest: the node runs while their sum is zero. */
   public void addPause(int count) {
+    long nowMicros = world.getLoop().getTimeMicros();
+    pausedMicros += pauseCount == 0 ? 0 : nowMicros - pauseChangedAtMicros;
+    pauseChangedAtMicros = nowMicros;
     pauseCount += count;
     if (process != null) {
       process.thread.runQueuedEvents();
@@ -535,6 +540,11 @@ public final class SimulatedNode {
     @Override
     public Workers getWorkers() {
       return workers;
+    }
+
+    @Override
+    public long getStalledMicros() {
+      return pausedMicros;
     }
 
     @Override
