@@ -42,6 +42,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [cross-ledger-transfers](cross-ledger-transfers.md): Cross-ledger transfers
 - [csv-alignment](csv-alignment.md): Rows of a CSV file that do not line up with the header
 - [csv-units](csv-units.md): CSV files whose amounts are major units
+- [dead-minority-outage](dead-minority-outage.md): The outage beside a dead minority
 - [declaration-scope](declaration-scope.md): Declaring members lost to one ledger
 - [declared-base-selection](declared-base-selection.md): Who selects a declared base
 - [delivery-macs](delivery-macs.md): MACs in place of a delivery's signature checks

@@ -1,5 +1,6 @@
 import type { BatchSender } from "./batch-sender.js";
 import type { ChainClient } from "./chain-client.js";
+import { DeferredTransfers } from "./deferred-transfers.js";
 import { hasProblemCode, TimeoutError, VerificationError } from "./errors.js";
 import { LeaderTracker } from "./leader-tracker.js";
 import { listParticipants } from "./route-updates.js";
@@ -12,6 +13,7 @@ const MAX_ESCALATED_CALLS = 64;
 /** The participants of one ledger that may be contacted, and the state that its calls share. */
 export class LedgerRouter {
   readonly tracker = new LeaderTracker();
+  readonly deferredTransfers = new DeferredTransfers();
   /** By operator id, for the current and the pending epoch. */
   nodes = new Map<number, BatchSender>();
   #route?: ChainFact_Route;

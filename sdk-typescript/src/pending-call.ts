@@ -1,4 +1,5 @@
 // Retries, follows the leader and escalates (docs/client-calls.md).
+import { parseAddress } from "./address.js";
 import {
   FormatError,
   hasProblemCode,
@@ -52,6 +53,11 @@ function needsCommit(call: Call): boolean {
     : ["submit", "get_credit"].includes(call.kind);
 }
 
+function findDestination(call: Call): number | undefined {
+  const action = call.kind === "submit" ? call.request.request.action : undefined;
+  return action?.kind === "transfer" ? parseAddress(action.recipient).ledger : undefined;
+}
+
 /** Tells the tracker what a failed attempt reveals. Returns whether it concerned the routing. */
 function recordRoutingFailure(router: LedgerRouter, participant: number, error: unknown): boolean {
   if (error instanceof ProblemError && !hasProblemCode(error, "not_operator", "unavailable"))
@@ -76,6 +82,7 @@ export class PendingCall<Kind extends Answer["kind"]> {
   readonly #escalationRetryAtMs = new Map<number, number>();
   readonly #escalationFailures = new Map<number, unknown>();
   readonly #removeAbortCallback: () => void;
+  #removeDeferral?: () => void;
   #timer?: ReturnType<typeof setTimeout>;
   #isFinished = false;
   #isEscalated = false;
@@ -111,6 +118,11 @@ export class PendingCall<Kind extends Answer["kind"]> {
     if (isConfirmed && !hasProblemCode(this.#lastFailure, "overloaded")) this.#retryAtMs = 0;
     // The attempt that caused the change must first be recorded as finished.
     queueMicrotask(() => this.#advanceCall());
+  };
+
+  readonly #endBackoff = () => {
+    this.#retryAtMs = 0;
+    this.#advanceCall();
   };
 
   #advanceCall(): void {
@@ -171,6 +183,7 @@ export class PendingCall<Kind extends Answer["kind"]> {
         const answer = await verifyAnswer(specification, result);
         this.#finishCall();
         if (!escalate) router.tracker.recordAnswer(participant, latencyMs);
+        router.deferredTransfers.resumeCalls(findDestination(call));
         this.#resolve(answer);
       } catch (error) {
         if (this.#isFinished) return;
@@ -200,6 +213,11 @@ export class PendingCall<Kind extends Answer["kind"]> {
     if (isInvalid || hasProblemCode(error, ...(this.specification.finalCodes ?? [])))
       this.#escalationDelayMs = 0;
     else if (isRefusal && this.#escalationDelayMs > 0) this.#escalationDelayMs = blockIntervalMs;
+    if (hasProblemCode(error, "destination_unavailable"))
+      this.#removeDeferral = router.deferredTransfers.addCall(
+        findDestination(this.specification.call),
+        this.#endBackoff,
+      );
     // A redirect is the least informative cause of a timeout.
     if (!hasProblemCode(error, "not_operator")) this.#lastFailure = error;
     this.#lastFailure ??= error;
@@ -251,6 +269,7 @@ export class PendingCall<Kind extends Answer["kind"]> {
     clearTimeout(this.#timer);
     this.#removeAbortCallback();
     this.router.tracker.listeners.delete(this.#handleLeaderChange);
+    this.#removeDeferral?.();
     if (this.#isEscalated) this.router.releaseEscalationSlot(this.specification.call.kind);
     for (const attempts of [this.#directAttempts, this.#escalatedAttempts])
       for (const cancelAttempt of attempts.values()) cancelAttempt();

@@ -427,7 +427,7 @@ export interface Accusation {
   kind: Accusation_Kind;
   expiry: bigint;
 }
-export type Accusation_Kind = "silence" | "censorship" | "stall" | "absence";
+export type Accusation_Kind = "silence" | "censorship" | "stall" | "absence" | "missing_votes";
 export interface BaseDeclaration {
   lostBase: UpdateId;
   base: UpdateId;
@@ -1856,7 +1856,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "AccountOrder.RegisterOperator": {"fields":[["peerAddress","peer_address","string"],["apiUrl","api_url","string"]]},
   "AccountOrder.SetFee": {"fields":[["ledger","ledger","int"],["fee","fee","long"]]},
   "Accusation": {"domain":80,"fields":[["ledger","ledger","int"],["epoch","epoch","int"],["accuser","accuser","int"],["accused","accused","int"],["kind","kind","Accusation.Kind"],["expiry","expiry","long"]]},
-  "Accusation.Kind": {"constants":["silence","censorship","stall","absence"]},
+  "Accusation.Kind": {"constants":["silence","censorship","stall","absence","missing_votes"]},
   "BaseDeclaration": {"domain":150,"fields":[["lostBase","lost_base","UpdateId"],["base","base","UpdateId"],["withdrawals","withdrawals","Result[]"],["withdrawn","withdrawn","long"],["chainHeight","chain_height","long"]]},
   "Block": {"domain":18,"fields":[["height","height","long"],["parent","parent","hash"],["timestampMs","timestamp_ms","long"],["transactions","transactions","Transaction[]"],["operators","operators","OperatorRecord[]"],["ledgers","ledgers","LedgerRecord[]"],["epochs","epochs","EpochRecord[]"],["outcomes","outcomes","TakeoverOutcome[]"],["vaultEvents","vault_events","VaultEvent[]"],["stakeEvents","stake_events","StakeEvent[]"],["poolBalance","pool_balance","long"],["deferredLedgers","deferred_ledgers","int[]"],["parameters","parameters","NetworkParameters?"],["version","version","int"],["witnessSets","witness_sets","WitnessSet[]"],["lostMembers","lost_members","LostMembers[]"],["capacity","capacity","CapacityRecords?"]],"plainFieldCount":12,"formats":[1,1,1,1,1,1,1,1,1,1,1,1,2,3,4,4,4]},
   "BlockExtract": {"fields":[["blockHash","block_hash","hash"],["version","version","int"],["vaultEvents","vault_events","VaultEvent[]"],["paidEntries","paid_entries","hash[]"]]},

@@ -3,7 +3,14 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as waitForDelay } from "node:timers/promises";
-import { type ChainFact_Route, decodeJson, NetworkClient, type ProblemCode } from "../src/index.js";
+import {
+  type Call,
+  type ChainFact_Route,
+  decodeJson,
+  formatAddress,
+  NetworkClient,
+  type ProblemCode,
+} from "../src/index.js";
 import { runWithTimeout } from "../src/timeouts.js";
 
 const NODE_COUNT = 6;
@@ -11,6 +18,7 @@ const vectors = JSON.parse(
   readFileSync(new URL("../../test-vectors/client.json", import.meta.url), "utf8"),
 );
 const HEAD = { kind: "head", certificate: vectors.receipts[0].receipt.debit.header.certificate };
+const GET_CREDIT: Call = { kind: "get_credit", source: 1, channelSequence: 1n };
 
 type Behavior =
   "answer" | "refuse_connection" | "stay_silent" | { code: ProblemCode; operator_url?: string };
@@ -60,12 +68,12 @@ function createNetwork(getBehavior: (node: number) => Behavior, getUrl = getNode
     operators: nodes.map((id) => ({ id, apiUrl: getUrl(id) })),
   } as ChainFact_Route;
   client.chain.getCachedRoute = () => route;
-  const sendCall = (timeoutMs = 60_000) =>
+  const sendCall = (timeoutMs = 60_000, call: Call = GET_CREDIT) =>
     runWithTimeout(timeoutMs, undefined, (signal) =>
       client.dispatcher.sendUntilVerified(
         {
           ledger: 0,
-          call: { kind: "get_credit", source: 1, channelSequence: 1n },
+          call,
           answerKind: "head",
           verifyAnswer: async () => {},
         },
@@ -131,6 +139,38 @@ test("an overload neither multiplies the load nor moves it to other nodes", asyn
   assert.ok((await sendCalls(2000, 2000)).every(({ status }) => status === "rejected"));
   assert.ok(calledNodes.length <= 2000 * 10, `callCount=${calledNodes.length}`);
   assert.deepEqual([...new Set(calledNodes)], [0]);
+});
+
+function createTransfer(destination: number): Call {
+  const key = "01".repeat(32);
+  const recipient = formatAddress({ ledger: destination, key });
+  const request = {
+    wallet: formatAddress({ ledger: 0, key }),
+    id: "00000000-0000-0001-0000-000000000002",
+    expiry: 1n,
+    action: { kind: "transfer", recipient, amount: 1n, maxFee: 1n, memo: "" } as const,
+  };
+  return { kind: "submit", request: { request, signature: "00".repeat(64) } };
+}
+
+test("an answered transfer ends the backoff of those to the same destination", async (context) => {
+  // No backoff expires while the clock stands still.
+  context.mock.method(performance, "now", () => 0);
+  let behavior: Behavior = "answer";
+  const { calledNodes, sendCall } = createNetwork(() => behavior);
+  await sendCall();
+  behavior = { code: "destination_unavailable" };
+  const deferred = Array.from({ length: 100 }, () => sendCall(20_000, createTransfer(1)));
+  do await waitForDelay(10);
+  while (calledNodes.length < 101);
+  await waitForDelay(10);
+  behavior = "answer";
+
+  await sendCall(20_000, createTransfer(2));
+  assert.equal(calledNodes.length, 102);
+  await Promise.all([sendCall(20_000, createTransfer(1)), ...deferred]);
+
+  assert.equal(calledNodes.length, 203);
 });
 
 test("participants that redirect to each other cause no busy loop", async () => {

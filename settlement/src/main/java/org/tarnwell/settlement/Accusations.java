@@ -70,6 +70,9 @@ final class Accusations {
               + ", not "
               + first.accused());
     }
+    if (first.kind() == Accusation.Kind.MISSING_VOTES) {
+      return removals.prepareMissingVotes(ledger, accusers);
+    }
     boolean isCensorship =
         accusations.stream()
             .allMatch(signed -> signed.accusation().kind() == Accusation.Kind.CENSORSHIP);
@@ -84,6 +87,6 @@ final class Accusations {
         && other.epoch() == first.epoch()
         && other.accused() == first.accused()
         && other.kind() != Accusation.Kind.STALL
-        && (other.kind() == Accusation.Kind.ABSENCE) == (first.kind() == Accusation.Kind.ABSENCE);
+        && other.kind().getCharge() == first.kind().getCharge();
   }
 }

@@ -54,7 +54,7 @@ final class Deduplication {
                       List.of(
                           signed.accusation().ledger(),
                           signed.accusation().accused(),
-                          signed.accusation().kind() == Accusation.Kind.ABSENCE));
+                          signed.accusation().kind().getCharge()));
           case Transaction.RequestEpoch request ->
               List.of(request.request().ledger(), request.request().kind());
           case Transaction.Succeed succeed ->
@@ -109,6 +109,8 @@ final class Deduplication {
                       .toList(),
                   List.of(),
                   signed -> signed.report().member()));
+      case Transaction.Accuse first when submitted instanceof Transaction.Accuse second ->
+          mergeAccusations(first, second);
       case Transaction.Reveal first when submitted instanceof Transaction.Reveal second ->
           new Transaction.Reveal(
               first.ledger(),
@@ -148,6 +150,18 @@ final class Deduplication {
         getBaseHeight(second) > getBaseHeight(first)
             ? second.endorsedBase()
             : first.endorsedBase());
+  }
+
+  /** Each further signer of MISSING_VOTES saves the slot of a presence. */
+  private static Transaction.Accuse mergeAccusations(
+      Transaction.Accuse queued, Transaction.Accuse submitted) {
+    return submitted.accusations().getFirst().accusation().kind() == Accusation.Kind.MISSING_VOTES
+        ? new Transaction.Accuse(
+            mergeItems(
+                submitted.accusations(),
+                queued.accusations(),
+                signed -> signed.accusation().accuser()))
+        : submitted;
   }
 
   private static long getBaseHeight(Transaction.Freeze freeze) {

@@ -162,9 +162,13 @@ final class Freezes {
    * to answer, and a coalition must give up a seat to redraw that of a restarting member.
    */
   List<Removal> listEarlyRemovals(LedgerState ledger) {
-    return state.requiresEndorsements()
-            && state.getNextHeight() > ledger.timerStartedAt
-            && isAwaitingRemovals(ledger)
+    long height = state.getNextHeight();
+    boolean arePublished =
+        height > ledger.timerStartedAt
+            || (state.hasFormatFiveRules()
+                && ledger.removals.values().stream()
+                    .allMatch(removal -> removal.requestedAt() < height));
+    return state.requiresEndorsements() && arePublished && isAwaitingRemovals(ledger)
         ? listNonReporterRemovals(ledger)
         : List.of();
   }

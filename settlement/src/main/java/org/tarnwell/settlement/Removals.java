@@ -2,6 +2,7 @@ package org.tarnwell.settlement;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.MemberPresence;
 import org.tarnwell.protocol.chain.OperatorRecord;
@@ -11,6 +12,9 @@ import org.tarnwell.protocol.chain.Transaction;
 /** Removes a member that a majority reports as absent, unless it proves its presence in time. */
 final class Removals {
   static final int WAIT_BLOCKS = 3;
+
+  /** Includes the 3 blocks for which members wait before they accuse one of absence. */
+  static final int MISSING_VOTES_WAIT_BLOCKS = 3 + WAIT_BLOCKS;
 
   /** How long after its presence no accusation starts a member's removal, to save block space. */
   static final int COOLDOWN_BLOCKS = 6;
@@ -25,9 +29,7 @@ final class Removals {
 
   /** Returns the effect of a majority's accusation of absence, or null if it has none. */
   @Nullable Effect prepareRemoval(LedgerState ledger, int member) {
-    Long presentAt = state.presences.get(member);
-    if (!isRemovable(ledger, member)
-        || (presentAt != null && state.getNextHeight() <= presentAt + COOLDOWN_BLOCKS)) {
+    if (!isAccusable(ledger, member)) {
       return null;
     }
     return Effect.createEffect(
@@ -47,11 +49,44 @@ final class Removals {
     }
   }
 
-  void requestRemoval(LedgerState ledger, int member) {
-    if (isRemovable(ledger, member)) {
-      long height = state.getNextHeight();
-      ledger.removals.put(member, new Removal(member, height, height + WAIT_BLOCKS));
+  /**
+   * Returns the effect of a majority's MISSING_VOTES, or null if it has none. It publishes the
+   * other members' removals before a freeze would, so that the freeze can end in its first block.
+   */
+  @Nullable Effect prepareMissingVotes(LedgerState ledger, Set<Integer> accusers) {
+    List<Integer> missingMembers =
+        ledger.getCurrentEpoch().listMembers().stream()
+            .filter(member -> !accusers.contains(member) && isAccusable(ledger, member))
+            .toList();
+    if (!state.hasFormatFiveRules() || ledger.isFrozen() || missingMembers.isEmpty()) {
+      return null;
     }
+    return Effect.createEffect(
+        Priority.DEADLINE,
+        0,
+        () ->
+            missingMembers.forEach(
+                member -> requestRemoval(ledger, member, MISSING_VOTES_WAIT_BLOCKS)));
+  }
+
+  void requestRemoval(LedgerState ledger, int member) {
+    requestRemoval(ledger, member, WAIT_BLOCKS);
+  }
+
+  /** A pending removal keeps its request height, and gets the earlier of the two deadlines. */
+  private void requestRemoval(LedgerState ledger, int member, int waitBlocks) {
+    long height = state.getNextHeight();
+    Removal pending = ledger.removals.get(member);
+    if (pending == null ? isRemovable(ledger, member) : pending.deadline() > height + waitBlocks) {
+      long requestedAt = pending == null ? height : pending.requestedAt();
+      ledger.removals.put(member, new Removal(member, requestedAt, height + waitBlocks));
+    }
+  }
+
+  private boolean isAccusable(LedgerState ledger, int member) {
+    Long presentAt = state.presences.get(member);
+    return isRemovable(ledger, member)
+        && (presentAt == null || state.getNextHeight() > presentAt + COOLDOWN_BLOCKS);
   }
 
   private boolean isRemovable(LedgerState ledger, int member) {

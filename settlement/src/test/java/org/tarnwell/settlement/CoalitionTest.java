@@ -228,9 +228,11 @@ class CoalitionTest {
               .toList();
       // Freezes and takeovers end in a redraw, so half of the ledgers see only the other attacks.
       switch (random.nextInt(ledger % 2 == 0 ? 3 : 5)) {
-        case 0, 1 ->
+        case 0 ->
             submitAccusations(
                 ledger, signers, honest.get(1 + random.nextInt(2)), Accusation.Kind.ABSENCE);
+        case 1 ->
+            submitAccusations(ledger, signers, epoch.operator(), Accusation.Kind.MISSING_VOTES);
         case 2 ->
             submitTransaction(
                 network.createRequest(ledger, signers.getFirst(), EpochRequest.Kind.RENEW));

@@ -27,6 +27,7 @@ class DivergedChannelTest extends LostCommitFixture {
   /** Makes the ledgers compare their channels, and loses no update. */
   private void freezeWithDeclaration() {
     scenario.faults.killNode(3, Scenario.UNTIL_HEALED);
+    scenario.freezeLedger(0);
     scenario.awaitFreeze();
     scenario.world.getChain().declareLost(false, false, 3);
     scenario.awaitOutcome();

@@ -20,6 +20,16 @@ public record Accusation(int ledger, int epoch, int accuser, int accused, Kind k
     /** No update commits. Members exchange it before a freeze; the chain refuses it. */
     STALL,
     /** A member of the current or pending epoch does not vote or never appeared. */
-    ABSENCE
+    ABSENCE,
+    /**
+     * Fewer than a vote threshold of the members answer. It names the operator, and starts the
+     * removal of the members that have not signed it. Since format 5.
+     */
+    MISSING_VOTES;
+
+    /** Accusations with one charge count together. */
+    public Kind getCharge() {
+      return this == CENSORSHIP ? SILENCE : this;
+    }
   }
 }

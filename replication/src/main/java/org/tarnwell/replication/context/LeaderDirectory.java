@@ -231,6 +231,7 @@ public final class LeaderDirectory {
 
   /** Forgets the announcements of epochs that have ended or were cancelled. */
   public void onChainAdvanced() {
+    stalls.onChainAdvanced();
     byLedger
         .entrySet()
         .removeIf(

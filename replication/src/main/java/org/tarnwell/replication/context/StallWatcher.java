@@ -37,6 +37,9 @@ public final class StallWatcher {
 
     /** Whether a debit has been deferred since the last tick. */
     boolean hasDeferredDebit;
+
+    /** The ledger's current epoch when the watch began, or 0. */
+    int epoch;
   }
 
   private final int stalledTickCount;
@@ -62,7 +65,24 @@ public final class StallWatcher {
   }
 
   void watchLedger(int ledger) {
-    watches.computeIfAbsent(ledger, _ -> new Watch());
+    watches.computeIfAbsent(ledger, this::createWatch);
+  }
+
+  private Watch createWatch(int ledger) {
+    Watch watch = new Watch();
+    watch.epoch = getCurrentEpoch(ledger);
+    return watch;
+  }
+
+  private int getCurrentEpoch(int ledger) {
+    EpochRecord epoch = chain.findCurrentEpoch(ledger);
+    return epoch == null ? 0 : epoch.epoch();
+  }
+
+  /** A new epoch ends the verdict on the last one, so its first update finds the debits done. */
+  void onChainAdvanced() {
+    watches.replaceAll(
+        (ledger, watch) -> watch.epoch == getCurrentEpoch(ledger) ? watch : createWatch(ledger));
   }
 
   public void onNotice(NodeContext context, int peer, PeerMessage.StallNotice notice) {

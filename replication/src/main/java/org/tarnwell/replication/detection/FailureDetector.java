@@ -39,6 +39,7 @@ public final class FailureDetector {
   private final RunClock clock;
   private final PeerTable peers;
   private final ProgressTimer progress;
+  private final MemberProbe probe;
   private final Deadline startup;
   private final Deadline leaderSilence;
   private final Deadline stableView;
@@ -71,6 +72,7 @@ public final class FailureDetector {
     this.peers = peers;
     this.progress = progress;
     this.startup = startup;
+    probe = new MemberProbe(peers);
     timeoutMicros = timeouts.failoverMicros();
     // The leader of a new epoch may get its block later than this node.
     leaderSilence = new Deadline(clock, timeouts.getTickMicros() + timeoutMicros);
@@ -78,6 +80,11 @@ public final class FailureDetector {
     doublingDecay = new Deadline(clock, 0);
     connectedSinceMicros = clock.getTimeMicros();
     majorityHeardAtMicros = connectedSinceMicros;
+  }
+
+  /** Call it if the leader was silent before this epoch. The members get a poll to meet. */
+  public void inheritLeaderSilence() {
+    leaderSilence.restartTimeout(timeouts.getPollMicros());
   }
 
   /** Handles a proposal or a beacon of the leader. */
@@ -126,11 +133,14 @@ public final class FailureDetector {
   }
 
   private void updateTimeout() {
-    timeoutMicros =
-        Math.clamp(
-            ROUND_TRIPS_PER_TIMEOUT * peers.getMaxRoundTripMicros(),
-            timeouts.failoverMicros() << doublingCount,
-            timeouts.failoverMicros() << MAX_DOUBLINGS);
+    timeoutMicros = computeTimeoutMicros(doublingCount);
+  }
+
+  private long computeTimeoutMicros(int doublings) {
+    return Math.clamp(
+        ROUND_TRIPS_PER_TIMEOUT * peers.getMaxRoundTripMicros(),
+        timeouts.failoverMicros() << doublings,
+        timeouts.failoverMicros() << MAX_DOUBLINGS);
   }
 
   /** isLeading is whether this node sends proposals or beacons, which members answer. */
@@ -216,6 +226,19 @@ public final class FailureDetector {
         && progress.hasStoppedCommitting()
         && !peers.isVoteThresholdHeard()
         && !areMembersStarting();
+  }
+
+  /**
+   * Call it at each poll of a member.
+   *
+   * @param isAwaitingMembers whether this member waits for a lock above proofHeight, or for a view
+   */
+  public MemberProbe.Step pollMembers(boolean isAwaitingMembers, long proofHeight) {
+    boolean isWaiting =
+        (isAwaitingMembers || isLeaderUnreachable())
+            && progress.hasCommitted(epoch)
+            && !areMembersStarting();
+    return probe.onPoll(isWaiting ? proofHeight : MemberProbe.NOT_WAITING, computeTimeoutMicros(0));
   }
 
   /** Returns whether a commit has been due for longer than on an idle ledger. */

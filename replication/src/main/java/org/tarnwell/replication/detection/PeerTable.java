@@ -319,6 +319,12 @@ public final class PeerTable {
         >= record.getThresholds().voteThreshold();
   }
 
+  /** Returns whether enough members to commit were heard after timeMicros, and not lost since. */
+  boolean isVoteThresholdReachableAfter(long timeMicros) {
+    return countMembers(peer -> peer.messageAtMicros > timeMicros && !peer.isUnreachable)
+        >= record.getThresholds().voteThreshold();
+  }
+
   /** Returns whether a majority of the members has sent any message after timeMicros. */
   boolean isMajorityHeardAfter(long timeMicros) {
     return countMembers(peer -> peer.messageAtMicros > timeMicros)

@@ -89,6 +89,11 @@ public final class SilenceTimer {
     notLeadingMicros += isReplaced ? elapsedMicros : 0;
   }
 
+  /** Returns whether participant is the operator, and had no recent heartbeat at the last tick. */
+  public boolean isUnheard(int participant) {
+    return participant == operator && unheardMicros > 0;
+  }
+
   /** An operator that has returned gets as long again to catch up and take the lead. */
   public boolean isSilent(long silenceBlocks) {
     return unheardMicros >= silenceBlocks * blockMicros

@@ -72,6 +72,10 @@ public final class Snapshotter {
   public void resetSnapshot() {
     replayWork = 0;
     fingerprintCount = 0;
+    discardPending();
+  }
+
+  private void discardPending() {
     if (pending != null) {
       pending.draft.discardChunks();
       pending = null;
@@ -115,9 +119,10 @@ public final class Snapshotter {
     return prioritizeSnapshot();
   }
 
-  /** Begins a snapshot unless the head already has one, or another is in progress. */
+  /** Begins a snapshot unless the head has one. It replaces that of an earlier update. */
   public void snapshotHead() {
-    if (pending == null && replayWork > 0) {
+    if (replayWork > 0) {
+      discardPending();
       createSnapshot();
     }
   }

@@ -186,7 +186,7 @@ public sealed interface PeerMessage {
   record SnapshotChunk(int ledger, SnapshotManifest manifest, int chunkIndex, Bytes data)
       implements PeerMessage {}
 
-  /** A former participant's request for the recipient's {@link Status}. */
+  /** A former participant's or a waiting member's request for the recipient's {@link Status}. */
   @Tag(99)
   record FetchStatus(int ledger) implements PeerMessage {}
 

@@ -21,6 +21,7 @@ import org.tarnwell.replication.context.Deadline;
 import org.tarnwell.replication.context.Leadership;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.FailureDetector;
+import org.tarnwell.replication.detection.MemberProbe;
 import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.failover.Failover;
 import org.tarnwell.replication.failover.LeadPolicy;
@@ -117,6 +118,9 @@ final class EpochSession {
             peers,
             timers.progress,
             new Deadline(timers.clock, startupMicros));
+    if (record.state() == EpochRecord.State.ACTIVE && timers.silence.isUnheard(rules.getLeader())) {
+      detector.inheritLeaderSilence();
+    }
     witnessReader = new WitnessReader(context, record);
     lostWitnesses = new LostWitnesses(context.chain(), record, timers.witnessNoticeHeights);
     witnessWriter = new WitnessWriter(context, rules, witnessReader);
@@ -456,6 +460,23 @@ final class EpochSession {
     if (!rules.isFrozen() && !rules.hasHandedOver()) {
       failover.onPoll();
       role.onPoll(isReady());
+      if (rules.isMember()) {
+        probeMembers();
+      }
+    }
+  }
+
+  private void probeMembers() {
+    long proofHeight = rules.getProofHeight();
+    boolean isAwaitingLock = log.getHeight() > proofHeight && rules.needsVote(proofHeight + 1);
+    MemberProbe.Step step =
+        detector.pollMembers(isAwaitingLock || rules.isChangingView(), proofHeight);
+    if (step != MemberProbe.Step.NONE) {
+      context.broadcastMessage(
+          rules.getRecord().listMembers(), new PeerMessage.FetchStatus(log.getLedgerId()));
+    }
+    if (step == MemberProbe.Step.PROBE_AND_ACCUSE) {
+      takeover.accuseParticipant(rules.getRecord().operator(), Accusation.Kind.MISSING_VOTES);
     }
   }
 

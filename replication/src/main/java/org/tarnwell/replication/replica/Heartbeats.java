@@ -64,7 +64,12 @@ final class Heartbeats {
   }
 
   void onStatus(int peer, PeerMessage.Status status) {
+    PeerMessage.Status previous = peers.findStatus(peer);
     boolean isRestarted = peers.recordStatus(peer, status);
+    // A newcomer has ignored the votes that preceded its block or its snapshot.
+    if (status.ready() && (previous == null || !previous.ready())) {
+      session.member.repeatAttestations(List.of(peer));
+    }
     context.clock().recordPeerTipAge(status.timing().tipAgeMillis());
     SignedAttestation own = status.yourAttestation();
     if (own != null) {

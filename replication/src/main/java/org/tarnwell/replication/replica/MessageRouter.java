@@ -130,6 +130,7 @@ record MessageRouter(
       }
       case PeerMessage.Status status -> {
         timers.handoverPolicy.onStatus(peer, status);
+        sync.download.onStatus(peer, status);
         routeToEpoch(peer, status.epoch(), session -> session.heartbeats.onStatus(peer, status));
       }
       case PeerMessage.Certified certified -> writer.offerProof(certified.proof());

@@ -130,7 +130,6 @@ public final class PeerRequests {
    */
   private boolean isPermitted(int peer, PeerMessage message) {
     return switch (message) {
-      case PeerMessage.FetchStatus _ -> !isParticipant(peer, message.ledger());
       case PeerMessage.FetchUpdates _,
           PeerMessage.FetchBranch _,
           PeerMessage.FetchOffer _,

@@ -70,6 +70,9 @@ public final class Replica {
   private int tickCount;
   private int stalledTickCount;
 
+  /** The last epoch whose updates above the endorsed base this process has dropped. */
+  private int truncatedEpoch;
+
   public Replica(NodeContext context, int id) {
     this.context = context;
     host = new StoppableHost(context.host());
@@ -235,13 +238,8 @@ public final class Replica {
       calls.getEscalations().forwardAll();
       submitAccusations();
     }
-    // The next epoch certifies nothing without its newcomer's vote, so until then the base is the
-    // only new state whose snapshot can be proven.
-    Thresholds thresholds = live.rules.getRecord().getThresholds();
-    if (live.rules.isMember()
-        && live.rules.isFrozen()
-        && thresholds.voteThreshold() == thresholds.memberCount()) {
-      sync.snapshotter.snapshotHead();
+    if (live.rules.isFrozen()) {
+      prepareNextEpoch(live);
     }
     stalledTickCount =
         !live.isReady() || live.detector.isCommitOverdue() ? stalledTickCount + 1 : 0;
@@ -260,6 +258,30 @@ public final class Replica {
       liquidity.topUpLiquidity(ledger);
     }
     finishEvent();
+  }
+
+  /**
+   * Uses the wait for the block that ends a freeze. The next epoch may certify nothing without a
+   * newcomer's vote, and until then the base is the only new state whose snapshot can be proven.
+   */
+  private void prepareNextEpoch(EpochSession frozen) {
+    UpdateId base = frozen.takeover.findEndorsedBase();
+    // Once per epoch, because a dishonest peer can supply the dropped updates again.
+    if (base != null
+        && truncatedEpoch < frozen.epoch
+        && base.height() >= log.getFinalHeight()
+        && base.height() < log.getHeight()
+        && log.getId().epoch() == frozen.epoch
+        && log.containsUpdate(base)) {
+      truncatedEpoch = frozen.epoch;
+      writer.dropUpdates(base.height());
+    }
+    Thresholds thresholds = frozen.rules.getRecord().getThresholds();
+    if (base != null
+        ? base.equals(log.getId())
+        : frozen.rules.isMember() && thresholds.voteThreshold() == thresholds.memberCount()) {
+      sync.snapshotter.snapshotHead();
+    }
   }
 
   /** A restarted replica becomes ready only beside a majority, and normally within a block. */

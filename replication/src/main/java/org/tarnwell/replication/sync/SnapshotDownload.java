@@ -1,5 +1,7 @@
 package org.tarnwell.replication.sync;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
@@ -11,6 +13,7 @@ import org.tarnwell.protocol.encoding.MalformedException;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.verification.QuorumChecks;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerEpochs;
@@ -191,7 +194,7 @@ public final class SnapshotDownload {
 
   private void switchPeer() {
     stopDownload();
-    List<Integer> holders = log.getEpochs().listHolders();
+    List<Integer> holders = listSources();
     if (!holders.isEmpty()) {
       // The operator is first in the list and the busiest, so the members are tried before it.
       peer = holders.get(++peerIndex % holders.size());
@@ -203,6 +206,29 @@ public final class SnapshotDownload {
         limits.finishRound();
       }
       requestChunk();
+    }
+  }
+
+  /** Returns the holders. Those that joined with the current epoch may lack a state themselves. */
+  private List<Integer> listSources() {
+    EpochRecord current = context.chain().listOpenEpochs(log.getLedgerId()).getFirst();
+    UpdateId start = current.start();
+    EpochRecord previous = start == null ? null : log.getEpochs().findEpoch(start.epoch());
+    List<Integer> holders = new ArrayList<>(log.getEpochs().listHolders());
+    if (previous != null) {
+      holders.sort(
+          Comparator.comparing(
+              holder ->
+                  current.findSeat(holder) != null
+                      && !LedgerEpochs.isParticipant(previous, holder)));
+    }
+    return holders;
+  }
+
+  /** A peer ignores requests until it has the block that seats this node, and then greets it. */
+  public void onStatus(int sender, PeerMessage.Status status) {
+    if (sender == peer && transfer == null && offer == null && status.echo() == 0) {
+      sendRequest();
     }
   }
 

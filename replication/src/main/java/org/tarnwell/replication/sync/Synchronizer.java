@@ -252,6 +252,10 @@ public final class Synchronizer {
       awaitedPeer = NO_PEER;
       continuationPeer = peer;
       onAdvanced();
+    } else if (peer == awaitedPeer && updates.isEmpty()) {
+      // The claims that arrived during the wait need not wait for a tick.
+      awaitedPeer = NO_PEER;
+      new TreeMap<>(claimedHeights).forEach(this::fetchNow);
     }
   }
 

@@ -1,10 +1,9 @@
 package org.tarnwell.replication.takeover;
 
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.chain.Accusation;
@@ -26,7 +25,9 @@ final class AccusationPool {
   private final LedgerEpochs epochs;
   private final EpochRecord record;
   private final Map<Charge, Map<Integer, SignedAccusation>> byCharge = new LinkedHashMap<>();
-  private final Set<Charge> submittedCharges = new HashSet<>();
+
+  /** How many accusations of each charge this node has submitted since the last block. */
+  private final Map<Charge, Integer> submittedCounts = new HashMap<>();
 
   AccusationPool(NodeContext context, LedgerEpochs epochs, EpochRecord record) {
     this.context = context;
@@ -35,7 +36,7 @@ final class AccusationPool {
   }
 
   private static Charge getCharge(int accused, Accusation.Kind kind) {
-    return new Charge(accused, kind == Accusation.Kind.CENSORSHIP ? Accusation.Kind.SILENCE : kind);
+    return new Charge(accused, kind.getCharge());
   }
 
   /** Signs and sends this member's accusation. It expires unless it is repeated. */
@@ -110,13 +111,16 @@ final class AccusationPool {
         byCharge.computeIfAbsent(charge, _ -> new TreeMap<>());
     byAccuser.put(signed.accusation().accuser(), signed);
     int majority = record.getThresholds().majority();
+    // A member that MISSING_VOTES omits must prove its presence.
+    int count = charge.kind() == Accusation.Kind.MISSING_VOTES ? byAccuser.size() : majority;
     if (charge.kind() != Accusation.Kind.STALL
         && byAccuser.size() >= majority
-        && submittedCharges.add(charge)) {
+        && count > submittedCounts.getOrDefault(charge, 0)) {
+      submittedCounts.put(charge, count);
       context
           .host()
           .submitTransaction(
-              new Transaction.Accuse(byAccuser.values().stream().limit(majority).toList()));
+              new Transaction.Accuse(byAccuser.values().stream().limit(count).toList()));
     }
   }
 
@@ -131,14 +135,17 @@ final class AccusationPool {
   int countAccusers() {
     return (int)
         byCharge.entrySet().stream()
-            .filter(entry -> entry.getKey().kind() != Accusation.Kind.ABSENCE)
+            .filter(
+                entry ->
+                    entry.getKey().kind() == Accusation.Kind.SILENCE
+                        || entry.getKey().kind() == Accusation.Kind.STALL)
             .flatMap(entry -> entry.getValue().keySet().stream())
             .distinct()
             .count();
   }
 
   void onChainAdvanced() {
-    submittedCharges.clear();
+    submittedCounts.clear();
     byCharge
         .values()
         .forEach(

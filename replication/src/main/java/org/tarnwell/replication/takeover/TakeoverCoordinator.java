@@ -97,7 +97,7 @@ public final class TakeoverCoordinator {
     LedgerRecord ledger = log.getEpochs().getRecord();
     boolean isRedundant =
         switch (kind) {
-          case STALL -> rules.isFrozen();
+          case STALL, MISSING_VOTES -> rules.isFrozen();
           case ABSENCE -> ledger.isRemovalPending(accused);
           case SILENCE, CENSORSHIP ->
               ledger.vacancy() != null && ledger.vacancy().cause() != Vacancy.Cause.RESIGNATION;
@@ -227,6 +227,14 @@ public final class TakeoverCoordinator {
               "epoch=%d members=%s witnesses=%s"
                   .formatted(rules.getRecord().epoch(), wait.members(), wait.witnesses()));
     }
+  }
+
+  /** Returns the base that a majority has endorsed, once this node needs no report of its own. */
+  public @Nullable UpdateId findEndorsedBase() {
+    EndorsedBase endorsed = endorser.findEndorsedBase();
+    return endorsed == null || (rules.isMember() && rules.getState().report() == null)
+        ? null
+        : endorsed.endorsement().base();
   }
 
   public @Nullable SignedReport findReport(int member) {
