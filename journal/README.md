@@ -63,6 +63,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [fifth-format](fifth-format.md): Format 5: one gate for all changed rules
 - [final-check](final-check.md): The speed of the lab's final check
 - [first-release-performance](first-release-performance.md): Measurements of the first release
+- [flow-control](flow-control.md): Flow control between ledgers
 - [former-participants](former-participants.md): When a former participant deletes a ledger
 - [fourth-format](fourth-format.md): Format 4: prunable bodies and `MultiTransfer`
 - [gateway](gateway.md): The gateway
@@ -209,7 +210,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [revoked-key-at-partitioned-member](bugs/revoked-key-at-partitioned-member.md): A member that is cut off still accepts a revoked key
 - [saturated-member-freezes-ledger](bugs/saturated-member-freezes-ledger.md): One dead member and one saturated member freeze a ledger
 - [silence-count-lost](bugs/silence-count-lost.md): Newcomers that miss the former members' counts time an operator's silence from zero
-- [slow-member-pauses-sources](bugs/slow-member-pauses-sources.md): One slow member makes a busy ledger pause its sources for longer than it needs
 - [underscore-name-loses-host-header](bugs/underscore-name-loses-host-header.md): For a name with an underscore, Java sends the IP address as `Host`
 - [undetected-member-rollback](bugs/undetected-member-rollback.md): An honest member on an old disk signs twice if no answering peer shows it what it signed
 - [unproven-update-precedes-void-withdrawal](bugs/unproven-update-precedes-void-withdrawal.md): An unproven update spends a balance before a void withdrawal is debited again
@@ -612,6 +612,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [skipped-nodes-lack-fencing-token](bugs/skipped-nodes-lack-fencing-token.md): A chain that returns to its former host beside skipped nodes forks
 - [slow-client-starves-in-row-log](bugs/slow-client-starves-in-row-log.md): A slow client's batch times out while faster clients of its wallet pay other batches
 - [slow-link-never-syncs](bugs/slow-link-never-syncs.md): A node behind a slow link never finished its sync
+- [slow-member-pauses-sources](bugs/slow-member-pauses-sources.md): One slow member makes a busy ledger pause its sources for longer than it needs
 - [slow-start-chain-host-name](bugs/slow-start-chain-host-name.md): A slow start forfeited the stake behind some host names
 - [snapshot-chunk-limit](bugs/snapshot-chunk-limit.md): No node could download a ledger with over 3.05 million wallets that have a recovery key
 - [snapshot-rounds-prolong-outage](bugs/snapshot-rounds-prolong-outage.md): A newcomer refused a large ledger's honest snapshot for 2 blocks

@@ -1,6 +1,6 @@
 # One slow member makes a busy ledger pause its sources for longer than it needs
 
-**Status:** open
+**Status:** fixed
 
 ## How it shows
 
@@ -27,14 +27,13 @@ In the simulator, 50 transfers/s go for 9 blocks to a ledger whose machines exec
 So the pacing is not the cause, and bypassing the member would be only a partial fix. With equal members and 70% of the capacity, the pauses alone gave a wait of 34.9 s after 7 blocks.
 That separates this bug from [a load above the capacity](j25-backlog-beyond-capacity.md).
 
-## Why it is not fixed
+## Fix
 
-The shorter pause is the first thing to try. It has run only in this script, whose updates are far smaller than the real ones.
-It leaves more money in transit, and less time for the destination's own requests. It needs the overload workloads of [admission.md](../admission.md) on real processes.
+A rate per source replaces the pause, and the commit window follows the measured rate: [flow-control.md](../flow-control.md).
 
 ## Test
 
-`SlowDestinationTest.transfersEndInTimeAlthoughOneMemberOfTheDestinationRunsAtHalfSpeed` is marked as expected to fail. It also asserts that each credit follows its debit within a block.
+`SlowDestinationTest.transfersEndInTimeAlthoughOneMemberOfTheDestinationRunsAtHalfSpeed` failed before, and so did all of `HotDestinationTest`.
 `quorumOfEqualMembersSustainsTheLoad` is the control.
 
 A tester's script, `slow-member-late-transfers`, showed it once on real processes.

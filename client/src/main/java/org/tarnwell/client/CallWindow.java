@@ -26,7 +26,6 @@ final class CallWindow {
   private static final int GRANTS_PER_TASK = 64;
 
   private final Executor executor;
-  private final double initialIncrease;
 
   // Guarded by this.
   private final Queue<Waiter> waiters =
@@ -36,6 +35,9 @@ final class CallWindow {
 
   /** Doubles with each window of answers without a refusal, until the limit itself doubles. */
   private double increasePerAnswer = MIN_INCREASE_PER_ANSWER;
+
+  /** Whether a call was answered since the last decrease. */
+  private boolean hasAnswer = true;
 
   private int outstandingCount;
   private int decreaseCount;
@@ -55,12 +57,8 @@ final class CallWindow {
 
   private record Grant(Consumer<Permit> receiver, Permit permit) {}
 
-  /**
-   * @param executor must not run a task on the calling thread
-   * @param measuresCapacity whether a refusal shows a limit of capacity, and not an outage
-   */
-  CallWindow(Executor executor, boolean measuresCapacity) {
-    this.initialIncrease = measuresCapacity ? MIN_INCREASE_PER_ANSWER : 1;
+  /** executor must not run a task on the calling thread. */
+  CallWindow(Executor executor) {
     this.executor = executor;
   }
 
@@ -92,13 +90,16 @@ final class CallWindow {
     // Attempts that were sent before the last decrease say nothing about the new limit.
     if (permit.decreaseCount == decreaseCount) {
       decreaseCount++;
-      increasePerAnswer = initialIncrease;
       limit = Math.max(MIN_LIMIT, Math.min(limit, outstandingCount) * DECREASE_FACTOR);
+      // A whole round without an answer shows an outage, and no limit of capacity.
+      increasePerAnswer = hasAnswer ? MIN_INCREASE_PER_ANSWER : 1;
+      hasAnswer = false;
     }
   }
 
   synchronized void releasePermit(Permit permit, Feedback feedback) {
     if (feedback == Feedback.ANSWERED) {
+      hasAnswer = true;
       increasePerAnswer = Math.min(1, increasePerAnswer * (1 + Math.log(2) / limit));
       limit = Math.min(MAX_LIMIT, limit + increasePerAnswer);
     } else if (feedback == Feedback.OVERLOADED) {

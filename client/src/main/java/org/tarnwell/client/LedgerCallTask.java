@@ -26,6 +26,9 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
   /** Bounds the attempts that a cycle of redirects or failures causes between two pauses. */
   private static final int MAX_IMMEDIATE_RETRIES = 4;
 
+  /** Gives a backoff from 20 ms to half a second. */
+  private static final int MAX_COUNTED_WINDOW_CALLS = 1000;
+
   private final LedgerCaller caller;
   private final LedgerDirectory directory;
   private final LeaderTracker leaders;
@@ -64,6 +67,8 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
   private enum Retry {
     /** The node is not the leader. */
     REROUTE,
+    /** The call's window limits the attempts, so the pause need not grow with the backlog. */
+    BACK_OFF_IN_WINDOW,
     BACK_OFF,
     BACK_OFF_AND_ESCALATE
   }
@@ -380,6 +385,11 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
             : Retry.BACK_OFF;
     if (!target.isEscalation) {
       if (target.node.equals(leaders.getLeader())) {
+        if ((code == ProblemCode.OVERLOADED || code == ProblemCode.DESTINATION_UNAVAILABLE)
+            && retry == Retry.BACK_OFF
+            && directory.getWindows().findWindow(call) != null) {
+          retry = Retry.BACK_OFF_IN_WINDOW;
+        }
         if (code == ProblemCode.OVERLOADED) {
           releasePermit(Feedback.OVERLOADED);
           deferEscalation();
@@ -458,8 +468,11 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
       if (!isPermitSpent) {
         releasePermit(Feedback.NONE);
       }
-      nextDirectAttemptNs =
-          nowNs + timing.computeBackoffNs(failureCount++, directory.getRetryingCount());
+      int waitingCount = directory.getRetryingCount();
+      if (retry == Retry.BACK_OFF_IN_WINDOW) {
+        waitingCount = Math.min(waitingCount, MAX_COUNTED_WINDOW_CALLS);
+      }
+      nextDirectAttemptNs = nowNs + timing.computeBackoffNs(failureCount++, waitingCount);
     } else if (leaders.hasFailed(leader) || ++immediateRetryCount > MAX_IMMEDIATE_RETRIES) {
       immediateRetryCount = 0;
       nextDirectAttemptNs =

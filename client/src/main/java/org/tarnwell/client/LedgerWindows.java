@@ -24,12 +24,8 @@ final class LedgerWindows {
   /** executor must not run a task on the calling thread. */
   LedgerWindows(Executor executor) {
     this.executor = executor;
-    submissions = createWindow(true);
-    reads = createWindow(true);
-  }
-
-  private CallWindow createWindow(boolean measuresCapacity) {
-    return new CallWindow(executor, measuresCapacity);
+    submissions = new CallWindow(executor);
+    reads = new CallWindow(executor);
   }
 
   /** Returns the window of call, or null if it creates no work for the quorum. */
@@ -50,7 +46,7 @@ final class LedgerWindows {
   void separateDestination(Call call) {
     if (call instanceof Call.Submit submit
         && submit.request().request().action() instanceof Action.Transfer transfer) {
-      byDestination.computeIfAbsent(transfer.recipient().ledger(), _ -> createWindow(false));
+      byDestination.computeIfAbsent(transfer.recipient().ledger(), _ -> new CallWindow(executor));
     }
   }
 

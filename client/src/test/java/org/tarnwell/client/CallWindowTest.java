@@ -14,7 +14,7 @@ import org.tarnwell.client.CallWindow.Permit;
 
 class CallWindowTest {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private final CallWindow window = new CallWindow(tasks::add, true);
+  private final CallWindow window = new CallWindow(tasks::add);
   private final Queue<Permit> permits = new ArrayDeque<>();
   private final List<Long> grantedStartsNs = new ArrayList<>();
 
@@ -50,6 +50,8 @@ class CallWindowTest {
       releasePermits(permits.size(), Feedback.OVERLOADED);
     }
     assertThat(permits).hasSize(MIN_LIMIT);
+    releasePermits(1, Feedback.ANSWERED);
+    releasePermits(permits.size(), Feedback.OVERLOADED);
     releasePermits(MIN_LIMIT, Feedback.ANSWERED);
     assertThat(permits).hasSizeBetween(MIN_LIMIT + 8, MIN_LIMIT + 16);
     for (int round = 0; round < 3; round++) {
@@ -58,6 +60,17 @@ class CallWindowTest {
     int limit = permits.size();
     releasePermits(limit, Feedback.ANSWERED);
     assertThat(permits).hasSize(2 * limit);
+  }
+
+  @Test
+  void limitDoublesAtOnceAfterAnOutage() {
+    acquirePermits(0, MIN_LIMIT);
+    for (int round = 0; round < 3; round++) {
+      releasePermits(permits.size(), Feedback.OVERLOADED);
+      acquirePermits(0, 10_000);
+    }
+    releasePermits(MIN_LIMIT, Feedback.ANSWERED);
+    assertThat(permits).hasSize(2 * MIN_LIMIT);
   }
 
   @Test

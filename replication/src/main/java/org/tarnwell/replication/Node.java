@@ -434,7 +434,6 @@ public final class Node implements NodeEvents {
           replicas
               .values()
               .forEach(each -> each.runEvent(() -> each.onLeaderAnnounced(announce.ledger())));
-      case PeerMessage.ChannelPause pause -> leaders.onPause(peer, pause, host.getTimeMicros());
       case PeerMessage.DeclinePrevotes decline -> leaders.onDecline(peer, decline.ledger());
       case PeerMessage.RelayRedemption relay ->
           Objects.requireNonNull(redemptionRelay).onRedemption(peer, relay.redemption());

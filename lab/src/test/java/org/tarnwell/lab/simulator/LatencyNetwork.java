@@ -48,10 +48,10 @@ final class LatencyNetwork {
             });
   }
 
-  private static void delayLinks(World world) {
+  static void delayLinks(World world) {
     world.removeLatencyTail();
-    for (int sender = 0; sender < OPERATOR_COUNT + 2; sender++) {
-      for (int recipient = 0; recipient < OPERATOR_COUNT + 2; recipient++) {
+    for (int sender = 0; sender < world.getNodes().size() + 2; sender++) {
+      for (int recipient = 0; recipient < world.getNodes().size() + 2; recipient++) {
         world.getNetwork().getLink(sender, recipient).addDelayMicros(TRIP_MICROS - JITTER_MICROS);
       }
     }

@@ -1,7 +1,6 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -50,10 +49,7 @@ class SlowDestinationTest {
     assertThat(load.maxTransitMicros).isLessThan(EventLoop.BLOCK_MICROS);
     // Only a refusal with OVERLOADED restarts the deadline.
     assertThat(load.refusalCodes).doesNotContain(ProblemCode.OVERLOADED);
-
-    expectFailure(
-        "slow-member-pauses-sources",
-        () -> assertThat(load.maxWaitMicros).isLessThanOrEqualTo(DEADLINE_MICROS));
+    assertThat(load.maxWaitMicros).isLessThanOrEqualTo(DEADLINE_MICROS);
   }
 
   /** Transfers from ledger 0, whose client repeats the refused ones oldest first, like the SDK. */

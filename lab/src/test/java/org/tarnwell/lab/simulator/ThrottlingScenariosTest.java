@@ -97,7 +97,7 @@ class ThrottlingScenariosTest {
     List<SimulatedRequest> payments = new ArrayList<>();
     for (int tick = 0; tick <= 10 * CENSORSHIP_BLOCKS; tick++) {
       if (isPaused) {
-        scenario.injectMessage(0, 4, new PeerMessage.ChannelPause(0, Long.MAX_VALUE));
+        scenario.injectMessage(0, 4, new PeerMessage.ChannelRate(4, 0, 0));
       }
       scenario.simulation.runBlocks(0.1);
       if (tick == 0) {

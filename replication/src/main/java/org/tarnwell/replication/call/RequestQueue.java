@@ -31,8 +31,8 @@ public final class RequestQueue {
   /** A request is admitted if fewer than this many commit windows are queued. */
   private static final int MAX_QUEUED_WINDOWS = 2;
 
-  /** The queue's bound when the window shrinks. One halving refuses no admitted request. */
-  private static final int MAX_RETAINED_WINDOWS = 2 * MAX_QUEUED_WINDOWS;
+  /** The queue's bound when the window shrinks. A small decrease refuses no admitted request. */
+  private static final int MAX_RETAINED_WINDOWS = 3;
 
   /** An honest member forwards about two per tick. Each costs a lookup per row. */
   private static final int MAX_FORWARDED_PARTS_PER_TICK = 8;
@@ -43,6 +43,7 @@ public final class RequestQueue {
   private final PendingCalls pendingCalls;
   private final DivergedChannels divergedChannels;
   private final RelayedTags tags;
+  private final DebitLimiter limiter;
 
   /** Escalated requests go first, so that overload never looks like censorship. */
   private final ForwardedItems<SignedRequest> escalated =
@@ -81,6 +82,12 @@ public final class RequestQueue {
     this.pendingCalls = pendingCalls;
     this.divergedChannels = divergedChannels;
     tags = new RelayedTags(context);
+    limiter =
+        new DebitLimiter(
+            context.leaders()::getLeader,
+            this::appendRequest,
+            signed ->
+                pendingCalls.refuseRequest(signed.request(), Admission.DESTINATION_UNAVAILABLE));
   }
 
   public RelayedTags getTags() {
@@ -144,9 +151,26 @@ public final class RequestQueue {
   }
 
   void addRequest(SignedRequest request) {
+    limiter.addRequest(request, context.getTimeMicros());
+    leadership.scheduleProposal();
+  }
+
+  private void appendRequest(SignedRequest request) {
     requests.add(request);
     queuedWeight += request.request().getWeight();
-    leadership.scheduleProposal();
+  }
+
+  /** A false rate slows only debits to the sender's own ledger, until their wallets escalate. */
+  public void onChannelRate(int peer, PeerMessage.ChannelRate rate) {
+    if (leadership.isLeading() && rate.destination() != log.getLedgerId()) {
+      limiter.setRate(peer, rate.destination(), rate.debitsPerSecond(), context.getTimeMicros());
+      leadership.scheduleProposal();
+    }
+  }
+
+  /** Queues the debits that have waited for the rates of their destinations. */
+  public void releaseDueDebits() {
+    limiter.releaseDueRequests(context.getTimeMicros());
   }
 
   void addNonce(ReadNonce nonce) {
@@ -201,18 +225,13 @@ public final class RequestQueue {
   /** Adds the oldest requests until their weight reaches limit. Returns that weight. */
   public int addOtherRequests(UpdateBuilder builder, int limit) {
     int addedWeight = 0;
-    long nowMicros = context.getTimeMicros();
     while (!requests.isEmpty() && addedWeight < limit) {
       SignedRequest request = requests.getFirst();
       int entryCount = builder.getEntryCount();
-      if (hasStalledDestination(request, nowMicros)) {
+      if (hasStalledDestination(request)) {
         pendingCalls.refuseRequest(request.request(), Admission.DESTINATION_UNAVAILABLE);
       } else if (!addEntry(builder, request)) {
         break;
-      } else {
-        for (Address recipient : request.request().action().listRecipients()) {
-          context.leaders().recordDebit(recipient.ledger(), nowMicros);
-        }
       }
       int weight = requests.removeFirst().request().getWeight();
       queuedWeight -= weight;
@@ -223,23 +242,26 @@ public final class RequestQueue {
 
   /**
    * Returns whether the debit should be deferred, because its credit could not follow. Nodes learn
-   * of a stall at different times, so this never holds back a request that a member escalated. Only
-   * the leader obeys a pause, or a false one would make the members refuse every escalation too.
+   * of a stall at different times, so this never holds back a request that a member escalated.
    */
   boolean hasStalledDestination(SignedRequest signed) {
-    return hasStalledDestination(signed, context.getTimeMicros());
-  }
-
-  private boolean hasStalledDestination(SignedRequest signed, long nowMicros) {
     for (Address recipient : signed.request().action().listRecipients()) {
       int destination = recipient.ledger();
       if (destination != log.getLedgerId()
-          && (context.leaders().getStallWatcher().isStalled(destination)
-              || (leadership.isLeading() && context.leaders().isPaused(destination, nowMicros)))) {
+          && context.leaders().getStallWatcher().isStalled(destination)) {
         return true;
       }
     }
     return divergedChannels.isDeferred(signed);
+  }
+
+  /**
+   * Returns whether a new debit would be refused for its destination's stall or rate. Only the
+   * leader obeys a rate, or a false one would make the members refuse every escalation too.
+   */
+  boolean isRefusingDestination(SignedRequest signed) {
+    return hasStalledDestination(signed)
+        || (leadership.isLeading() && limiter.isRefusing(signed, context.getTimeMicros()));
   }
 
   /** Returns false if the update has no room for the request, which then stays queued. */
@@ -288,6 +310,7 @@ public final class RequestQueue {
   }
 
   void clearQueue() {
+    limiter.clearRequests();
     requests.clear();
     queuedWeight = 0;
     escalatedParts.clearItems();

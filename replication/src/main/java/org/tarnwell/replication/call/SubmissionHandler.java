@@ -145,7 +145,7 @@ final class SubmissionHandler {
   /** Depends on no wallet, signer or id. */
   private boolean isDestinationUnavailable(SignedRequest signed) {
     Ledger ledger = log.findUnhashedLedger();
-    return queue.hasStalledDestination(signed)
+    return queue.isRefusingDestination(signed)
         || (ledger != null && ledger.isDestinationUnavailable(signed.request(), context.chain()));
   }
 
@@ -241,7 +241,7 @@ final class SubmissionHandler {
     Admission admission =
         Objects.requireNonNull(log.findLedger()).checkRequest(signed, context.chain());
     return (admission == Admission.APPLIED || admission == Admission.RATIONED)
-            && queue.hasStalledDestination(signed)
+            && queue.isRefusingDestination(signed)
         ? Admission.DESTINATION_UNAVAILABLE
         : admission;
   }

@@ -26,7 +26,10 @@ public final class DeliveryChecks {
   /** Past this many waiting messages and headers of one quota, deliveries are dropped. */
   private static final int MAX_WAITING_ITEMS = 4 * Limits.MAX_CHANNEL_BACKLOG;
 
-  private static final int MAX_BATCH_DELIVERIES = 32;
+  /** A busy leader may end only one batch per update, and has hundreds of sources. */
+  private static final int BATCH_DELIVERIES_PER_CORE = 32;
+
+  private static final int MAX_BATCH_DELIVERIES = 256;
 
   /**
    * The quota of all peers but the participants. Each of those has its own, so that no flood makes
@@ -107,9 +110,11 @@ public final class DeliveryChecks {
     // What the members forward goes first, because they time the operator on it.
     List<Origin> origins = new ArrayList<>(waiting.keySet());
     origins.sort(Comparator.comparing(origin -> origin.quota() == SHARED_QUOTA));
+    int maxBatchSize =
+        Math.min(MAX_BATCH_DELIVERIES, BATCH_DELIVERIES_PER_CORE * context.host().getCoreCount());
     for (Origin origin : origins) {
       // Copies from other peers wait a round, after which they are usually no longer new.
-      if (batch.size() == MAX_BATCH_DELIVERIES || sources.contains(origin.source())) {
+      if (batch.size() == maxBatchSize || sources.contains(origin.source())) {
         continue;
       }
       Entry.Delivery delivery = Objects.requireNonNull(waiting.remove(origin));

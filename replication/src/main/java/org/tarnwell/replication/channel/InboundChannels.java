@@ -56,7 +56,10 @@ public final class InboundChannels {
 
   private final SourceCertificates sourceCertificates;
 
+  private final SourceRates sourceRates = new SourceRates(this::sendRate);
+
   private int messageCount;
+  private long firstArrivalMicros;
   private long lateWaitMicros;
 
   /** Whether other deliveries have filled an update since the last tick, while one was timed. */
@@ -131,7 +134,11 @@ public final class InboundChannels {
     }
     sourceCertificates.addCertificate(delivery);
     int newCount = (int) (getLastSequence(delivery) - sequence);
-    messageCount += leadership.isLeading() ? newCount : 0;
+    if (leadership.isLeading()) {
+      firstArrivalMicros = getFirstArrivalMicros();
+      messageCount += newCount;
+      sourceRates.recordArrivals(source, newCount);
+    }
     HeldDelivery waiting = held.computeIfAbsent(source, _ -> new HeldDelivery(delivery));
     waiting.delivery = delivery;
     waiting.checkedHead = ledger.getInboundHead(source);
@@ -149,6 +156,7 @@ public final class InboundChannels {
 
   public void onLeaderChanged() {
     gapPulledSources.clear();
+    firstArrivalMicros = context.getTimeMicros();
     held.values().forEach(waiting -> passToLeader(waiting.delivery));
   }
 
@@ -190,6 +198,11 @@ public final class InboundChannels {
   /** Returns how many messages have arrived since the last update. */
   public int getMessageCount() {
     return messageCount;
+  }
+
+  /** Returns when the first of those messages arrived, or the present time if none has. */
+  public long getFirstArrivalMicros() {
+    return messageCount == 0 ? context.getTimeMicros() : firstArrivalMicros;
   }
 
   /** Returns the time of the next proposal: the clock, raised to the times of held deliveries. */
@@ -264,11 +277,14 @@ public final class InboundChannels {
     return admission;
   }
 
-  /** Asks the sources of the held deliveries to send no new credits for micros. */
-  public void pauseSources(long micros) {
-    PeerMessage pause = new PeerMessage.ChannelPause(log.getLedgerId(), micros);
-    held.keySet()
-        .forEach(source -> context.sendMessage(context.leaders().getLeader(source), pause));
+  public SourceRates getSourceRates() {
+    return sourceRates;
+  }
+
+  private void sendRate(int source, int debitsPerSecond) {
+    context.sendMessage(
+        context.leaders().getLeader(source),
+        new PeerMessage.ChannelRate(source, log.getLedgerId(), debitsPerSecond));
   }
 
   /** Notes that source should have messages up to sequence. preferredPeer may be -1. */

@@ -22,19 +22,6 @@ public final class LeaderDirectory {
   /** An announcement, and the participants to which this node has yet to relay it. */
   private record Announced(PeerMessage.Announce message, int leader, Deque<Integer> unrelayed) {}
 
-  /** A destination's pause, and the time at which its allowance of debits is used up. */
-  private static final class Pause {
-    long endMicros;
-    long usedUntilMicros = Long.MIN_VALUE;
-  }
-
-  private static final long MAX_PAUSE_MICROS = 5_000_000;
-
-  /** A pause needs no proof, so it still admits a debit this often, in bursts of four. */
-  private static final long PAUSED_DEBIT_MICROS = 1_000_000;
-
-  private static final long PAUSED_BURST_MICROS = 4 * PAUSED_DEBIT_MICROS;
-
   private static final int DECLINE_TICKS = 3 * NodeContext.TICKS_PER_BLOCK;
 
   /** An operator that leads its own ledger repeats its announcement to each peer this rarely. */
@@ -44,7 +31,6 @@ public final class LeaderDirectory {
   private final StallWatcher stalls;
   private final FreezeHistory freezes;
   private final Map<Integer, Announced> byLedger = new TreeMap<>();
-  private final Map<Integer, Pause> pauses = new TreeMap<>();
 
   /** For each ledger, the tick until which its leader has declined direct prevotes. */
   private final Map<Integer, Integer> declinedUntilTicks = new TreeMap<>();
@@ -70,31 +56,6 @@ public final class LeaderDirectory {
     return announced != null && announced.message().justification().epoch() >= epoch.epoch()
         ? announced.leader()
         : epoch.operator();
-  }
-
-  /** Returns whether a pause of ledger is in force, and has admitted its allowance of debits. */
-  public boolean isPaused(int ledger, long timeMicros) {
-    Pause pause = pauses.isEmpty() ? null : pauses.get(ledger);
-    return pause != null
-        && pause.endMicros > timeMicros
-        && pause.usedUntilMicros + PAUSED_DEBIT_MICROS > timeMicros;
-  }
-
-  /** Counts a debit to ledger against the allowance of its pause, if it has one. */
-  public void recordDebit(int ledger, long timeMicros) {
-    Pause pause = pauses.isEmpty() ? null : pauses.get(ledger);
-    if (pause != null && pause.endMicros > timeMicros) {
-      pause.usedUntilMicros =
-          Math.max(pause.usedUntilMicros, timeMicros - PAUSED_BURST_MICROS) + PAUSED_DEBIT_MICROS;
-    }
-  }
-
-  /** A false pause slows only debits to the sender's own ledger, until their wallets escalate. */
-  public void onPause(int peer, PeerMessage.ChannelPause pause, long timeMicros) {
-    if (peer == getLeader(pause.ledger())) {
-      pauses.computeIfAbsent(pause.ledger(), _ -> new Pause()).endMicros =
-          timeMicros + Math.clamp(pause.micros(), 0, MAX_PAUSE_MICROS);
-    }
   }
 
   public void onDecline(int peer, int ledger) {
@@ -191,9 +152,6 @@ public final class LeaderDirectory {
   public void onTick(NodeContext context) {
     tickCount++;
     stalls.onTick(context);
-    pauses
-        .values()
-        .removeIf(pause -> pause.endMicros + PAUSED_BURST_MICROS <= context.getTimeMicros());
     for (Announced announced : byLedger.values()) {
       // A view that only outsiders know would attract deliveries to a leader that nobody times.
       if (!announced.unrelayed().isEmpty()) {

@@ -331,9 +331,18 @@ public sealed interface PeerMessage {
   @Tag(13)
   record ChannelPull(int ledger, int destination, long afterSequence) implements PeerMessage {}
 
-  /** Asks a source's leader to defer debits to ledger, which the sender leads, for micros. */
+  /** Limits the debits of ledger, a source, to destination, which the sender leads. */
   @Tag(70)
-  record ChannelPause(int ledger, long micros) implements PeerMessage {}
+  record ChannelRate(int ledger, int destination, int debitsPerSecond) implements PeerMessage {
+    /** Ends the limit. */
+    public static final int UNLIMITED = Integer.MAX_VALUE;
+
+    /** A limit needs no proof, so a lower one counts as this. */
+    public static final int MIN_DEBITS_PER_SECOND = 1;
+
+    /** A limit ends after this time unless it is repeated. */
+    public static final long LIFETIME_MICROS = 5_000_000;
+  }
 
   /** An escalated request or read nonce, from a member to the leader. */
   @Tag(14)

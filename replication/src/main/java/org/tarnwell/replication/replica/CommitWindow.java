@@ -2,126 +2,196 @@ package org.tarnwell.replication.replica;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 
 /**
- * Limits a leader's uncommitted work to what its quorum commits in a fraction of a second. More
- * would only queue at a member, ahead of priority work and of that member's other ledgers. Work is
- * counted in items: requests and channel messages. See journal/admission.md.
+ * Estimates the rate at which a quorum commits, and limits the leader's uncommitted work to that
+ * rate times a latency budget. More would only queue at a member, ahead of priority work and of
+ * that member's other ledgers. Work is counted in items: requests and channel messages. See
+ * journal/flow-control.md.
  */
 final class CommitWindow {
   /** The window holds at least this many updates, so that leader and members work in parallel. */
   private static final int MIN_UPDATE_COUNT = 3;
 
-  static final int MAX_SIZE = MIN_UPDATE_COUNT * Limits.MAX_UPDATE_ENTRIES;
   static final int MIN_SIZE = 16;
-  static final long TARGET_DELAY_MICROS = 150_000;
+
+  /** The budget is this much above the latency that the window's size does not cause. */
+  static final long TARGET_DELAY_MICROS = 300_000;
+
+  static final long MAX_BUDGET_MICROS = 1_000_000;
 
   /** A full window takes this machine at most this long to execute. */
-  private static final long MAX_EXECUTION_NANOS = 300_000_000;
+  private static final double MAX_EXECUTION_SECONDS = 0.3;
+
+  private static final long MIN_NANOS_PER_ITEM = 10_000;
+  private static final long DEFAULT_NANOS_PER_ITEM = 20_000;
+
+  /** A shorter run of late commits is a pause of one machine, and shows no rate. */
+  private static final long MIN_LATE_RUN_MICROS = 700_000;
+
+  /** A rate below the measured one drains the queue. */
+  private static final double DECREASE_FACTOR = 0.85;
+
+  /** A decrease was effective if it lowered the latency to this fraction. */
+  private static final double EFFECTIVE_LATENCY_RATIO = 0.9;
+
+  /** The growth per commit without any latency. It falls to 0 at the budget. */
+  private static final double MAX_GROWTH = 0.125;
 
   /**
-   * Below this fraction of its limit, a window tolerates proportionally more delay. Few items are
-   * an unlikely cause of a short delay, and shrinking would then lower the throughput and not the
-   * delay.
+   * At a latency of one second, the window keeps the items that this machine executes in this time.
+   * So few are an unlikely cause of that latency. The floor is inversely proportional to it.
    */
-  private static final int SMALL_SIZE_DIVISOR = 12;
+  private static final double FLOOR_EXECUTION_SECONDS = 0.004;
 
-  /** Credits cost less in large updates, so only a long commit justifies pausing their sources. */
-  private static final long MAX_CREDIT_COMMIT_MICROS = 1_000_000;
+  /** An uncommitted update, and the last commit before it, which starts its rate sample. */
+  private record Proposal(
+      long height, int itemCount, int messageCount, long startMicros, Progress previous) {}
 
-  private static final int GROWTH_DIVISOR = 16;
-  private static final long NOT_LATE = Long.MAX_VALUE;
+  /** The number of items that were committed at timeMicros. */
+  private record Progress(long timeMicros, long itemCount) {
+    double computeRateSince(Progress earlier) {
+      return 1e6 * (itemCount - earlier.itemCount) / Math.max(1, timeMicros - earlier.timeMicros);
+    }
+  }
 
-  /** An uncommitted update. totalItemCount includes the updates that were ahead of it. */
-  private record Proposal(long height, int itemCount, int totalItemCount) {}
+  /** The rate before a decrease, and the latency that caused it. */
+  private record Decrease(double previousRate, long latencyMicros) {}
 
   private final Deque<Proposal> uncommitted = new ArrayDeque<>();
-  private int size = MAX_SIZE;
-  private int maxSize = MAX_SIZE;
   private int itemCount;
+  private int messageCount;
+  private Progress progress = new Progress(0, 0);
 
-  /** Updates above this height were proposed after a late commit, so their delay is lasting. */
-  private long lateHeight = NOT_LATE;
+  /** In items per second. */
+  private double maxRate = 1e9 / DEFAULT_NANOS_PER_ITEM;
+
+  private double rate = maxRate;
+  private long budgetMicros = TARGET_DELAY_MICROS;
+  private boolean hasLatency;
+
+  /** Both are null after a timely commit. */
+  private @Nullable Progress lateRunStart;
+
+  private @Nullable Decrease lastDecrease;
 
   int getSize() {
-    return size;
+    return (int) Math.max(MIN_SIZE, Math.min(getBudgetSize(), maxRate * MAX_EXECUTION_SECONDS));
+  }
+
+  /** Returns the items that the quorum commits within the latency budget. */
+  private double getBudgetSize() {
+    return Math.max(MIN_SIZE, rate * budgetMicros / 1e6);
   }
 
   /**
-   * Limits the window on a slow or cold machine. nanosPerItem is 0 while it is unknown. A window
-   * that no delay has shrunk also follows a rising limit: the first item of a process can cost a
+   * Limits the rate on a slow or cold machine. nanosPerItem is 0 while it is unknown. A rate that
+   * no delay has lowered also follows a rising limit: the first item of a process can cost a
    * thousand times the next (journal/cold-start.md).
    */
   void setExecutionCost(long nanosPerItem) {
-    boolean isAtLimit = size == maxSize;
-    maxSize = Math.clamp(MAX_EXECUTION_NANOS / Math.max(1, nanosPerItem), MIN_SIZE, MAX_SIZE);
-    size = isAtLimit ? maxSize : Math.min(size, maxSize);
+    boolean isAtLimit = rate == maxRate;
+    maxRate =
+        1e9
+            / (nanosPerItem == 0
+                ? DEFAULT_NANOS_PER_ITEM
+                : Math.max(MIN_NANOS_PER_ITEM, nanosPerItem));
+    rate = isAtLimit ? maxRate : Math.min(rate, maxRate);
   }
 
-  private int getSmallSize() {
-    return maxSize / SMALL_SIZE_DIVISOR;
-  }
-
+  /** An update takes all waiting credits, so one may fill the window. Others must overlap it. */
   boolean isFull() {
-    return itemCount >= size;
+    return itemCount >= getSize() * (uncommitted.size() < MIN_UPDATE_COUNT ? MIN_UPDATE_COUNT : 1);
   }
 
-  /** Returns how many requests an update may add to its messageCount channel messages. */
-  int getRequestLimit(int messageCount) {
-    int updateSize = size / MIN_UPDATE_COUNT;
+  /** Returns how many requests an update may add to its newMessageCount channel messages. */
+  int getRequestLimit(int newMessageCount) {
+    int updateSize = Math.ceilDiv(getSize(), MIN_UPDATE_COUNT);
     // The reserved quarter bounds the wait of an admitted request under any number of credits.
-    return Math.max(updateSize - messageCount, updateSize / 4);
-  }
-
-  /** Returns how long the sources of messageCount waiting credits should pause, or 0. */
-  long computePauseMicros(int messageCount) {
-    long executionMicros = MAX_EXECUTION_NANOS / 1000 * messageCount / maxSize;
-    long commitMicros = getToleratedDelayMicros() * messageCount / size;
-    return executionMicros > TARGET_DELAY_MICROS || commitMicros > MAX_CREDIT_COMMIT_MICROS
-        ? Math.max(2 * executionMicros, commitMicros)
-        : 0;
-  }
-
-  private long getToleratedDelayMicros() {
-    return TARGET_DELAY_MICROS * getSmallSize() / Math.min(size, getSmallSize());
+    return Math.min(
+        Limits.MAX_UPDATE_ENTRIES, Math.max(updateSize - newMessageCount, updateSize / 4));
   }
 
   /**
-   * Returns the largest small size whose delay is tolerated even if observedItemCount items were
-   * the only cause of delayMicros. Growth alone would take dozens of commits to reach it.
+   * Returns whether heldCount waiting messages and the uncommitted ones take half of the budget.
    */
-  private int estimateSustainableSize(int observedItemCount, long delayMicros) {
-    double itemsPerMicro = (double) observedItemCount / Math.max(1, delayMicros);
-    return (int)
-        Math.min(getSmallSize(), Math.sqrt(TARGET_DELAY_MICROS * getSmallSize() * itemsPerMicro));
+  boolean isCongested(int heldCount) {
+    return heldCount + messageCount > getBudgetSize() / 2;
   }
 
-  void onProposed(long height, int count) {
+  /**
+   * Returns the messages per second that bring the waiting and uncommitted ones to the budget's
+   * size within two budgets. A faster correction would oscillate, since the sources take about one
+   * budget to follow it. But the next update takes all heldCount waiting messages and blocks the
+   * leader's thread, so the result falls to 0 as they near the limit of execution time.
+   */
+  double computeInflowRate(int heldCount) {
+    double backlogRate =
+        1e6 * (3 * getBudgetSize() - heldCount - messageCount) / (2 * budgetMicros);
+    double executionRate = 3 * (maxRate - heldCount / MAX_EXECUTION_SECONDS);
+    return Math.max(0, Math.min(backlogRate, executionRate));
+  }
+
+  /** startMicros is when the update's execution began, or earlier its oldest message arrived. */
+  void onProposed(long height, int requestCount, int newMessageCount, long startMicros) {
+    Progress previous =
+        uncommitted.isEmpty() ? new Progress(startMicros, progress.itemCount()) : progress;
+    int count = requestCount + newMessageCount;
+    uncommitted.add(new Proposal(height, count, newMessageCount, startMicros, previous));
     itemCount += count;
-    uncommitted.add(new Proposal(height, count, itemCount));
+    messageCount += newMessageCount;
   }
 
-  /** delayMicros is the update's commit latency above that of an unloaded quorum on its path. */
-  void onCertified(long height, long delayMicros) {
-    long newestHeight = uncommitted.isEmpty() ? height : uncommitted.getLast().height();
-    int totalItemCount = 0;
+  void onCertified(long height, long nowMicros) {
+    Proposal newest = null;
+    long committedCount = progress.itemCount();
     while (!uncommitted.isEmpty() && uncommitted.getFirst().height() <= height) {
-      Proposal committed = uncommitted.removeFirst();
-      itemCount -= committed.itemCount();
-      totalItemCount = committed.totalItemCount();
+      newest = uncommitted.removeFirst();
+      itemCount -= newest.itemCount();
+      messageCount -= newest.messageCount();
+      committedCount += newest.itemCount();
     }
-    if (delayMicros <= getToleratedDelayMicros()) {
-      int grownSize = Math.min(maxSize, size + size / GROWTH_DIVISOR);
-      size = Math.max(grownSize, estimateSustainableSize(totalItemCount, delayMicros));
-      lateHeight = NOT_LATE;
-    } else if (lateHeight == NOT_LATE) {
-      lateHeight = newestHeight;
-    } else if (height > lateHeight) {
-      long toleratedSize = TARGET_DELAY_MICROS * getSmallSize() / delayMicros;
-      size =
-          Math.clamp(Math.max(toleratedSize, Math.min(size, totalItemCount) / 2), MIN_SIZE, size);
-      lateHeight = newestHeight;
+    if (newest == null) {
+      return;
     }
+    progress = new Progress(nowMicros, committedCount);
+    long latencyMicros = nowMicros - newest.startMicros();
+    budgetMicros =
+        Math.min(computeBudget(latencyMicros), hasLatency ? budgetMicros : Long.MAX_VALUE);
+    hasLatency = true;
+    if (latencyMicros <= budgetMicros) {
+      double grownRate = rate * (1 + MAX_GROWTH * (budgetMicros - latencyMicros) / budgetMicros);
+      rate = Math.min(maxRate, Math.max(grownRate, progress.computeRateSince(newest.previous())));
+      lateRunStart = null;
+      lastDecrease = null;
+    } else if (lateRunStart == null) {
+      lateRunStart = progress;
+    } else if (newest.startMicros() - lateRunStart.timeMicros() >= MIN_LATE_RUN_MICROS) {
+      onLateRun(progress.computeRateSince(lateRunStart), latencyMicros);
+      lateRunStart = progress;
+    }
+  }
+
+  private static long computeBudget(long baseLatencyMicros) {
+    return Math.min(MAX_BUDGET_MICROS, baseLatencyMicros + TARGET_DELAY_MICROS);
+  }
+
+  /** Lowers the rate, or restores it if the last decrease has left the latency as it was. */
+  private void onLateRun(double measuredRate, long latencyMicros) {
+    if (lastDecrease != null
+        && latencyMicros > EFFECTIVE_LATENCY_RATIO * lastDecrease.latencyMicros()
+        && latencyMicros < MAX_BUDGET_MICROS) {
+      budgetMicros = computeBudget(latencyMicros);
+      rate = Math.min(lastDecrease.previousRate(), maxRate);
+      lastDecrease = null;
+      return;
+    }
+    double floorSize = maxRate * FLOOR_EXECUTION_SECONDS * 1e6 / latencyMicros;
+    double floorRate = Math.max(MIN_SIZE, floorSize) * 1e6 / budgetMicros;
+    double bestRate = lastDecrease == null ? floorRate : lastDecrease.previousRate();
+    lastDecrease = new Decrease(Math.max(measuredRate, bestRate), latencyMicros);
+    rate = Math.min(rate, Math.max(DECREASE_FACTOR * measuredRate, floorRate));
   }
 }

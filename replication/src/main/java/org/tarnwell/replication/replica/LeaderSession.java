@@ -78,9 +78,6 @@ final class LeaderSession implements Role {
   private long chainHeight;
   private long scheduledAtMicros = Long.MAX_VALUE;
 
-  /** The pause that the sources have been sent since the last update. */
-  private long pauseMicros;
-
   private long passedOnHeight;
 
   /** The uncertified updates with a member's nonce, whose read waits for the certificate. */
@@ -186,7 +183,11 @@ final class LeaderSession implements Role {
       context.broadcastMessage(
           rules.listParticipants(), new PeerMessage.Beacon(log.getLedgerId(), epoch, view));
     }
+    if (!hasProposedSincePoll && unsent.isEmpty()) {
+      updateSourceRates();
+    }
     hasProposedSincePoll = false;
+    scheduleProposal();
   }
 
   private int getMaxLoadPercent() {
@@ -225,11 +226,9 @@ final class LeaderSession implements Role {
       // The end of that update calls this again.
       return;
     }
-    // The sources must pause before the execution of a large update, which blocks this thread.
-    long duePauseMicros = window.computePauseMicros(channels.inbound.getMessageCount());
-    if (duePauseMicros > pauseMicros * 3 / 2) {
-      pauseMicros = duePauseMicros;
-      channels.inbound.pauseSources(pauseMicros);
+    queue.releaseDueDebits();
+    if (!hasRoomForUpdate()) {
+      updateSourceRates();
     }
     // Tasks outlive a closed replica, whose state no longer matches the chain that hasWork reads.
     if (scheduledAtMicros == Long.MAX_VALUE && !(canPropose() && hasWork())) {
@@ -260,6 +259,17 @@ final class LeaderSession implements Role {
     }
   }
 
+  private void updateSourceRates() {
+    int heldCount = channels.inbound.getMessageCount();
+    channels
+        .inbound
+        .getSourceRates()
+        .updateRates(
+            context.getTimeMicros(),
+            window.isCongested(heldCount),
+            window.computeInflowRate(heldCount));
+  }
+
   private long getLingerUnitMicros() {
     return isEmptyUpdateDue || pacer.hasPeriod() ? 0 : pacer.getUnloadedLatencyMicros();
   }
@@ -268,12 +278,15 @@ final class LeaderSession implements Role {
     return isCurrent()
         && !isYielding.getAsBoolean()
         && log.getHeight() >= rules.getCertifiedHeight()
-        && log.getHeight() - rules.getCertifiedHeight() < MAX_UPDATES_IN_FLIGHT
-        && !window.isFull()
+        && hasRoomForUpdate()
         && !peers.hasMajorityLostState()
         && log.isNextIn(rules.getRecord())
         && !isBehindChain()
         && requestExtracts();
+  }
+
+  private boolean hasRoomForUpdate() {
+    return log.getHeight() - rules.getCertifiedHeight() < MAX_UPDATES_IN_FLIGHT && !window.isFull();
   }
 
   private boolean requestExtracts() {
@@ -317,7 +330,10 @@ final class LeaderSession implements Role {
         areAcknowledgementsDue
             ? ledger.listDueAcknowledgements(MAX_ACKNOWLEDGEMENTS_PER_TICK)
             : List.of();
+    // The sources must slow down before the execution of a large update, which blocks this thread.
+    updateSourceRates();
     long startMicros = context.getTimeMicros();
+    long firstArrivalMicros = channels.inbound.getFirstArrivalMicros();
     UpdateBuilder builder =
         ledger.beginUpdate(
             epoch,
@@ -338,6 +354,7 @@ final class LeaderSession implements Role {
     boolean hasMemberRead = queue.hasEscalatedNonces();
     PendingExecution pending = builder.closeUpdate(queue.takeNonces(), handoverEpoch);
     int itemCount = messageCount + requestCount;
+    window.onProposed(log.getHeight() + 1, requestCount, messageCount, firstArrivalMicros);
     Runnable sign =
         () -> signUpdate(pending.finishExecution(), itemCount, hasMemberRead, startMicros);
     HashingStage hashing = log.getHashingStage();
@@ -357,9 +374,7 @@ final class LeaderSession implements Role {
     if (hasMemberRead) {
       memberReadHeights.add(height);
     }
-    window.onProposed(height, itemCount);
     strideItemCount += itemCount;
-    pauseMicros = 0;
     isEmptyUpdateDue = false;
     areAcknowledgementsDue = false;
     idleTickCount = 0;
@@ -433,7 +448,8 @@ final class LeaderSession implements Role {
   public void onCertified(Certificate certificate) {
     long height = certificate.header().height();
     path.onCertified(height);
-    window.onCertified(height, pacer.onCertified(height) - path.getExtraLatencyMicros());
+    pacer.onCertified(height);
+    window.onCertified(height, context.getTimeMicros());
     queue.setWindowSize(window.getSize());
     boolean hasMemberRead = memberReadHeights.removeIf(readHeight -> readHeight <= height);
     if (hasMemberRead || certificate.header().handoverEpoch() != 0) {

@@ -42,6 +42,10 @@ record MessageRouter(
         channels.inbound.expectMessages(notice.source(), notice.sequence(), peer);
         return false;
       }
+      case PeerMessage.ChannelRate rate -> {
+        queue.onChannelRate(peer, rate);
+        return false;
+      }
       case PeerMessage.ChannelComparison comparison -> {
         channels.diverged.onComparison(peer, comparison);
         return false;
@@ -222,8 +226,7 @@ record MessageRouter(
           PeerMessage.WriteLock _,
           PeerMessage.ReadLock _,
           PeerMessage.RelayRedemption _,
-          PeerMessage.DeclinePrevotes _,
-          PeerMessage.ChannelPause _ -> {
+          PeerMessage.DeclinePrevotes _ -> {
         // The node handles these, because they need no replica.
         return false;
       }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.simulator.runtime.CpuCosts;
 import org.tarnwell.lab.simulator.runtime.Topology;
@@ -17,14 +18,14 @@ import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.message.PeerMessage;
 
-/** A ledger whose credits alone exceed its capacity pauses its sources. */
-class ChannelPauseTest {
+/** A ledger whose credits alone exceed its capacity limits its sources. A rate of 0 is a pause. */
+class ChannelRateTest {
   @Test
   void onlyTheDestinationsLeaderPausesASourceAndOnlyBriefly() {
     Scenario scenario = new Scenario(5, 1);
-    scenario.injectMessage(2, 1, new PeerMessage.ChannelPause(0, Long.MAX_VALUE));
+    scenario.injectMessage(2, 1, new PeerMessage.ChannelRate(1, 0, 0));
     assertThat(countRefusals(scenario, 20)).isZero();
-    scenario.injectMessage(0, 1, new PeerMessage.ChannelPause(0, Long.MAX_VALUE));
+    scenario.injectMessage(0, 1, new PeerMessage.ChannelRate(1, 0, 0));
     assertThat(countRefusals(scenario, 20)).isEqualTo(16);
     scenario.simulation.runBlocks(0.4);
     assertThat(countRefusals(scenario, 20)).isZero();
@@ -34,9 +35,31 @@ class ChannelPauseTest {
   void falsePausesRefuseNothingOnAChannelOfOneTransferASecond() {
     Scenario scenario = new Scenario(5, 1);
     for (int round = 0; round < 20; round++) {
-      scenario.injectMessage(0, 1, new PeerMessage.ChannelPause(0, Long.MAX_VALUE));
+      scenario.injectMessage(0, 1, new PeerMessage.ChannelRate(1, 0, 0));
       assertThat(countRefusals(scenario, 1)).isZero();
     }
+  }
+
+  @Test
+  void debitsAboveTheRateWaitForUpToHalfASecond() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.injectMessage(0, 1, new PeerMessage.ChannelRate(1, 0, 100));
+    // The allowance is 4 debits and those of 0.1 s, and 50 more may wait.
+    assertThat(countRefusals(scenario, 100)).isBetween(34L, 38L);
+  }
+
+  @Test
+  void rateEndsASecondAfterItsSendersLead() {
+    Scenario scenario = new Scenario(Topology.createTopology(12, 5), 1);
+    scenario.injectMessage(6, 0, new PeerMessage.ChannelRate(0, 6, 0));
+    scenario.simulation.runBlocks(0.01);
+    scenario.faults.killNode(6, 1);
+    scenario.simulation.runBlocks(0.25);
+    List<SimulatedRequest> payments =
+        Stream.generate(() -> scenario.sendPayment(0, 6, 1)).limit(20).toList();
+    scenario.simulation.runBlocks(0.08);
+
+    assertThat(payments).allMatch(SimulatedRequest::isFinal);
   }
 
   /** The leader of ledger 0 renews a false pause at every participant of the source. */
@@ -46,7 +69,7 @@ class ChannelPauseTest {
     SimulatedRequest payment = null;
     for (int round = 0; round < 15; round++) {
       for (int node : scenario.world.getChain().listParticipants(1)) {
-        scenario.injectMessage(0, node, new PeerMessage.ChannelPause(0, Long.MAX_VALUE));
+        scenario.injectMessage(0, node, new PeerMessage.ChannelRate(1, 0, 0));
       }
       // Other wallets use up the debits that a pause admits.
       for (int index = 0; index < 40; index++) {
@@ -69,7 +92,6 @@ class ChannelPauseTest {
             Topology.createTopology(ledgerCount, 3).withEncoding(false),
             1,
             world -> world.getNode(0).setCpuCosts(CpuCosts.TYPICAL.withEntryMicros(4000)));
-    List<PeerMessage.ChannelPause> pauses = scenario.recordMessages(PeerMessage.ChannelPause.class);
     List<Integer> sources = new ArrayList<>();
     for (int ledger = 1; ledger < ledgerCount; ledger++) {
       if (!scenario.world.getChain().listParticipants(ledger).contains(0)) {
@@ -89,7 +111,7 @@ class ChannelPauseTest {
     scenario.finishScenario();
 
     assertThat(events).doesNotContain("suspicion", "accusation");
-    assertThat(pauses).isNotEmpty();
+    assertThat(answers).anyMatch(Answer.Problem.class::isInstance);
     assertThat(answers.stream().filter(Answer.Outcome.class::isInstance).count())
         .isBetween(1750L, 3500L);
     assertThat(scenario.listOutcomes()).isEmpty();

@@ -1,0 +1,65 @@
+# Flow control between ledgers
+
+A rate per source replaces the pause of all sources, and one estimate of the quorum's rate gives both that and the commit window.
+
+## Problem
+
+A leader paused all sources for twice the execution time of its waiting credits. It derived that time from the largest window, 12,288 items in 300 ms, so a pause took at least 49 µs per credit on any machine.
+While each burst caused a pause, a ledger took at most 20,500 credits/s. The sources refused meanwhile, the SDK backed off for up to half a block, and the next burst caused the next pause.
+[In the national run](where-the-time-goes.md#the-late-transfers) ledger 5 completed 18,168/s of 24,478 with idle cores.
+
+The window halved whenever commits took 150 ms longer than the fastest one, whatever the cause. Ledger 0 fell from 15,000 to 2,400 debits/s beside two members with steal.
+
+## A window or a rate
+
+| option | verdict |
+| --- | --- |
+| A window of debited and uncredited messages per channel | Not built. It needs a message per delivery to each limited source. A commit frees a whole update's messages at once, and the next update takes them all, so nothing would break up a burst. Its size would also depend on each source's commit latency, which the destination does not know |
+| A rate from the measured throughput and the queue | Not built. Below the capacity the throughput is the offered load, so one pause of a member would limit the sources to less than they had sent |
+| **A rate from the window's estimate and the queue** | Chosen. It has no state and no latency measurement of its own |
+| A limit on the credits per update | Not built. Members time a leader that omits a delivery, and excuse only full updates |
+
+## The estimate
+
+It starts at the leader's own execution rate, and stays there unless commits are late for about a second without one exception. A member with steal is prompt now and then, and a queue never is.
+It then falls to 85% of the measured rate. If that does not lower the latency by a tenth, the size was not the cause: the estimate returns, and the budget rises.
+Latency counts from the arrival of an update's oldest credit, so it includes the pacer's interval and the leader's execution.
+
+## Measurements in the simulator
+
+`DestinationLoad`: a round trip of 40 ms, six sources, and a quorum of 3 that executes 1,000 entries/s. The pacer's interval leaves about 720/s of that, also for requests.
+Mean credits or debits per second after the first 2 s, in one deterministic run of 10 or 12 s each.
+
+| case | offered/s | before | after |
+| --- | --- | --- | --- |
+| Credits | 800 | 315 | 712 |
+| Credits | 2,000 | 447 | 703 |
+| Credits, one member at half speed | 1,000 | 191 | 352 |
+| Credits, one member at a tenth | 200 | 55 | 79 |
+| Credits, one member paused half of the time, for 20 to 250 ms | 350 | 284, with 18,000 refusals | All, with none |
+| Debits, one member's syncs take 200 ms | 300 | 68 | All |
+| Debits | 1,000 | 725 | 715 |
+
+At 2,000/s the longest time from a debit to its credit fell from 6.4 to 1.1 s.
+
+| step | result |
+| --- | --- |
+| A budget of 250, 300, 400 or 550 ms above the lowest latency | 678, 712, 765 and 464/s of 2,000. Larger updates amortize the pacer's interval, until one blocks the leader for long enough to lose the lead |
+| Computing the rates every 200 ms, at any event | After a long execution it ran before the waiting deliveries were counted. The first burst waited 3.8 s. Computing them just before each update gave 1.9 s |
+| Averaging the arrivals over 400 ms | At the start of a burst no source seemed to exceed its share. The first limit now uses the latest interval |
+| Not pacing an update that is full of credits | Worse. The leader then executed ahead of the deliveries' signature checks, which hid a backlog from the rate |
+| Letting two more updates follow one that fills the window | 513 against 393/s of 600 beside slow syncs, and 717 against 674 of 2,000 |
+| Keeping a rate for 5 s after its sender's lead; ending it at once | The first left a new leader idle. With the second each new leader began with an update of over a second, and was replaced: 123/s of 1,000. It now lasts 1 s, and the rate falls to 0 when the next update would block the leader for 300 ms |
+
+## The SDK
+
+A refused call backed off in proportion to all waiting calls, up to half a block, although its window already bounds the attempts. It now waits 20 to 500 ms.
+A destination's window doubled per round trip after every refusal, which suits an outage but gets half of the calls refused under a rate. All windows now do so only after a round without any answer.
+
+## Signature checks of deliveries
+
+A leader checked 32 deliveries at a time, and each batch needs a turn of the core thread. With 700 sources and updates back to back, a round would take over 20 updates. A batch now has 32 per core, up to 256. This is from reading the code, and was not measured by itself.
+
+## What a dishonest node gains
+
+Nothing new. A leader's false rate has the floor that its pause had, and members ignore it ([j30](bugs/j30-false-overload.md)). A source that ignores its rate lowers the others', as it caused their pauses before.
