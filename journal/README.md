@@ -161,19 +161,17 @@ One file per design decision: the problem, the options with their numbers, the f
 
 ## Open bugs
 
+- [chain-forks-after-joint-rollback](bugs/chain-forks-after-joint-rollback.md): The chain forks if its file journal and every holder of the later blocks are rolled back
 - [competing-payment-refunds-completed-one](bugs/competing-payment-refunds-completed-one.md): After a declaration, a competing payment of a request gets the completed one refunded
 - [damaged-index-row-drops-store](bugs/damaged-index-row-drops-store.md): One damaged index row makes a node move its whole store aside
 - [depositions-leave-no-candidate](bugs/depositions-leave-no-candidate.md): After many depositions, one dead node stalls every ledger
 - [dishonest-minority-evades-base-fence](bugs/dishonest-minority-evades-base-fence.md): A dishonest minority can complete a payment that `declare-base` then voids
 - [diverged-channel-stays-closed](bugs/diverged-channel-stays-closed.md): A channel that diverged under 0.3.0 or earlier stays closed, with its wrong amounts
-- [edited-split-pays-after-repair](bugs/edited-split-pays-after-repair.md): After a repair, an edited split pays its new rows
 - [force-gives-up-newly-silent-holder](bugs/force-gives-up-newly-silent-holder.md): `declare-lost --force` gives up a holder that fell silent after the preview
 - [forwards-gain-lead](bugs/forwards-gain-lead.md): A member gains a quiet ledger's lead by forwarding requests
 - [gap-blocks-rotation-to-existing-key](bugs/gap-blocks-rotation-to-existing-key.md): After a permanent gap, a rotation to an existing key times out
 - [gap-blocks-statement](bugs/gap-blocks-statement.md): After a permanent gap, a statement of a later period can time out
-- [gateway-capture-ignores-final-flag](bugs/gateway-capture-ignores-final-flag.md): Open: the gateway cannot compare a capture's `is_final`
 - [gateway-copy-misses-withheld-events](bugs/gateway-copy-misses-withheld-events.md): Open: a gateway's copy can miss a wallet's `wallet.withheld` events
-- [gateway-key-as-id-misses-request-in-flight](bugs/gateway-key-as-id-misses-request-in-flight.md): A gateway's key as `--id` misses its request in flight
 - [history-gap-refuses-derived-ids](bugs/history-gap-refuses-derived-ids.md): A permanent gap refuses payment requests, named batches and key recovery
 - [j1-concurrent-batch-row](bugs/j1-concurrent-batch-row.md): A batch row was paid twice by a payment or a batch that overlapped its run (J1)
 - [j17-minority-and-partitioned-member](bugs/j17-minority-and-partitioned-member.md): A dishonest minority and one partitioned member depose an honest operator (J17)
@@ -204,7 +202,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [overload-delays-other-ledgers](bugs/overload-delays-other-ledgers.md): An overloaded ledger delays the other ledgers of its machines
 - [payer-uses-guessed-capture-id](bugs/payer-uses-guessed-capture-id.md): A payer can use up a capture's id that it guesses
 - [payments-wait-for-backfilling-majority](bugs/payments-wait-for-backfilling-majority.md): Payments wait while most members fetch the history
-- [refund-in-flight-across-repair](bugs/refund-in-flight-across-repair.md): A refund that is in flight during a forced declaration can pay beside its repeat
 - [replaced-key-charges-mandates](bugs/replaced-key-charges-mandates.md): A replaced key charged the mandates and holds that its wallet had received
 - [restarts-beside-dead-member-pause-ledger](bugs/restarts-beside-dead-member-pause-ledger.md): With one member down, a restart of all other participants pauses the ledger for up to 3 blocks
 - [revoked-key-at-partitioned-member](bugs/revoked-key-at-partitioned-member.md): A member that is cut off still accepts a revoked key
@@ -325,6 +322,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [edit-before-recovery-is-ignored](bugs/edit-before-recovery-is-ignored.md): A restored chain ignored an edit of its genesis file
 - [edited-first-row-pays-again](bugs/edited-first-row-pays-again.md): Another wallet paid a batch again after an edit of its result file's first row
 - [edited-result-file-is-overwritten](bugs/edited-result-file-is-overwritten.md): Another wallet overwrote an edited result file, and paid every row again
+- [edited-split-pays-after-repair](bugs/edited-split-pays-after-repair.md): After a repair, an edited split pays its new rows
 - [emptied-mount-point-blocks-chain](bugs/emptied-mount-point-blocks-chain.md): An emptied mount point stopped a restored chain
 - [empty-key-file-after-full-disk](bugs/empty-key-file-after-full-disk.md): A full disk left an empty key file
 - [etcd-log-outgrows-trim](bugs/etcd-log-outgrows-trim.md): The etcd members kept 100,000 blocks in memory
@@ -356,11 +354,13 @@ One file per design decision: the problem, the options with their numbers, the f
 - [gap-blocks-quiet-wallets](bugs/gap-blocks-quiet-wallets.md): After a permanent gap, a wallet with few entries could not deposit or use the web page
 - [gap-blocks-withdraw-command](bugs/gap-blocks-withdraw-command.md): After a permanent gap, the withdraw command timed out
 - [gap-hides-outcome-from-repeat](bugs/gap-hides-outcome-from-repeat.md): After a permanent gap, the repeat of a completed payment was `unknown`
+- [gateway-capture-ignores-final-flag](bugs/gateway-capture-ignores-final-flag.md): The gateway could not compare a capture's `is_final`
 - [gateway-code-counts-as-answer](bugs/gateway-code-counts-as-answer.md): A gateway's error with a known `code` passed for the chain's answer
 - [gateway-drops-events-of-new-wallets](bugs/gateway-drops-events-of-new-wallets.md): An operator made the gateway drop the events of new wallets
 - [gateway-excess-refund-gets-400](bugs/gateway-excess-refund-gets-400.md): A refund above its payment got 400
 - [gateway-exits-on-full-disk](bugs/gateway-exits-on-full-disk.md): The gateway exited on a full disk
 - [gateway-json-error-not-retried](bugs/gateway-json-error-not-retried.md): TypeScript's chain queries did not retry a gateway's JSON error
+- [gateway-key-as-id-misses-request-in-flight](bugs/gateway-key-as-id-misses-request-in-flight.md): A gateway's key as `--id` misses its request in flight
 - [gateway-key-equal-to-earlier-id](bugs/gateway-key-equal-to-earlier-id.md): A key that equalled an earlier outcome's id got that outcome
 - [gateway-sends-withheld-events-of-stranger](bugs/gateway-sends-withheld-events-of-stranger.md): A stranger caused signed `wallet.withheld` events
 - [gateway-takes-foreign-wallet-as-own](bugs/gateway-takes-foreign-wallet-as-own.md): A leader made the gateway adopt a foreign wallet
@@ -387,6 +387,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [interrupted-backup-leftovers](bugs/interrupted-backup-leftovers.md): An interrupted backup left its files
 - [interrupted-conversion-hides-updates](bugs/interrupted-conversion-hides-updates.md): A replaced store whose conversion was interrupted looked intact and empty
 - [invalid-chain-answer-blames-receipt](bugs/invalid-chain-answer-blames-receipt.md): An invalid answer of the chain was reported as an invalid receipt
+- [invalid-file-leaves-batch-undated](bugs/invalid-file-leaves-batch-undated.md): A run with an invalid file did not date its batch
 - [j10-chain-rollback](bugs/j10-chain-rollback.md): A chain on a rolled-back disk signed a second branch
 - [j11-unsynced-marker](bugs/j11-unsynced-marker.md): Damage after a power loss could pass as a torn tail
 - [j12-key-files](bugs/j12-key-files.md): The recovery key lies beside the signing key, and old key files did not open (J12)
@@ -526,11 +527,13 @@ One file per design decision: the problem, the options with their numbers, the f
 - [recovery-never-reaches-third-address](bugs/recovery-never-reaches-third-address.md): The chain's recovery never reached a node behind two silent addresses
 - [recovery-reinstalls-stolen-key](bugs/recovery-reinstalls-stolen-key.md): A recovery reinstalled a stolen key after a rotation back to the first key
 - [recovery-repeat-misjudges-grants](bugs/recovery-repeat-misjudges-grants.md): A repeated recovery misjudged whether the new key was used
+- [recovery-without-chain-announces-nothing](bugs/recovery-without-chain-announces-nothing.md): A recovery announced nothing while the chain was down, and exited with 0
 - [recreated-grant-resets-limit](bugs/recreated-grant-resets-limit.md): A lost grant that is created again after the repair has its whole limit
 - [redemption-needs-chain-route](bugs/redemption-needs-chain-route.md): An operator that reaches only its peers forfeits its stake
 - [redraw-counts-stall-twice](bugs/redraw-counts-stall-twice.md): A stall that redrew the quorum could count towards the next redraw
 - [redraw-seats-dead-majority](bugs/redraw-seats-dead-majority.md): A freeze could resume with a majority that is down
 - [refund-empties-operator-account](bugs/refund-empties-operator-account.md): A refunded payment empties the operator's account although no repeat can fit
+- [refund-in-flight-across-repair](bugs/refund-in-flight-across-repair.md): A refund that is in flight during a forced declaration can pay beside its repeat
 - [refund-pays-before-refusing-receipt](bugs/refund-pays-before-refusing-receipt.md): `wallet refund` paid before it refused another refund's receipt file
 - [refund-pays-over-plain-receipt](bugs/refund-pays-over-plain-receipt.md): `wallet refund` paid before it refused a plain payment's receipt file
 - [refund-repeat-refuses-own-0-2-receipt](bugs/refund-repeat-refuses-own-0-2-receipt.md): A repeated refund of release 0.2 refuses its own receipt
@@ -697,6 +700,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [webhook-2xx-waits-for-body](bugs/webhook-2xx-waits-for-body.md): A webhook's 2xx waited for its body
 - [webhook-name-with-dead-first-address](bugs/webhook-name-with-dead-first-address.md): Webhooks went only to a name's first address
 - [webhook-status-000-stops-gateway](bugs/webhook-status-000-stops-gateway.md): A webhook response with status 000 stopped the gateway
+- [wiped-node-ends-chain-wait](bugs/wiped-node-ends-chain-wait.md): A wiped node ended the wait of a rolled-back chain
 - [withdrawal-backlog-drops-urgent-transactions](bugs/withdrawal-backlog-drops-urgent-transactions.md): A backlog of withdrawals kept a node's freezes off the chain
 - [withdrawal-hides-slot-fee](bugs/withdrawal-hides-slot-fee.md): A payout hid its slot fee
 - [withdrawal-repeat-after-rotation](bugs/withdrawal-repeat-after-rotation.md): The repeat of a paid withdrawal was a conflict after a key rotation

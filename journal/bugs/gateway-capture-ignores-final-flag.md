@@ -1,4 +1,4 @@
-# Open: the gateway cannot compare a capture's `is_final`
+# The gateway could not compare a capture's `is_final`
 
 **Found by** the gateway's review, and a tester's reading of the repair.
 
@@ -6,6 +6,7 @@
 
 **Cause.** A debit does not record the flag, and the id's derivation cannot change.
 
-**Fix.** None. The 409 now says that the capture has applied, and not to capture again. A fix needs a ledger result that records the flag, and that released SDKs never receive.
+**Fix.** Both SDKs sign a final capture with a fixed [nonce](../../docs/ledger.md#nonces), which the proof of its debit shows, and which released SDKs ignore. A repeat without the flag then fails with a conflict. A capture by release 0.4 has no such nonce.
+A repair ends the hold with the repeated debit, so the unchanged repeat succeeds.
 
-**Tests.** `GatewayIT.twoCopiesApplyEachKeyOnceAndExceedNoLimit`, as an expected failure.
+**Tests.** `GatewayIT.twoCopiesApplyEachKeyOnceAndExceedNoLimit`, and `grants.test.ts`.

@@ -1,6 +1,6 @@
 # A gateway's key as `--id` misses its request in flight
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** the developer who made each side look up the other's id. It was shown only on the fake ledger.
 
@@ -14,6 +14,9 @@
 - The command signs the derived id. Then it pays beside an SDK or a command of 0.4.0 with the same id.
 - The command first cancels the derived ids. That adds two requests to each such payment, and a gateway of 0.4.0 would answer 402 for a paid key.
 
-A request that consumes both ids would fix it, and needs a new field.
+**Fix.** Each side signs the other's ids as a [precondition](../../docs/ledger.md#preconditions). The ledger cancels the later request, and its client returns the outcome of the earlier one. A lookup prefers any other outcome to a cancellation.
+Consuming both ids was rejected: it would save a second result for every such payment.
 
-**Test.** `GatewayIdTest.keyAsAnIdIsNotPaidBesideTheGatewaysRequestInFlight` is marked as expected to fail.
+**Cost.** One or two hashes on each replica for a request with such a key. A version 7 id has no alias, and so no precondition. No call is added.
+
+**Tests.** `GatewayIdTest.keyAsAnIdIsNotPaidBesideTheGatewaysRequestInFlight`, in both orders, and `PreconditionTest`.

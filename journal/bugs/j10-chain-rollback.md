@@ -44,5 +44,5 @@ block 1 again. It no longer does. The chain now sees the file while it waits, so
 
 ## What remains
 
-- A block that reached no node, or only nodes that were [skipped](skipped-node-holds-last-blocks.md), lost their disks or hide it, is lost with the chain's disk.
+- A block that reached no node, or only nodes that were [skipped](skipped-node-holds-last-blocks.md), were [rolled back too](chain-forks-after-joint-rollback.md) or hide it, is lost with the chain's disk. A [wiped node](wiped-node-ends-chain-wait.md) must be skipped.
 - A resumed snapshot of a running chain's memory passes through no start. It is a second chain with the same key.

@@ -11,7 +11,7 @@
 **Fix.** In both SDKs, a run that is refused for its balance or by its review commits a release record if the batch has none. It moves no money, and is no history entry.
 
 **What is open.** A payment more than 5 days before the first such run. No fix is possible: the ledger then holds the same entries as for last week's payroll, which must not stop this week's.
-A dry run, and a file that is refused as invalid, do not date a batch either. The review lists an equal older payment.
+A dry run does not date a batch either; [an invalid file](invalid-file-leaves-batch-undated.md) does. The review lists an equal older payment.
 
 **Failed attempt.** The ids of a named batch differ from those of single payments, so a Java prototype asked for a confirmation at any age if the newest payment of a row's recipient and amount was no named batch's.
 It passed the test of this bug. But after a failed row of February had been paid by hand, it refused all of March's payroll, which an unattended job of 0.3.0 pays; `BatchEditTest.paymentBeforeTheFirstRunNeedsConfirmationForFiveDays` failed too.

@@ -12,4 +12,6 @@
 
 **Cost.** A backend that read `payments` from the 402 must read them from the 409.
 
+`wallet status` no longer tells the user to ask again about a request with rows: its message has their counts, and says not to pay a completed row again.
+
 **Tests.** `GatewayIT.keyAppliesOnceAndRefusesAnotherBody`.

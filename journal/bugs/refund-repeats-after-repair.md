@@ -12,6 +12,6 @@
 
 **Other designs.** The ledger cannot restore a rejection, of which no copy exists. Signing after the last used id would leave the gap to an older client. Reading on only after a failure would debit a request a second time before the refund.
 
-**Not covered.** [A signature in flight](refund-in-flight-across-repair.md). And a client of 0.3.0 sends a batch's rows singly, so a repair can void a rejected slot above a paid one; only the review of similar payments finds that row.
+**Not covered.** A client of 0.3.0 sends a batch's rows singly, so a repair can void a rejected slot above a paid one; only the review of similar payments finds that row.
 
 **Tests.** `InterruptionTest`, `RepairedRepeatTest`, `interruptions.test.ts`, and a case of `statements.json`.

@@ -101,10 +101,23 @@ function removeReceipt(result: RequestResult): RequestResult {
   return isRepeat ? { id, status, isRepeat } : { id, status };
 }
 
+/** An empty part dates the batch, so that a row which is now paid by hand is always refused. */
+export async function commitEmptyPart(
+  sender: BatchContext["sender"],
+  batchId: string,
+  options: CallOptions,
+): Promise<void> {
+  const id = computePartId(computeBatchUuid(batchId), 0);
+  await runWithOptions(options, (signal) =>
+    sender.commitAction(id, { kind: "cancel" }, [], signal),
+  );
+}
+
 /** One run of a batch: its review, and then its parts. */
 export class BatchPayer {
-  readonly #plan: BatchPlan;
-  readonly #history: BatchHistory;
+  // Both are set by #parseRows, the first step of a run.
+  #plan!: BatchPlan;
+  #history!: BatchHistory;
   #maxFee = MAX_AMOUNT;
   readonly #results = new Map<number, RequestResult>();
   #isApproved = false;
@@ -115,7 +128,10 @@ export class BatchPayer {
     private readonly context: BatchContext,
     private readonly batch: PaymentBatch,
     private readonly options: BatchOptions,
-  ) {
+  ) {}
+
+  #parseRows(): void {
+    const { batch } = this;
     const batchUuid = computeBatchUuid(batch.id);
     if (batch.isAtomic && batch.rows.length > MAX_ATOMIC_ROWS) {
       const cause = new FormatError(`an atomic batch has at most ${MAX_ATOMIC_ROWS} rows`);
@@ -144,7 +160,12 @@ export class BatchPayer {
   }
 
   async sendRows(): Promise<RequestResult[]> {
-    const reader = await this.#readBatch();
+    const reader = await this.#readBatch().catch((error) =>
+      // A changed row follows an earlier record of the batch.
+      error instanceof InvalidRowError && !(error.cause instanceof ChangedRowError)
+        ? this.#refuseBatch(undefined, error)
+        : Promise.reject(error),
+    );
     if (this.batch.reviewedHeight !== undefined) {
       for (const { result, isReviewed } of reader.earlierFailures.toReversed())
         if (!isReviewed) reader.endRow(result);
@@ -157,14 +178,9 @@ export class BatchPayer {
     return this.#sendOpenRows(reader, () => this.#reviewNewDebits(reader));
   }
 
-  /** An empty part dates the batch, so that a row which is now paid by hand is always refused. */
-  async #refuseBatch(reader: BatchReader, refusal: Error): Promise<never> {
-    if (reader.partCount + reader.claims.recordCount === 0) {
-      const id = computePartId(this.#plan.batchUuid, 0);
-      await runWithOptions(this.options, (signal) =>
-        this.context.sender.commitAction(id, { kind: "cancel" }, [], signal),
-      ).catch(() => {});
-    }
+  async #refuseBatch(reader: BatchReader | undefined, refusal: Error): Promise<never> {
+    if (!reader || reader.partCount + reader.claims.recordCount === 0)
+      await commitEmptyPart(this.context.sender, this.batch.id, this.options).catch(() => {});
     throw refusal;
   }
 
@@ -193,7 +209,7 @@ export class BatchPayer {
     return this.sendRows();
   }
 
-  /** Leaves the balance to the ledger, and reads the history only after a repair has voided a part. */
+  /** Leaves the balance to the ledger, and reads the history only after a declared base. */
   async sendUnreviewedRows(): Promise<RequestResult[]> {
     return this.#sendOpenRows(await this.#readBatch(false));
   }
@@ -242,6 +258,7 @@ export class BatchPayer {
   }
 
   async #readBatch(readsHistory = true): Promise<BatchReader> {
+    this.#parseRows();
     const [plan, history, { context }] = [this.#plan, this.#history, this];
     const options = { ...this.options, reviewedHeight: this.batch.reviewedHeight };
     await this.#checkLedgers();
@@ -256,7 +273,7 @@ export class BatchPayer {
     await reader.readSlots(rowCounts);
     if (!plan.hasOpenRows) return reader;
     // A part that a repair has voided may have had recipients that the rows lack.
-    if (readsHistory || reader.hasSlotWithoutPart) {
+    if (readsHistory || (await context.outcomes.mayHaveGaps(page))) {
       await reader.readHistory();
       await reader.readSlots(history.countFirstSlots(rowCounts));
     }

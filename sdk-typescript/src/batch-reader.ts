@@ -22,6 +22,7 @@ export interface ReadContext {
     | "fetchRefundHeight"
     | "findOutcome"
     | "hasRefund"
+    | "mayHaveGaps"
     | "requireUpdate"
   >;
 }
@@ -52,7 +53,6 @@ export class BatchReader {
   readonly earlierFailures: Attempt[] = [];
   /** The index of the first part that the plan lacks. */
   partCount = 0;
-  hasSlotWithoutPart = false;
   readonly claims: LegacyClaims;
   /** The result of a part that was rejected after reviewedHeight, which ends the open rows. */
   unreviewedRejection?: RequestResult;
@@ -273,7 +273,6 @@ export class BatchReader {
         (signal) => this.#findOutcome(id, signal),
         async (outcome, signal) => {
           if (!outcome) return void this.#absentIds.add(id);
-          this.hasSlotWithoutPart = true;
           const payment = findPayment(outcome.proof.result, recipient);
           if (!payment) return this.plan.addSlot(id);
           const rowIndex = this.#addSlot(id, payment);

@@ -131,7 +131,8 @@ export async function sendRefund(
   const { action, checkFee } = createRepeatableTransfer({ to: payer, amount, memo, maxFee }, fee);
   if (refundId === undefined && amount < credit.amount)
     throw new FormatError(`amount=${amount} is a partial refund, which needs a refundId`);
-  const slots = new RefundSlots(outcomes, payer, credit.id);
+  let slots = new RefundSlots(outcomes, payer, credit.id);
+  let epoch = 0;
   for (;;) {
     try {
       await slots.readSlots(signal, name);
@@ -145,16 +146,24 @@ export async function sendRefund(
     }
     if (last?.result.status === "unknown")
       return { id: NIL, status: "unknown", cause: last.result.cause };
+    const mayBeVoid = slots.epoch > epoch && slots.hasOutcomeOfEarlierEpoch;
+    epoch = slots.epoch;
+    if (mayBeVoid) {
+      // The client read these outcomes before it knew where their epoch ended.
+      slots = new RefundSlots(outcomes, payer, credit.id);
+      continue;
+    }
     const remainingAmount = credit.amount - slots.refundedAmount;
     if (amount > remainingAmount) throw new ExcessiveRefundError(amount, remainingAmount);
     if (mayBeAmbiguous) return undefined;
     try {
       const id = await slots.selectFreeId(signal);
       if (id === undefined) continue;
-      const submission = { id, action, isNewId: false, onSigned, onUnused: checkFee };
+      const submission = { id, action, isNewId: false, epoch, onSigned, onUnused: checkFee };
       const result = await sender.submitOnce(submission, signal);
       if (result.status === "unknown") return { ...result, id: NIL };
-      if (!result.isRepeat) return result;
+      // After a cancellation, another slot may hold this refund.
+      if (!result.isRepeat && result.status !== "expired") return result;
     } catch (error) {
       // A concurrent refund has taken the slot.
       if (!(error instanceof ConflictError)) return convertToUnknown(NIL, error, signal);

@@ -11,11 +11,12 @@ import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
 import { lookUpResult, OutcomeReader, type RequestResult } from "./outcome-reader.js";
 import { createRepeatableTransfer, type Payment } from "./payment-fields.js";
-import { RequestSender } from "./request-sender.js";
+import { FINAL_NONCE, RequestSender } from "./request-sender.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
+import { hasRequestNonce } from "./verification.js";
 
 export interface Capture extends Payment {
-  /** Whether the debit also ends the hold. If the id has made a debit that did not, and the hold has an amount left, the call throws ConflictError. */
+  /** Whether the debit also ends the hold. If the id has made a debit that did not, and the hold has an amount left, the call throws ConflictError. So does the repeat of a final capture without it. */
   isFinal?: boolean;
 }
 
@@ -104,6 +105,7 @@ export class Grantee {
       const { action, checkFee } = createRepeatableTransfer(payment, fee);
       const submission = { ...selectedId, action, isFinal, onUnused: checkFee };
       const result = await grantee.#sender.submitOnce(submission, signal);
+      if (!isFinal && result.isRepeat) return grantee.#requireNotFinal(result, signal);
       return isFinal && !selectedId.isNewId ? grantee.#confirmEnd(result, signal) : result;
     });
   }
@@ -135,6 +137,15 @@ export class Grantee {
       const resolved = await this.#resolveKey(undefined, signal);
       return resolved === this ? undefined : resolved.#readOwnGrant(signal);
     });
+  }
+
+  async #requireNotFinal(repeat: RequestResult, signal: AbortSignal): Promise<RequestResult> {
+    if (repeat.status !== "completed" && repeat.status !== "refunded") return repeat;
+    const outcome = await this.#outcomes.fetchOutcome(repeat.id, signal).catch(() => undefined);
+    if (!outcome || !hasRequestNonce(outcome.proof, FINAL_NONCE)) return repeat;
+    throw new ConflictError(
+      `id=${repeat.id} has paid as a final capture, which has ended the hold. Do not capture again`,
+    );
   }
 
   /** A debit does not record isFinal, so only the hold shows that a repeat has changed it. */

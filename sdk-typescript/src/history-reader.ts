@@ -30,6 +30,8 @@ export interface HistoryPage {
   chainHeight: bigint;
   /** The height of that header in its ledger. */
   height: bigint;
+  /** The epoch of that header. */
+  epoch: number;
   /** The Unix time of that header. */
   timeMillis: bigint;
   entries: WalletEntry[];
@@ -237,11 +239,11 @@ export class HistoryReader {
       },
       signal,
     );
-    const { chainHeight, height, timeMillis = 0n } = getProvenHeader(header);
+    const { chainHeight, height, epoch, timeMillis = 0n } = getProvenHeader(header);
     // A cached read may be of any age.
     if (nonce !== undefined) chain.recordHeader(getProvenHeader(header));
     const { balance, sequence, keys = { signingKey: state.key, viewKeys: [] } } = state;
-    return { balance, sequence, keys, chainHeight, height, timeMillis, entries };
+    return { balance, sequence, keys, chainHeight, height, epoch, timeMillis, entries };
   }
 
   /** Returns no entries after one block interval without any, or earlier if the client must poll. */

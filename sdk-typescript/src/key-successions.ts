@@ -64,6 +64,15 @@ export async function announceToLedgers(
   const ownAnnouncement = announceTo(key.ledger);
   const ledgerCount = await client.chain.fetchLedgerCount(options).catch(() => undefined);
   if (ledgerCount === undefined) {
+    // Ledgers are numbered without gaps, and the wallet's ledger rejects the first unknown one.
+    const queueNotice = (ledger: number) =>
+      runWithOptions(options, (signal) =>
+        sendAction({ kind: "announce_key", ledger }, signal),
+      ).then(
+        ({ status }) => status === "completed",
+        () => false,
+      );
+    for (let ledger = 0; ledger === key.ledger || (await queueNotice(ledger)); ) ledger++;
     await ownAnnouncement;
     return describeUnconfirmed("the chain did not list the ledgers, so they");
   }

@@ -164,13 +164,18 @@ export class OutcomeReader {
     signal: AbortSignal,
   ): Promise<Map<string, Answer_Outcome>> {
     const { gapScanner } = this.client;
-    if (page && !(await gapScanner.mayHaveGaps(this.#ledger, page.chainHeight))) return new Map();
+    if (page && !(await this.mayHaveGaps(page))) return new Map();
     const bound = {
       minChainHeight: page?.chainHeight ?? 0n,
       isCounterparty: (ledger: number) => ledger === counterparty,
     };
     const scan = () => this.findOutcomes(listIds(), bound, signal);
     return gapScanner.runScan(this.#ledger, counterparty, scan, signal);
+  }
+
+  /** Returns false only on proof that the ledger has no declared base through the page. */
+  mayHaveGaps(page: HistoryPage): Promise<boolean> {
+    return this.client.gapScanner.mayHaveGaps(this.#ledger, page.chainHeight);
   }
 
   /** Reads the wallet linearizably, without entries. */

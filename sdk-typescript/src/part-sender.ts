@@ -5,12 +5,19 @@ import { v4 } from "uuid";
 import type { BatchPlan } from "./batch-plan.js";
 import type { BatchReader } from "./batch-reader.js";
 import { computeMarkerId, needsMarker } from "./derived-ids.js";
-import { ChangedRowError, hasProblemCode, InvalidRowError, TimeoutError } from "./errors.js";
+import {
+  ChangedRowError,
+  hasProblemCode,
+  InvalidRowError,
+  ProblemError,
+  TimeoutError,
+} from "./errors.js";
 import { computePartId } from "./ids.js";
 import type { RequestResult } from "./outcome-reader.js";
 import type { RequestSender } from "./request-sender.js";
 import type { Action_Row, ProblemCode, ResultProof } from "./schema.generated.js";
 import { type CallOptions, runWithOptions } from "./timeouts.js";
+import { getProvenHeader } from "./verification.js";
 
 /** Without the part's claim. */
 const MAX_PART_ROWS = 255;
@@ -31,6 +38,11 @@ export class PartSender {
   #separatesLedgers = false;
   #isConflictRefuted = false;
   #hasSubmittedPart = false;
+  /**
+   * The last epoch that may execute this run's parts. A declared base can void a row's rejection, and
+   * a repeat then pays that row in another slot than this run does.
+   */
+  #lastEpoch?: number;
 
   constructor(
     private readonly context: SendContext,
@@ -49,6 +61,8 @@ export class PartSender {
   async sendParts(): Promise<void> {
     const { plan, reader } = this;
     reader.isSending = true;
+    if (reader.earlierFailures.some(({ result }) => result.status === "rejected"))
+      this.#lastEpoch = reader.firstPage.epoch;
     try {
       while (plan.hasOpenRows) {
         await this.reviewNewDebits?.();
@@ -103,6 +117,8 @@ export class PartSender {
     const action = "request" in part ? part.request.action : undefined;
     const isOwn = action?.kind === "multi_transfer" && action.nonce === this.#nonce;
     await reader.addPart(proof, !isOwn);
+    if (this.#lastEpoch && getProvenHeader(proof.header).epoch > this.#lastEpoch)
+      throw new ProblemError("unavailable", "the ledger has started a new epoch: repeat the batch");
     // The reason concerns the payer, such as its balance, so it holds for the later parts too.
     if (isOwn && part.kind === "rejection")
       this.#closeRows({ id: part.request.id, status: "rejected", reason: part.reason });
@@ -125,6 +141,7 @@ export class PartSender {
       endingCodes,
       signal,
       isAtomic && this.reviewNewDebits ? () => this.#commitClaim(signal) : undefined,
+      this.#lastEpoch,
     );
     return outcome.proof;
   }

@@ -103,6 +103,15 @@ export class RefundSlots implements RefundList {
     this.#reader = new SlotReader(outcomes, SLOT_COUNT, listIds, parseAddress(payer).ledger);
   }
 
+  /** The epoch of the read that followed the slots, or 0. */
+  get epoch(): number {
+    return this.#reader.page?.epoch ?? 0;
+  }
+
+  get hasOutcomeOfEarlierEpoch(): boolean {
+    return this.#reader.oldestEpoch < this.epoch;
+  }
+
   async #recordRefund({ id, outcome }: UsedSlot, signal: AbortSignal) {
     const debit = outcome.proof.result;
     if (!isPosting(debit) || debit.type !== "debit" || debit.counterparty !== this.payer)

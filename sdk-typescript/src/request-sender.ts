@@ -18,6 +18,9 @@ import type {
 import { addAbortCallback, runWithTimeout } from "./timeouts.js";
 import { checkContent, hasRequestNonce } from "./verification.js";
 
+/** The nonce of every final payment under a grant, since a debit does not record isFinal. */
+export const FINAL_NONCE = "00000000-0000-0000-0000-000000000001";
+
 const EXPIRY_BLOCKS = 30n;
 /** The members remember an id for at least this long after it is saved. */
 export const MAX_EXPIRY_BLOCKS = 60n;
@@ -45,6 +48,8 @@ export interface Submission {
   isNewId: boolean;
   /** Whether a transfer under a grant also ends it. */
   isFinal?: boolean;
+  /** The last epoch that may execute the request. A later one cancels its id. */
+  epoch?: number;
   /** Called only if the id is unused, before the request leaves. If it throws, nothing is sent. */
   onSigned?(signed: SignedRequest): unknown;
   /** Checks what only an unused id must satisfy, before the signature. It must have no effect. */
@@ -85,7 +90,7 @@ export class RequestSender {
    * With allowsNonce, the request may have a nonce instead of that check, and its id may be used.
    */
   async signIfUnused(
-    { id, action, isNewId, isFinal, mayStayUnsent, onSigned, onUnused }: Submission,
+    { id, action, isNewId, isFinal, epoch, mayStayUnsent, onSigned, onUnused }: Submission,
     signal: AbortSignal,
     allowsNonce = false,
   ): Promise<SignedRequest | Answer_Outcome> {
@@ -94,6 +99,7 @@ export class RequestSender {
     // Invalid fields must fail before any wait.
     const fields = normalizeRecord("Request", {
       ...this.#createContent(id, action, isFinal),
+      ...(epoch && { precondition: { epoch, unusedIds: [] } }),
       expiry: 0n,
     });
     let expiry = await lagDetector.limitExpiry(this.#ledger, await estimateExpiry(), signal);
@@ -130,7 +136,8 @@ export class RequestSender {
   #createContent(id: string, action: Action, isFinal = false): Omit<Request, "expiry"> {
     const { grantId, replacedKey } = this;
     const grant = grantId && { grantId, isFinal, ...(replacedKey && { replacedKey }) };
-    return { wallet: this.#address, id, action, ...(grant && { grant }) };
+    const nonce = isFinal && { nonce: FINAL_NONCE };
+    return { wallet: this.#address, id, action, ...(grant && { grant, ...nonce }) };
   }
 
   async #estimateExpiry(signal: AbortSignal): Promise<bigint> {
@@ -177,8 +184,9 @@ export class RequestSender {
     endingCodes: ProblemCode[],
     signal: AbortSignal,
     beforeSubmission?: () => Promise<void>,
+    epoch?: number,
   ): Promise<Answer_Outcome> {
-    const submission = { id, action, isNewId: false, onSigned: beforeSubmission };
+    const submission = { id, action, isNewId: false, epoch, onSigned: beforeSubmission };
     while (true) {
       const next = await this.signIfUnused(submission, signal);
       if ("proof" in next) return next;

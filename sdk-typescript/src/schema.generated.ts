@@ -1417,6 +1417,10 @@ export interface GrantUse {
   isFinal: boolean;
   replacedKey?: string;
 }
+export interface Precondition {
+  epoch: number;
+  unusedIds: string[];
+}
 export type Reason = "insufficient_funds" | "fee_too_high" | "unknown_wallet" | "unknown_recipient" | "unknown_ledger" | "no_headroom" | "amount_overflow" | "already_open" | "not_permitted" | "ledger_full" | "expired" | "request_expired" | "already_paid" | "expiry_too_far" | "no_grant" | "limit_exceeded" | "too_many_grants";
 export interface Request {
   wallet: string;
@@ -1425,6 +1429,7 @@ export interface Request {
   action: Action;
   grant?: GrantUse;
   nonce?: string;
+  precondition?: Precondition;
 }
 export interface RequestBatch {
   root: string;
@@ -1745,6 +1750,7 @@ export interface Schema {
   "GrantIds.SuffixInput": GrantIds_SuffixInput;
   "GrantTerms": GrantTerms;
   "GrantUse": GrantUse;
+  "Precondition": Precondition;
   "Reason": Reason;
   "Request": Request;
   "RequestBatch": RequestBatch;
@@ -2042,8 +2048,9 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "GrantIds.SuffixInput": {"domain":172,"fields":[["scope","scope","long"],["id","id","uuid"]]},
   "GrantTerms": {"fields":[["key","key","public_key"],["limit","limit","long"],["periodSeconds","period_seconds","long"],["maxAmount","max_amount","long"],["payee","payee","Address?"],["lifetimeSeconds","lifetime_seconds","long"],["isHold","is_hold","boolean"],["hashLock","hash_lock","hash?"]]},
   "GrantUse": {"fields":[["grantId","grant_id","uuid"],["isFinal","is_final","boolean"],["replacedKey","replaced_key","public_key?"]],"plainFieldCount":2,"formats":[1,1,5]},
+  "Precondition": {"fields":[["epoch","epoch","int"],["unusedIds","unused_ids","uuid[]"]]},
   "Reason": {"constants":["insufficient_funds","fee_too_high","unknown_wallet","unknown_recipient","unknown_ledger","no_headroom","amount_overflow","already_open","not_permitted","ledger_full","expired","request_expired","already_paid","expiry_too_far","no_grant","limit_exceeded","too_many_grants"]},
-  "Request": {"domain":1,"fields":[["wallet","wallet","Address"],["id","id","uuid"],["expiry","expiry","long"],["action","action","Action"],["grant","grant","GrantUse?"],["nonce","nonce","uuid?"]],"plainFieldCount":4,"formats":[1,1,1,1,4,4]},
+  "Request": {"domain":1,"fields":[["wallet","wallet","Address"],["id","id","uuid"],["expiry","expiry","long"],["action","action","Action"],["grant","grant","GrantUse?"],["nonce","nonce","uuid?"],["precondition","precondition","Precondition?"]],"plainFieldCount":4,"formats":[1,1,1,1,4,4,5]},
   "RequestBatch": {"domain":62,"fields":[["root","root","hash"]]},
   "RequestKey": {"domain":32,"fields":[["wallet","wallet","public_key"],["id","id","uuid"]]},
   "RequestTags": {"fields":[["session","session","TagSession"],["epoch","epoch","int"],["tags","tags","bytes"]]},

@@ -5,6 +5,7 @@ import { hasProblemCode } from "./errors.js";
 import type { HistoryPage } from "./history-reader.js";
 import type { OutcomeReader } from "./outcome-reader.js";
 import type { Answer_Outcome } from "./schema.generated.js";
+import { getProvenHeader } from "./verification.js";
 
 export interface UsedSlot {
   id: string;
@@ -23,6 +24,8 @@ export class SlotReader {
   page?: HistoryPage;
   readonly #usedIds = new Set<string>();
   #slotIndex = 0;
+  /** The lowest epoch of the outcomes so far. */
+  oldestEpoch = Number.POSITIVE_INFINITY;
 
   /**
    * @param listSlotIds returns the ids of which any one uses a slot
@@ -54,7 +57,7 @@ export class SlotReader {
         signal,
       );
       if (!slot) break;
-      this.#addUsedIds([slot.id]);
+      this.#addOutcomes(new Map([[slot.id, slot.outcome]]));
       yield slot;
     }
     // The read must start after the absence, so that it follows every declared base that can have caused it.
@@ -66,7 +69,7 @@ export class SlotReader {
     if (!this.page && leadingBound === "confirmed") return;
     const listIds = () => this.#listUnusedIds();
     const later = await outcomes.findOutcomesAfterGap(listIds, this.page, counterparty, signal);
-    this.#addUsedIds(later.keys());
+    this.#addOutcomes(later);
     if (this.#slotIndex < slotCount) this.freeSlotIndex = this.#slotIndex;
     for (const [id, outcome] of later) yield { id, outcome };
   }
@@ -78,8 +81,11 @@ export class SlotReader {
       .filter((id) => !this.#usedIds.has(id));
   }
 
-  #addUsedIds(ids: Iterable<string>): void {
-    for (const id of ids) this.#usedIds.add(id);
+  #addOutcomes(outcomes: Map<string, Answer_Outcome>): void {
+    for (const [id, { proof }] of outcomes) {
+      this.#usedIds.add(id);
+      this.oldestEpoch = Math.min(this.oldestEpoch, getProvenHeader(proof.header).epoch);
+    }
     while (
       this.#slotIndex < this.slotCount &&
       this.listSlotIds(this.#slotIndex).some((id) => this.#usedIds.has(id))

@@ -5,6 +5,7 @@ import {
   type BatchOptions,
   BatchPayer,
   type BatchReview,
+  commitEmptyPart,
   type PaymentBatch,
 } from "./batch-payment.js";
 import {
@@ -283,6 +284,16 @@ export class Wallet extends WalletReader {
   /** Reads which rows are paid, resemble other payments, or have no open recipient. Sends nothing. */
   async reviewBatch(batch: PaymentBatch, options: CallOptions = {}): Promise<BatchReview> {
     return (await this.#createBatchPayer(batch, options)).reviewRows();
+  }
+
+  /**
+   * Dates a batch that has no record yet, so that its later runs refuse a row that is paid singly
+   * from now on. A refused run does this itself; call it if the rows cannot even be parsed. It moves
+   * no money.
+   */
+  async recordBatchStart(batchId: string, options: CallOptions = {}): Promise<void> {
+    this.#requireRole("signing");
+    await commitEmptyPart(this.#sender, batchId, copyOptions(options));
   }
 
   async #createBatchPayer(batch: PaymentBatch, options: BatchOptions): Promise<BatchPayer> {

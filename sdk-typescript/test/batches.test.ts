@@ -21,7 +21,7 @@ import {
   type BatchPayment,
   ChangedRowError,
   FormatError,
-  type InvalidRowError,
+  InvalidRowError,
   type PaymentBatch,
   ProblemError,
   type Receipt,
@@ -78,6 +78,11 @@ function payOutsideBatch(
   id = "by hand",
 ) {
   ledger.applyTransfer({ id, recipient: to, amount, memo }, "completed");
+}
+
+/** Returns a transfer that no balance covers, whose rejection holds the memo. */
+function createClaimRecord(memo: string): Action {
+  return { kind: "transfer", recipient, amount: 2n ** 62n, maxFee: 1n, memo };
 }
 
 /** The first debits get `statuses`, and the later ones complete. */
@@ -170,11 +175,7 @@ test("batches.json: the claim of an earlier release refuses other rows until it 
   const createClaimedLedger = (...kinds: string[]) => {
     const ledger = new MemoryLedger();
     for (const [index, kind] of kinds.entries()) {
-      const record = {
-        kind: "transfer",
-        memo: `${kind} 0123456789ab 2 ${digest}`,
-        recipient,
-      } as Action;
+      const record = createClaimRecord(`${kind} 0123456789ab 2 ${digest}`);
       ledger.applyAction(index === 0 ? id : deriveId(batchUuid, `claim:${index}`), record);
     }
     return ledger;
@@ -196,7 +197,7 @@ for (const kinds of [["claim"], ["claim", "release"]]) {
       ledger.interceptCall = (action) => {
         for (const [index, kind] of action ? kinds.entries() : []) {
           const memo = `${kind} 0123456789ab 2 ${vectors.claim.digest}`;
-          const record = { kind: "transfer", recipient, memo } as Action;
+          const record = createClaimRecord(memo);
           ledger.applyAction(deriveId(batchUuid, `claim:${index}`), record);
         }
       };
@@ -604,6 +605,16 @@ test("a run that is refused for its balance dates the batch", async () => {
   await assert.rejects(sendRows(ledger, [SALARY]), isSimilar);
 });
 
+for (const invalidRow of [{ amount: 0n }, { to: "no address" }, { maxFee: 0n }]) {
+  test(`a run that is refused for a row's ${Object.keys(invalidRow)} dates the batch`, async () => {
+    const ledger = new MemoryLedger();
+    await assert.rejects(sendRows(ledger, [SALARY, { ...BONUS, ...invalidRow }]), InvalidRowError);
+    payOutsideBatch(ledger, SALARY);
+    ledger.timeMillis += 6n * DAY_MILLIS;
+    await assert.rejects(sendRows(ledger, [SALARY]), isSimilar);
+  });
+}
+
 test("a payment before the first run needs confirmation for five days, and a refusal does not lapse", async () => {
   const ledger = new MemoryLedger();
   payOutsideBatch(ledger, SALARY);
@@ -757,8 +768,7 @@ test("an atomic part follows a claim of its own, which an earlier release's othe
   const claimed = new MemoryLedger();
   const memo = `claim 0123456789ab 2 ${vectors.claim.digest}`;
   claimed.interceptCall = (action) =>
-    action &&
-    claimed.applyAction(vectors.claim.id, { kind: "transfer", recipient, memo } as Action);
+    action && claimed.applyAction(vectors.claim.id, createClaimRecord(memo));
   assert.deepEqual(await sendRows(claimed, [MOVED_SALARY], { isAtomic: true }), ["unknown"]);
   assert.equal(claimed.debits.size, 0);
 });

@@ -272,6 +272,7 @@ test("a payee's new key takes over its hold, with the ids of the replaced key", 
   const finalCapture = { ...capture, id: createRequestId(), isFinal: true };
   assert.equal(await getSummary(hold.captureHold(finalCapture)), "completed");
   assert.equal(await getSummary(hold.captureHold(finalCapture)), "completed repeat");
+  await assert.rejects(hold.captureHold({ ...finalCapture, isFinal: false }), ConflictError);
   assert.equal((await hold.getStatus(capture.id)).status, "completed");
   assert.equal((await wallet.getGrants()).balance, 800n - 2n * fee);
 });

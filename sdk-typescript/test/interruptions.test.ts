@@ -3,14 +3,17 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { sendRefund, sendRequestPayment } from "../src/checkout-payer.js";
+import { computePartId, computeRowId } from "../src/ids.js";
 import {
   ConflictError,
   createPaymentRequest,
   ExcessiveRefundError,
   InvalidRowError,
   parseAddress,
+  type RequestResult,
 } from "../src/index.js";
 import { createKey, getKeyAddress } from "../src/keys.js";
+import { getAttemptId } from "../src/payment-request.js";
 import { RefundSlots } from "../src/refunds.js";
 import { computeSplitRowId, summarizeRows } from "../src/row-status.js";
 import type { Posting } from "../src/verification.js";
@@ -110,6 +113,93 @@ test("after a repair, a split with a replaced recipient pays nothing", async () 
   ledger.repairChannels();
   await assert.rejects(sendSplit(getKeyAddress(createKey(1))), InvalidRowError);
   assert.equal(ledger.debits.size, 2);
+});
+
+test("after a repair, a split that replaces every recipient pays nothing", async () => {
+  const ledger = new MemoryLedger();
+  const sendSplit = (to: string) =>
+    ledger.createPayer({ id: ID, rows: [{ to, amount: 5n }], isAtomic: true }).sendUnreviewedRows();
+  await sendSplit(REMOTE);
+  ledger.repairChannels();
+  await assert.rejects(sendSplit(getKeyAddress(createKey(1))), InvalidRowError);
+  assert.equal(ledger.debits.size, 1);
+});
+
+for (const isDelaying of [true, false]) {
+  test(`a refund's signature from before a declaration pays nothing, with isDelaying=${isDelaying}`, async () => {
+    const ledger = new MemoryLedger();
+    ledger.isRejecting = true;
+    await refundCredit(ledger, 300n, "item-1");
+    Object.assign(ledger, { isRejecting: false, isDelaying });
+    await refundCredit(ledger, 300n, "item-1");
+    ledger.isDelaying = false;
+    ledger.repairChannels();
+    assert.equal((await refundCredit(ledger, 300n, "item-1"))?.status, "completed");
+    for (const request of ledger.sentRequests) ledger.applyRequest(request);
+    assert.equal(ledger.countPaidRows(), 1);
+  });
+}
+
+test("a part that retries a void rejection pays nothing beside the repeat", async () => {
+  const ledger = new MemoryLedger();
+  const sendRow = () =>
+    ledger.createPayer({ id: ID, rows: [{ to: REMOTE, amount: 5n }] }).sendRows();
+  const row = { kind: "transfer" as const, recipient: REMOTE, amount: 5n, memo: "", maxFee: 0n };
+  ledger.applyAction(computeRowId(ID, REMOTE, 0n), row);
+  ledger.applyAction(computePartId(ID, 0), { kind: "cancel" });
+  ledger.isDelaying = true;
+  await sendRow();
+  ledger.isDelaying = false;
+  ledger.repairChannels();
+  await ledger
+    .createPayer({ id: ID, rows: [{ to: REMOTE, amount: 5n }], isAtomic: true })
+    .sendUnreviewedRows();
+  ledger.applyDelayedRequests();
+  assert.equal(ledger.countPaidRows(), 1);
+});
+
+test("a refund that a new epoch cancels is sent again", async () => {
+  const ledger = new MemoryLedger();
+  ledger.interceptCall = (action) => {
+    if (action) ledger.epoch = 2;
+  };
+  assert.equal((await refundCredit(ledger, 500n))?.status, "completed");
+  assert.deepEqual(
+    ledger.sentRequests.map(({ epoch }) => epoch),
+    [1, 2],
+  );
+});
+
+test("a refund relies on no outcome that it read before a declaration", async () => {
+  const ledger = new MemoryLedger();
+  ledger.isRejecting = true;
+  const rejection = await refundCredit(ledger, 500n);
+  ledger.isRejecting = false;
+  let callCount = 0;
+  ledger.interceptCall = () => ++callCount === 2 && ledger.repairChannels();
+  assert.equal((await refundCredit(ledger, 500n))?.id, rejection?.id);
+});
+
+test("a refund beyond the available balance or the fee limit is rejected", async () => {
+  const ledger = new MemoryLedger();
+  ledger.heldAmount = 500n;
+  const getReason = (result?: RequestResult) => result?.status === "rejected" && result.reason;
+  assert.equal(getReason(await refundCredit(ledger, 500n)), "insufficient_funds");
+  const context = { ...ledger.createCheckoutContext(), maxFee: 1n };
+  Object.assign(ledger, { heldAmount: 0n, routeFee: 2n });
+  const result = await sendRefund(context, CREDIT, { mayBeAmbiguous: false });
+  assert.equal(getReason(result), "fee_too_high");
+  await refundCredit(ledger, 500n);
+  assert.equal(ledger.balance, 1000n - 502n);
+});
+
+test("a plain payment under a later attempt's id does not pass for the request's payment", async () => {
+  const ledger = new MemoryLedger();
+  const id = getAttemptId(REQUEST.id, 3);
+  ledger.applyTransfer({ id, recipient: REMOTE, amount: 5n, memo: "" });
+  ledger.repairChannels();
+  assert.equal((await runOperation(ledger, "payment_request"))?.status, "completed");
+  assert.equal(ledger.countPaidRows(), 2);
 });
 
 test("concurrent refunds of one credit follow each slot once", async () => {

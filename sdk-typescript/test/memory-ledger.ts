@@ -1,4 +1,5 @@
 // One wallet on a ledger in memory, which applies transfers and parts by the ledger's rules.
+import assert from "node:assert/strict";
 import { type BatchContext, BatchPayer, type PaymentBatch } from "../src/batch-payment.js";
 import type { RowFields } from "../src/batch-plan.js";
 import type { CheckoutContext } from "../src/checkout-payer.js";
@@ -7,6 +8,7 @@ import {
   type Action_Row,
   type Answer_Outcome,
   type BatchOptions,
+  ConflictError,
   type HistoryPage,
   ProblemError,
   parseAddress,
@@ -15,8 +17,22 @@ import {
 } from "../src/index.js";
 import { createKey, getKeyAddress } from "../src/keys.js";
 import { isClaim } from "../src/legacy-claims.js";
+import { computePaidRequestId } from "../src/payment-request.js";
+import type { Submission } from "../src/request-sender.js";
+import type { Reason } from "../src/schema.generated.js";
+import { checkContent } from "../src/verification.js";
 
 export type RowStatus = "completed" | "refunded" | "unknown";
+
+interface Debit extends RowFields {
+  fee: bigint;
+  status: RowStatus;
+  refundHeight?: bigint;
+  /** The payment request whose terms the transfer has. */
+  requestId?: string;
+}
+
+type SentRequest = Pick<Submission, "id" | "action" | "epoch">;
 
 const FEE = 1n;
 const ROW_SALT = "00000000-00";
@@ -24,12 +40,14 @@ export const PAYER = getKeyAddress(createKey(0));
 
 export class MemoryLedger {
   readonly outcomes = new Map<string, Answer_Outcome>();
-  readonly debits = new Map<string, RowFields & { status: RowStatus; refundHeight?: bigint }>();
+  readonly debits = new Map<string, Debit>();
   readonly entries: WalletEntry[] = [];
   balance = 1000n;
   timeMillis = 1_800_000_000_000n;
   chainHeight = 100n;
   height = 0n;
+  epoch = 1;
+  #hasDeclaredBase = false;
   heldAmount = 0n;
   routeFee = FEE;
   historyReadCount = 0;
@@ -39,7 +57,8 @@ export class MemoryLedger {
   isSilent = false;
   /** Whether each new request fails, and is added to delayedRequests. */
   isDelaying = false;
-  readonly delayedRequests: { id: string; action: Action }[] = [];
+  readonly delayedRequests: SentRequest[] = [];
+  readonly sentRequests: SentRequest[] = [];
   /** Decides each new debit's status. */
   decideStatus: (row: RowFields) => RowStatus = () => "completed";
   /** Runs before each call reaches the ledger, and may delay or fail it. */
@@ -50,125 +69,181 @@ export class MemoryLedger {
   }
 
   saveOutcome(id: string, result: object): Answer_Outcome {
-    const { timeMillis, chainHeight } = this;
-    const header = { timeMillis, chainHeight, height: ++this.height };
+    assert.ok(!this.outcomes.has(id), `id=${id} already has an outcome`);
+    const { timeMillis, chainHeight, epoch } = this;
+    const header = { timeMillis, chainHeight, epoch, height: ++this.height };
     const proof = { result, header: { ancestors: [], certificate: { header } } };
     this.outcomes.set(id, { proof } as unknown as Answer_Outcome);
     return this.outcomes.get(id) as Answer_Outcome;
   }
 
-  #appendEntry(
-    type: string,
-    { id, recipient, amount, memo }: Action_Row,
-    salt = "00000000",
-  ): WalletEntry {
-    this.balance += type === "debit" ? -(amount + FEE) : amount + FEE;
+  #appendEntry(type: string, id: string, debit: Debit, salt = "00000000"): WalletEntry {
+    const { recipient, amount, fee, memo } = debit;
+    this.balance += type === "debit" ? -(amount + fee) : amount + fee;
     const { timeMillis, chainHeight, balance } = this;
+    assert.ok(balance >= 0n, `id=${id} leaves balance=${balance}`);
     const sequence = BigInt(this.entries.length + 1);
-    const fields = { type, id, counterparty: recipient, amount, fee: FEE, memo, salt };
+    const fields = { type, id, counterparty: recipient, amount, fee, memo, salt };
     this.entries.push({ ...fields, timeMillis, chainHeight, balance, sequence } as WalletEntry);
     return this.entries.at(-1) as WalletEntry;
   }
 
-  /** Applies a plain transfer, or a row of a part. */
-  applyTransfer(row: Action_Row, status = this.decideStatus(row), salt?: string): void {
-    this.saveOutcome(row.id, { kind: "redacted_entry", ...this.#appendEntry("debit", row, salt) });
-    this.debits.set(row.id, { ...row, status });
+  /** Saves a debit that has passed the ledger's checks, as a test's earlier payment has. */
+  applyTransfer(
+    row: Action_Row & Partial<Pick<Debit, "fee" | "requestId">>,
+    status = this.decideStatus(row),
+    salt?: string,
+  ): void {
+    const debit = { fee: this.routeFee, ...row, status };
+    const entry = this.#appendEntry("debit", row.id, debit, salt);
+    this.saveOutcome(row.id, { kind: "redacted_entry", ...entry });
+    this.debits.set(row.id, debit);
     if (status === "refunded") this.refundDebit(row.id);
   }
 
   refundDebit(id: string): void {
-    const debit = this.debits.get(id) as RowFields;
+    const debit = this.debits.get(id) as Debit;
     this.debits.set(id, { ...debit, status: "refunded", refundHeight: ++this.height });
-    this.#appendEntry("refund", { ...debit, id });
+    this.#appendEntry("refund", id, debit);
+  }
+
+  #findRejection(action: Action): Reason | undefined {
+    if (action.kind === "cancel") return "expired";
+    assert.ok(action.kind === "transfer" || action.kind === "multi_transfer", action.kind);
+    if (action.kind === "transfer" && isClaim(action)) return "unknown_ledger";
+    if (this.routeFee > action.maxFee) return "fee_too_high";
+    const rows: RowFields[] = action.kind === "transfer" ? [action] : action.rows;
+    const requiredAmount = rows
+      .filter((row) => !isClaim(row))
+      .reduce((sum, row) => sum + row.amount + this.routeFee, 0n);
+    if (this.isRejecting || requiredAmount > this.balance - this.heldAmount)
+      return "insufficient_funds";
+    const isAtomic = action.kind === "multi_transfer" && action.isAtomic;
+    return isAtomic && rows.some(isClaim) ? "unknown_ledger" : undefined;
   }
 
   applyAction(id: string, action: Action, decideStatus = this.decideStatus): Answer_Outcome {
     const saved = this.outcomes.get(id);
     if (saved) return saved;
     const request = { id, action, expiry: this.chainHeight + 30n };
-    const allRows = action.kind === "multi_transfer" ? action.rows : [];
-    const rows = allRows.filter((row) => !isClaim(row));
-    if (allRows.some((row) => this.outcomes.has(row.id))) throw new ProblemError("conflict", "");
-    const requiredAmount = rows.reduce((sum, row) => sum + row.amount + FEE, 0n);
-    if (rows.length === 0 || this.isRejecting || requiredAmount > this.balance - this.heldAmount)
-      return this.saveOutcome(id, { kind: "rejection", request, reason: "insufficient_funds" });
-    for (const row of rows) this.applyTransfer(row, decideStatus(row), ROW_SALT);
-    for (const row of allRows.filter(isClaim))
-      this.applyAction(row.id, { kind: "transfer", ...row, maxFee: FEE });
+    const rows = action.kind === "multi_transfer" ? action.rows : [];
+    if (rows.some((row) => this.outcomes.has(row.id))) throw new ProblemError("conflict", "");
+    const reason = this.#findRejection(action);
+    if (reason) return this.saveOutcome(id, { kind: "rejection", request, reason });
+    if (action.kind === "transfer") {
+      const requestId = action.terms && computePaidRequestId(action, action.terms);
+      const isPaid = requestId !== undefined && this.#findRequestPayment(requestId) !== undefined;
+      const row = { id, ...action, requestId };
+      this.applyTransfer(row, isPaid ? "refunded" : decideStatus(row));
+      return this.outcomes.get(id) as Answer_Outcome;
+    }
+    for (const row of rows) {
+      if (isClaim(row)) this.applyAction(row.id, { kind: "transfer", ...row, maxFee: FEE });
+      else this.applyTransfer(row, decideStatus(row), ROW_SALT);
+    }
     return this.saveOutcome(id, { kind: "row_outcomes", request });
   }
 
-  /** Like applyAction, but a transfer with an amount pays. */
-  #applyRequest(id: string, action: Action): Answer_Outcome {
-    if (
-      action.kind === "transfer" &&
-      !isClaim(action) &&
-      !this.isRejecting &&
-      !this.outcomes.has(id)
-    )
-      this.applyTransfer({ id, ...action });
-    return this.applyAction(id, action);
+  /** Returns the id of the debit that has paid a payment request. */
+  #findRequestPayment(requestId: string): string | undefined {
+    return [...this.debits].find(
+      ([, debit]) => debit.requestId === requestId && debit.status !== "refunded",
+    )?.[0];
   }
 
-  #submitRequest(id: string, action: Action): Answer_Outcome {
-    if (!this.isDelaying) return this.#applyRequest(id, action);
-    this.delayedRequests.push({ id, action });
+  applyRequest({ id, action, epoch }: SentRequest): Answer_Outcome {
+    return this.applyAction(id, epoch && epoch < this.epoch ? { kind: "cancel" } : action);
+  }
+
+  async #submitRequest(request: SentRequest, signal: AbortSignal): Promise<Answer_Outcome> {
+    await this.interceptCall(request.action, signal);
+    this.sentRequests.push(request);
+    if (!this.isDelaying) return this.applyRequest(request);
+    this.delayedRequests.push(request);
     throw new Error("the submission is delayed");
   }
 
   applyDelayedRequests(): void {
-    for (const { id, action } of this.delayedRequests.splice(0)) {
+    for (const request of this.delayedRequests.splice(0)) {
+      const { action } = request;
       const hasUsedRow =
         action.kind === "multi_transfer" && action.rows.some((row) => this.outcomes.has(row.id));
-      if (!hasUsedRow) this.#applyRequest(id, action);
+      if (!hasUsedRow) this.applyRequest(request);
     }
   }
 
   /** Voids every result, and repeats the debits to other ledgers, as a repair does. */
   repairChannels(): void {
     const debits = [...this.debits];
-    for (const { type, amount } of this.entries.splice(0))
-      this.balance += type === "debit" ? amount + FEE : -(amount + FEE);
+    for (const { type, amount, fee } of this.entries.splice(0))
+      this.balance += type === "debit" ? amount + fee : -(amount + fee);
     this.outcomes.clear();
     this.debits.clear();
+    this.epoch++;
+    this.#hasDeclaredBase = true;
     for (const [id, debit] of debits)
       if (parseAddress(debit.recipient).ledger !== 0)
         this.applyTransfer({ ...debit, id }, debit.status);
   }
 
-  createLookups() {
-    const findOutcome = async (id: string, _: unknown, signal: AbortSignal) => {
+  /** Returns `read`, preceded by interceptCall. A lookup's last parameter may be its signal. */
+  #interceptLookup<Parameters extends unknown[], Value>(
+    read: (...parameters: Parameters) => Value,
+  ) {
+    return async (...parameters: [...Parameters, ...unknown[]]) => {
+      const signal = parameters.find((parameter) => parameter instanceof AbortSignal);
       await this.interceptCall(undefined, signal);
-      return this.outcomes.get(id);
+      return read(...(parameters as unknown as Parameters));
     };
-    const findOutcomes = async (ids: string[]) =>
-      new Map(
-        ids
-          .filter((id) => this.outcomes.has(id))
-          .map((id) => [id, this.outcomes.get(id) as Answer_Outcome]),
-      );
-    const completeOutcome = async (id: string) => {
-      const { result } = this.outcomes.get(id)?.proof ?? {};
+  }
+
+  #readPage(after?: bigint): HistoryPage {
+    const { balance, chainHeight, height, epoch, timeMillis } = this;
+    const entries = after === undefined ? [] : this.entries.slice(Number(after));
+    const sequence = BigInt(this.entries.length);
+    const keys = { signingKey: parseAddress(PAYER).key, viewKeys: [] };
+    return { entries, balance, sequence, keys, chainHeight, height, epoch, timeMillis };
+  }
+
+  createLookups() {
+    const getOutcome = (id: string) => this.outcomes.get(id) ?? assert.fail(`id=${id} is unused`);
+    const findOutcomes = (ids: string[]) =>
+      new Map(ids.filter((id) => this.outcomes.has(id)).map((id) => [id, getOutcome(id)]));
+    const completeOutcome = async (id: string): Promise<RequestResult> => {
+      const { result } = getOutcome(id).proof;
+      if (result.kind === "rejection") {
+        const { reason, request } = result;
+        return request.action.kind === "cancel"
+          ? { id, status: "expired" }
+          : { id, status: "rejected", reason };
+      }
       const debit = this.debits.get(id);
       const isRemote = debit && parseAddress(debit.recipient).ledger !== 0;
       if (debit?.status === "unknown" || (isRemote && this.isSilent))
         throw new Error("the recipient's ledger is silent");
-      const status = result?.kind === "row_outcomes" ? "completed" : (debit?.status ?? "rejected");
-      const reason = debit ? "unknown_recipient" : "insufficient_funds";
-      return { id, status, ...(status !== "completed" && { reason }) } as RequestResult;
+      if (debit?.status !== "refunded") return { id, status: "completed" };
+      const isPaid = debit.requestId && this.#findRequestPayment(debit.requestId);
+      return { id, status: "refunded", reason: isPaid ? "already_paid" : "unknown_recipient" };
     };
+    const isRequestPayment = this.#interceptLookup(
+      (requestId: string, debit: { id: string }) =>
+        this.#findRequestPayment(requestId) === debit.id,
+    );
     return {
       requireUpdate: () => {},
-      findOutcome,
-      findOutcomes,
-      findOutcomesAfterGap: (listIds: () => string[]) => findOutcomes(listIds()),
-      readWallet: async () => ({ chainHeight: this.chainHeight, keys: {} }) as HistoryPage,
-      fetchOutcome: async (id: string, signal: AbortSignal) =>
-        (await findOutcome(id, 0n, signal)) as Answer_Outcome,
-      fetchRefundHeight: async ({ id }: { id: string }) =>
-        this.debits.get(id)?.refundHeight as bigint,
-      hasRefund: async (id: string) => this.debits.get(id)?.status === "refunded",
+      findOutcome: this.#interceptLookup((id: string) => this.outcomes.get(id)),
+      findOutcomes: this.#interceptLookup(findOutcomes),
+      findOutcomesAfterGap: this.#interceptLookup((listIds: () => string[]) =>
+        findOutcomes(this.#hasDeclaredBase ? listIds() : []),
+      ),
+      mayHaveGaps: this.#interceptLookup(() => this.#hasDeclaredBase),
+      readWallet: this.#interceptLookup(() => this.#readPage()),
+      fetchOutcome: this.#interceptLookup(getOutcome),
+      fetchRefundHeight: this.#interceptLookup(
+        ({ id }: { id: string }) =>
+          this.debits.get(id)?.refundHeight ?? assert.fail(`id=${id} has no refund`),
+      ),
+      hasRefund: this.#interceptLookup((id: string) => this.debits.get(id)?.status === "refunded"),
       completeOutcome,
       followOutcome: async (id: string, outcome: Answer_Outcome) => {
         const result = await completeOutcome(id).then(
@@ -177,27 +252,32 @@ export class MemoryLedger {
         );
         return { outcome, result };
       },
-      isRequestPayment: async () => true,
-      confirmAttempt: async (id: string, attempt: RequestResult) => ({ ...attempt, id }),
+      isRequestPayment,
+      confirmAttempt: async (id: string, attempt: RequestResult): Promise<RequestResult> =>
+        attempt.status !== "completed" || (await isRequestPayment(id, attempt))
+          ? { ...attempt, id }
+          : { id, status: "unknown", cause: new Error("the debit has not paid the request") },
     };
   }
 
   createCheckoutContext(): CheckoutContext {
     const outcomes = this.createLookups();
-    const submitOnce = async (id: string, action: Action) => {
-      this.#submitRequest(id, action);
-      return outcomes.completeOutcome(id);
+    const submitOnce = async (submission: Submission, signal: AbortSignal) => {
+      const { id, action, epoch } = submission;
+      let outcome = await outcomes.findOutcome(id, signal);
+      const isRepeat = outcome !== undefined;
+      if (!isRepeat) await submission.onUnused?.();
+      try {
+        outcome ??= await this.#submitRequest({ id, action, epoch }, signal);
+        checkContent({ wallet: PAYER, id, action }, outcome);
+        return { ...(await outcomes.completeOutcome(id)), ...(isRepeat && { isRepeat }) };
+      } catch (cause) {
+        if (cause instanceof ConflictError) throw cause;
+        return { id, status: "unknown" as const, cause };
+      }
     };
-    return {
-      address: PAYER,
-      outcomes,
-      sender: {
-        submitOnce: ({ id, action }) =>
-          submitOnce(id, action).catch((cause) => ({ id, status: "unknown", cause })),
-      },
-      fee: FEE,
-      signal: new AbortController().signal,
-    };
+    const { signal } = new AbortController();
+    return { address: PAYER, outcomes, sender: { submitOnce }, fee: this.routeFee, signal };
   }
 
   createPayer(batch: PaymentBatch, options: BatchOptions = {}): BatchPayer {
@@ -213,28 +293,26 @@ export class MemoryLedger {
         getFee: async () => this.routeFee,
         getHistory: async ({ after } = {}) => {
           await this.interceptCall();
-          const { balance, chainHeight, height, timeMillis } = this;
-          const entries = after === undefined ? [] : this.entries.slice(Number(after));
-          const sequence = BigInt(this.entries.length);
-          return { entries, balance, sequence, chainHeight, height, timeMillis } as HistoryPage;
+          return this.#readPage(after);
         },
         async *readStatement() {
+          await ledger.interceptCall();
           ledger.historyReadCount++;
           yield* [...ledger.entries];
         },
       },
       readFunds: async () => {
+        await this.interceptCall();
         const { balance, heldAmount, entries } = this;
         const sequence = BigInt(entries.length);
         return { balance, available: balance - heldAmount, grants: [], sequence };
       },
       outcomes: this.createLookups(),
       sender: {
-        commitAction: async (id, action, endingCodes, signal, beforeSubmission) => {
+        commitAction: async (id, action, endingCodes, signal, beforeSubmission, epoch) => {
           await beforeSubmission?.();
           try {
-            await this.interceptCall(action, signal);
-            return this.#submitRequest(id, action);
+            return await this.#submitRequest({ id, action, epoch }, signal);
           } catch (error) {
             if (!(error instanceof ProblemError) || endingCodes.includes(error.code)) throw error;
             // The call is resent until its timeout.

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { readFileSync, utimesSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import {
+  computeBatchUuid,
   createKey,
   createKeyForWallet,
   createRequestId,
@@ -117,6 +118,20 @@ test("an unpaid row stays after a reload and another batch, until it is dismisse
   await panel.waitFor();
   assert.equal(await panel.locator(".batch-run").count(), 0);
   assert.deepEqual([await payee.getBalance(), await latePayee.getBalance()], [15n, 0n]);
+  await page.context().close();
+});
+
+test("an invalid file and a shortfall date their batches", async () => {
+  const { page, wallet } = await openFundedWallet(900n);
+  const files = { invalid: "nobody,5,\n", shortfall: `${wallet.address},5000,\n` };
+  for (const [name, row] of Object.entries(files)) {
+    const partId = deriveId(computeBatchUuid(name), "part:0");
+    const submission = page.waitForRequest((request) =>
+      [partId, '"kind":"cancel"'].every((text) => request.postData()?.includes(text)),
+    );
+    await reviewFile(page.locator("#batch"), HEADER + row, name);
+    await submission;
+  }
   await page.context().close();
 });
 

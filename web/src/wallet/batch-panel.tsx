@@ -203,8 +203,22 @@ export function BatchPanel({ session, ledgerCount, fee, newestEntries }: Props) 
   const { runs, startRun, stopRun, dismissRun, dismissFinishedRuns } = useBatchRuns(session);
   const [draft, setDraft] = useState<Draft>();
 
+  /** A user who cannot pay the batch now may pay its rows singly, which a later review must find. */
+  function recordRefusal(name: string) {
+    if (name !== "") wallet.recordBatchStart(name, { signal }).catch(() => {});
+  }
+
   async function showReview(name: string, rows: BatchRow[], ignoredColumns: string[] = []) {
-    setDraft(await reviewDraft(wallet, { name, rows, ignoredColumns, maxFee: fee }, signal));
+    try {
+      const next = await reviewDraft(wallet, { name, rows, ignoredColumns, maxFee: fee }, signal);
+      const { review } = next;
+      if (needsConfirmation(review) || review.requiredAmount > review.balance)
+        recordRefusal(next.id);
+      setDraft(next);
+    } catch (error) {
+      recordRefusal(name);
+      throw error;
+    }
   }
 
   return (
@@ -223,8 +237,14 @@ export function BatchPanel({ session, ledgerCount, fee, newestEntries }: Props) 
                   const bytes = await readFileBytes(input);
                   if (!bytes) throw new InputError("Choose a file.");
                   const text = new TextDecoder().decode(bytes);
-                  const rows = parseBatchFile(text, ledgerCount);
-                  return { rows, ignoredColumns: listIgnoredColumns(text) };
+                  try {
+                    const rows = parseBatchFile(text, ledgerCount);
+                    return { rows, ignoredColumns: listIgnoredColumns(text) };
+                  } catch (error) {
+                    const name = input.form?.elements.namedItem("name") as HTMLInputElement;
+                    recordRefusal(name.value.trim());
+                    throw error;
+                  }
                 },
               },
               name: {

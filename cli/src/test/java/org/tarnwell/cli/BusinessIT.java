@@ -40,8 +40,10 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tarnwell.cli.cluster.ClusterSpec;
 import org.tarnwell.cli.cluster.LedgerSpec;
+import org.tarnwell.client.BatchIds;
 import org.tarnwell.client.KeyFile;
 import org.tarnwell.client.KeyFiles;
+import org.tarnwell.client.RequestIds;
 import org.tarnwell.protocol.wallet.Address;
 
 /** Payrolls, checkouts, fees and keys, through the command line. The tests share one cluster. */
@@ -92,6 +94,20 @@ class BusinessIT {
     payee = directory.resolve("payee.key");
     payerAddress = cluster.createFundedWallet(payer, 0, OPENING_BALANCE);
     payeeAddress = cluster.createWallet(payee, 1);
+  }
+
+  @Test
+  void invalidFileDatesItsBatch() throws Exception {
+    Path file = Files.writeString(directory.resolve("invalid.csv"), "address,amount\nnobody,5\n");
+    UUID partId = RequestIds.derivePartId(BatchIds.deriveBatchUuid("March"), 0);
+    cluster
+        .runWallet("pay-batch", payer, file, "--id", "March", "--dry-run")
+        .requireFailure("invalid.csv:2");
+    assertThat(cluster.runWallet("status", payer, "--id", partId).getString("status"))
+        .isEqualTo("unknown");
+    cluster.runWallet("pay-batch", payer, file, "--id", "March").requireFailure("invalid.csv:2");
+    assertThat(cluster.runWallet("status", payer, "--id", partId).getString("status"))
+        .isEqualTo("expired");
   }
 
   @Test

@@ -284,6 +284,12 @@ class GatewayIT {
     partial.requireProblem(409, "Do not send it again");
     assertThat(partial.getField("payments"))
         .containsSubsequence("completed", "refunded", "unknown_recipient");
+    assertThat(
+            cluster
+                .runWallet("status", exportKey("0.payer"), "--id", partial.getField("id"))
+                .toString())
+        .contains("1 rows are completed, 1 have failed")
+        .doesNotContain("Ask again");
     sendPost(splits, "g", createSplit(createPayment(unopened, 1))).requireStatus(402);
   }
 
@@ -467,8 +473,7 @@ class GatewayIT {
         .containsExactly(200, 200, 402, 402, 402, 402, 402, 402);
     sendToBoth(captures, "c", "{'amount': 50, 'is_final': true}").requireStatus(200);
     sendToBoth(captures, "b", "{'amount': 400}").requireStatus(200);
-    Reply changedFlag = sendPost(captures, "c", "{'amount': 50}");
-    expectFailure("gateway-capture-ignores-final-flag", () -> changedFlag.requireStatus(409));
+    sendPost(captures, "c", "{'amount': 50}").requireProblem(409, "final capture");
 
     String refunds = received + "/payments/" + paymentId + "/refunds";
     sendToBoth(refunds, "d", "{'amount': 100}").requireStatus(200);

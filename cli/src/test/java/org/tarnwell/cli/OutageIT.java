@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
@@ -64,6 +65,33 @@ class OutageIT {
   @AfterEach
   void restartProcesses() throws Exception {
     cluster.runCluster("up").requireSuccess();
+  }
+
+  @Test
+  void recoveryWithoutTheChainRetiresTheKeyAndIsUnfinished() throws Exception {
+    Path shop = directory.resolve("shop.key");
+    String address = cluster.createWallet(shop, 1);
+    String publicKey = cluster.runWallet("keys", shop).requireSuccess().getString("signing_key");
+    String payerAddress = cluster.runWallet("balance", payer).getString("address");
+    String holdId =
+        cluster
+            .runWallet(
+                "hold create", payer, "--to", address, "--amount", 50, "--public-key", publicKey)
+            .requireSuccess()
+            .getString("id");
+    Callable<CommandRun> captureTooMuch =
+        () ->
+            cluster.runWallet(
+                "hold capture", shop, "--payer", payerAddress, "--hold", holdId, "--amount", 51);
+    assertThat(captureTooMuch.call().getString("reason")).isEqualTo("limit_exceeded");
+
+    cluster.processes.getChain().killProcess();
+    Path recoveryKey = directory.resolve("shop.key.recovery");
+    CommandRun recovery =
+        cluster.runWallet("recover", recoveryKey, "--output", directory.resolve("new.key"));
+
+    assertThat(recovery.requireFailure("have not confirmed the new key").exitCode()).isEqualTo(4);
+    TestCluster.waitUntil(captureTooMuch, run -> !run.output().contains("limit_exceeded"));
   }
 
   @Test

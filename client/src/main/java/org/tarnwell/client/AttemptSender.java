@@ -14,6 +14,7 @@ import org.tarnwell.protocol.verification.AbsenceBound;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Precondition;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 
@@ -190,6 +191,7 @@ final class AttemptSender {
     SlotReader slots =
         new SlotReader(client, wallet, MAX_REFUND_SLOTS, listSlotIds, payer.ledger());
     long remainingAmount = credit.amount();
+    int knownEpoch = 0;
     for (; ; slots.resumeReading()) {
       for (RequestResult earlier; (earlier = slots.readNextResult(deadlineNs)) != null; ) {
         Payment payment = findPayment(earlier, payer);
@@ -205,6 +207,15 @@ final class AttemptSender {
         if (payment != null && !earlier.hasFailed()) {
           remainingAmount -= payment.amount();
         }
+      }
+      int epoch = slots.getView().map(view -> view.header().epoch()).orElse(0);
+      boolean mayBeVoid = epoch > knownEpoch && slots.hasOutcomeBefore(epoch);
+      knownEpoch = epoch;
+      if (mayBeVoid) {
+        // The client read these outcomes before it knew where their epoch ended.
+        slots = new SlotReader(client, wallet, MAX_REFUND_SLOTS, listSlotIds, payer.ledger());
+        remainingAmount = credit.amount();
+        continue;
       }
       if (slots.getFreeSlotIndex() < 0) {
         throw new ClientException(
@@ -231,9 +242,11 @@ final class AttemptSender {
       }
       checkFee.run();
       try {
-        RequestResult result = Scheduler.awaitResult(sender.sendIfAbsent(id, transfer, deadlineNs));
-        // A cancellation has no memo, so no repeat could return it.
-        if (!refund.isFailureFinal() || result.status() != Status.EXPIRED) {
+        RequestSender epochSender = new RequestSender(sender, new Precondition(epoch, List.of()));
+        RequestResult result =
+            Scheduler.awaitResult(epochSender.sendIfAbsent(id, transfer, deadlineNs));
+        // After a cancellation, another slot may hold this refund.
+        if (result.status() != Status.EXPIRED) {
           return result.outcome() == null ? result.withId(NO_ID) : result;
         }
       } catch (ConflictException taken) {

@@ -74,7 +74,7 @@ final class BatchReader {
 
   private long historyCursor;
   private boolean hasReadHistory;
-  private boolean hasSlotWithoutPart;
+  private boolean hasEarlierRejection;
   private long startTimeMillis;
   private int partCount;
   private volatile boolean isSending;
@@ -127,8 +127,12 @@ final class BatchReader {
     return partCount;
   }
 
-  boolean hasSlotWithoutPart() {
-    return hasSlotWithoutPart;
+  /**
+   * Returns the last epoch that may execute this run's parts, or 0 for any. A declared base can
+   * void a row's rejection, and a repeat then pays that row in another slot than this run does.
+   */
+  int getLastEpoch() {
+    return hasEarlierRejection ? firstView.header().epoch() : 0;
   }
 
   /** Returns the earliest ledger time of this run and of the batch's outcomes. */
@@ -282,6 +286,7 @@ final class BatchReader {
   private void recordFailure(Payment payment, RequestResult result) {
     plan.markFailed(result.id());
     if (!isSending) {
+      hasEarlierRejection |= result.status() == Status.REJECTED;
       listener.onEarlierFailure(payment, result);
     }
   }
@@ -346,7 +351,6 @@ final class BatchReader {
   }
 
   private void addLegacySlot(Address recipient, RequestResult result) {
-    hasSlotWithoutPart = true;
     recordTime(Objects.requireNonNull(result.outcome()));
     Payment payment = AttemptSender.findPayment(result, recipient);
     if (payment == null) {

@@ -115,12 +115,19 @@ final class BatchSender implements BatchReader.Listener {
   }
 
   /**
-   * Leaves the balance to the ledger. Reads the history only if a repair has voided a part, which
-   * may have had recipients that the rows lack.
+   * Leaves the balance to the ledger. Reads the history only if a declared base may have voided a
+   * part, whose recipients the rows may lack.
    */
   List<RequestResult> sendUnreviewedRows() throws InterruptedException {
     reader.readPayments();
-    findOpenRows(reader.hasSlotWithoutPart() ? new BatchHistory(batchUuid, Stream.empty()) : null);
+    boolean mayLackPart =
+        plan.hasOpenRows()
+            && client
+                .getGapScanner()
+                .mayHaveGaps(
+                    payer.wallet().address().ledger(),
+                    reader.getFirstView().header().chainHeight());
+    findOpenRows(mayLackPart ? new BatchHistory(batchUuid, Stream.empty()) : null);
     return sendOpenRows(null);
   }
 
@@ -320,21 +327,28 @@ final class BatchSender implements BatchReader.Listener {
       }
     } catch (RuntimeException refusal) {
       if (reader.getPartCount() + reader.getClaims().getRecordCount() == 0) {
-        commitEmptyPart(refusal);
+        try {
+          Scheduler.awaitResult(commitEmptyPart(client, payer.sender(), batchUuid));
+        } catch (ClientException failure) {
+          refusal.addSuppressed(failure);
+        }
       }
       throw refusal;
     }
   }
 
   /** Dates the batch, so that a row which is now paid by hand is refused at any later time. */
-  private void commitEmptyPart(RuntimeException refusal) throws InterruptedException {
+  static CompletableFuture<?> commitEmptyPart(
+      NetworkClient client, RequestSender sender, UUID batchUuid) {
     UUID id = RequestIds.derivePartId(batchUuid, 0);
-    try {
-      Scheduler.awaitResult(
-          payer.sender().sendIfAbsent(id, new Action.Cancel(), client.computeDeadlineNs()));
-    } catch (ClientException failure) {
-      refusal.addSuppressed(failure);
-    }
+    return sender
+        .sendIfAbsent(id, new Action.Cancel(), client.computeDeadlineNs())
+        .thenAccept(
+            part -> {
+              if (part.outcome() == null) {
+                throw new ClientException(ProblemCode.TIMEOUT, part.detail());
+              }
+            });
   }
 
   static void refuseSimilarRows(BatchReview review) {

@@ -12,6 +12,7 @@ import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Grant;
@@ -39,7 +40,7 @@ public final class Grantee {
   private final RequestSender sender;
   private final RequestSender finalSender;
 
-  /** Only supplies the fee and its limit. */
+  /** Only supplies the fee, its limit and the aliases. */
   private final Wallet payer;
 
   Grantee(
@@ -73,6 +74,11 @@ public final class Grantee {
   /** See {@link Wallet#withMaxFee}. */
   public Grantee withMaxFee(long maxFee) {
     return new Grantee(client, reader, grantId, replacedKey, payer.withMaxFee(maxFee));
+  }
+
+  /** See {@link Wallet#withAliases}. */
+  public Grantee withAliases(List<UUID> aliases) {
+    return new Grantee(client, reader, grantId, replacedKey, payer.withAliases(aliases));
   }
 
   /**
@@ -111,14 +117,17 @@ public final class Grantee {
    * As {@link #sendPayment}. With a hash lock, memo must start with the preimage in hexadecimal.
    *
    * @param isFinal whether the debit also ends the hold. If id has made a debit that did not, and
-   *     the hold has an amount left, the call fails with {@link ConflictException}.
+   *     the hold has an amount left, the call fails with {@link ConflictException}. So does the
+   *     repeat of a final capture without it.
    */
   public CompletableFuture<RequestResult> captureHold(
       UUID id, Address payee, long amount, String memo, boolean isFinal) {
     return runRequest(
         id,
         grantee ->
-            payer
+            grantee
+                .payer
+                .withAliases(payer.getAliases().stream().map(grantee::deriveId).toList())
                 .submitWithFee(
                     isFinal ? grantee.finalSender : grantee.sender,
                     grantee.deriveId(id),
@@ -128,7 +137,20 @@ public final class Grantee {
                     result ->
                         isFinal
                             ? grantee.confirmEnd(result)
-                            : CompletableFuture.completedFuture(result)));
+                            : CompletableFuture.completedFuture(requireNotFinal(result))));
+  }
+
+  private static RequestResult requireNotFinal(RequestResult capture) {
+    ResultProof debit = capture.outcome();
+    if (debit != null
+        && capture.getEntry() != null
+        && OutcomeChecks.hasNonce(debit, GrantUse.FINAL_NONCE)) {
+      throw new ConflictException(
+          "id=%s has paid as a final capture, which has ended the hold. Do not capture again"
+              .formatted(capture.id()),
+          debit);
+    }
+    return capture;
   }
 
   /** Ends the grant or hold. The result is REJECTED with NO_GRANT if it is not open. */

@@ -29,6 +29,7 @@ record KeyAnnouncer(NetworkClient client, WalletReader reader, Signer signer) {
     try {
       ledgerCount = chain.retryQuery(chain::getSummary, computeDeadlineNs()).ledgerCount();
     } catch (ClientException _) {
+      queueNotices(sender, ownLedger);
       Scheduler.awaitResult(ownAnnouncement);
       return describeUnconfirmed("the chain did not list the ledgers, so they");
     }
@@ -43,6 +44,21 @@ record KeyAnnouncer(NetworkClient client, WalletReader reader, Signer signer) {
             .boxed()
             .toList();
     return unconfirmedLedgers.isEmpty() ? "" : describeUnconfirmed("ledgers=" + unconfirmedLedgers);
+  }
+
+  /** Ledgers are numbered without gaps, and the wallet's ledger rejects the first unknown one. */
+  private void queueNotices(RequestSender sender, int ownLedger) throws InterruptedException {
+    boolean isQueued = true;
+    for (int ledger = 0; isQueued; ledger++) {
+      isQueued =
+          ledger == ownLedger
+              || Scheduler.awaitResult(
+                  sender
+                      .sendWithWork(new Action.AnnounceKey(ledger), computeDeadlineNs())
+                      .handle(
+                          (result, _) ->
+                              result != null && result.status() == RequestResult.Status.COMPLETED));
+    }
   }
 
   /** Completes with whether ledger has proven the succession. */

@@ -20,6 +20,7 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Precondition;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
@@ -213,6 +214,8 @@ final class PartSender {
     }
     Action part =
         new Action.MultiTransfer(claimedRows, payer.maxFee, nonce, payer.isAtomic, payer.batchId);
+    int lastEpoch = reader.getLastEpoch();
+    Precondition precondition = lastEpoch == 0 ? null : new Precondition(lastEpoch, List.of());
     while (true) {
       long expiry =
           Scheduler.awaitResult(client.chooseExpiry(wallet.address().ledger(), deadlineNs));
@@ -220,7 +223,9 @@ final class PartSender {
         commitClaim(expiry, deadlineNs);
       }
       SignedRequest signed =
-          SignedRequest.signRequest(payer.signer, new Request(wallet.address(), id, expiry, part));
+          SignedRequest.signRequest(
+              payer.signer,
+              new Request(wallet.address(), id, expiry, part, null, null, precondition));
       hasSubmittedPart = true;
       CompletableFuture<Optional<Answer.Outcome>> outcome =
           client.getRequestTracker().submitRequest(wallet, signed, finalCodes, deadlineNs);
@@ -268,6 +273,11 @@ final class PartSender {
   private void addOutcome(ResultProof outcome) throws InterruptedException {
     Result part = outcome.result();
     reader.addPart(part, !(part instanceof Result.RowOutcomes applied && isOwn(applied.request())));
+    if (reader.getLastEpoch() != 0
+        && outcome.header().getHeader().epoch() > reader.getLastEpoch()) {
+      throw new ClientException(
+          ProblemCode.UNAVAILABLE, "the ledger has started a new epoch; repeat the batch");
+    }
     if (part instanceof Result.Rejection rejection && isOwn(rejection.request())) {
       // The reason concerns the payer, such as its balance, so it holds for the later parts too.
       closeRows(

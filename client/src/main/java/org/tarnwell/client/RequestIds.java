@@ -78,7 +78,8 @@ public final class RequestIds {
     return deriveLabelId("row:" + splitId + ":" + rowIndex);
   }
 
-  static UUID derivePartId(UUID batchUuid, int partIndex) {
+  /** Returns the id of the request that is a batch's part. */
+  public static UUID derivePartId(UUID batchUuid, int partIndex) {
     return deriveId(batchUuid, "part:" + partIndex);
   }
 

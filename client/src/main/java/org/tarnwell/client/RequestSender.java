@@ -21,6 +21,7 @@ import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.GrantIds;
 import org.tarnwell.protocol.wallet.GrantUse;
+import org.tarnwell.protocol.wallet.Precondition;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
@@ -41,7 +42,8 @@ final class RequestSender {
   private final RequestSigner signer;
   private final @Nullable PendingRequests pending;
   private final @Nullable GrantUse grant;
-  private final AtomicInteger storedSendCount = new AtomicInteger();
+  private final @Nullable Precondition precondition;
+  private final AtomicInteger storedSendCount;
 
   RequestSender(
       NetworkClient client, WalletReader wallet, Signer signer, @Nullable PendingRequests pending) {
@@ -66,6 +68,21 @@ final class RequestSender {
             client.getQueueingDelay(wallet.address().ledger()));
     this.publicKey = signer.getPublicKey();
     this.pending = pending;
+    this.precondition = null;
+    this.storedSendCount = new AtomicInteger();
+  }
+
+  /** Copies original, to sign every request with precondition. */
+  RequestSender(RequestSender original, @Nullable Precondition precondition) {
+    this.grant = original.grant;
+    this.client = original.client;
+    this.tracker = original.tracker;
+    this.wallet = original.wallet;
+    this.signer = original.signer;
+    this.publicKey = original.publicKey;
+    this.pending = original.pending;
+    this.precondition = precondition;
+    this.storedSendCount = original.storedSendCount;
   }
 
   /** Sends action under an id that was never signed before. */
@@ -498,6 +515,7 @@ final class RequestSender {
   }
 
   private Request createRequest(UUID id, long expiry, Action action) {
-    return new Request(wallet.address(), id, expiry, action, grant);
+    UUID nonce = grant != null && grant.isFinal() ? GrantUse.FINAL_NONCE : null;
+    return new Request(wallet.address(), id, expiry, action, grant, nonce, precondition);
   }
 }

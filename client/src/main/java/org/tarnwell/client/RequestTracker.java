@@ -275,7 +275,10 @@ final class RequestTracker {
         : Optional.of(Scheduler.awaitResult(finishOutcome(reader, id, debit.get(), deadlineNs)));
   }
 
-  /** Returns the first of aliases that has an outcome, unless id has one; otherwise id. */
+  /**
+   * Returns the first of id and aliases with an outcome other than a cancellation, or else a
+   * cancelled alias, or else id.
+   */
   UUID resolveId(WalletReader wallet, UUID id, List<UUID> aliases, long deadlineNs)
       throws InterruptedException {
     List<UUID> others = aliases.stream().filter(alias -> !alias.equals(id)).distinct().toList();
@@ -285,21 +288,29 @@ final class RequestTracker {
       Scheduler.awaitResult(
           CompletableFuture.allOf(lookups.toArray(CompletableFuture[]::new))
               .completeOnTimeout(null, ALIAS_WAIT_MS, TimeUnit.MILLISECONDS));
+      UUID defaultId = id;
       for (int index = 0; index < others.size(); index++) {
         CompletableFuture<Optional<Answer.Outcome>> lookup = lookups.get(index);
         // An absence needs a majority of the members, and the outcome of id only one node.
         if ((!lookup.isDone() || Scheduler.awaitResult(lookup).isPresent())
-            && findCurrentOutcome(wallet, id, deadlineNs).isPresent()) {
+            && isUncancelled(findCurrentOutcome(wallet, id, deadlineNs))) {
           return id;
         }
-        if (Scheduler.awaitResult(lookup).isPresent()) {
+        if (isUncancelled(Scheduler.awaitResult(lookup))) {
           return others.get(index);
         }
+        defaultId = Scheduler.awaitResult(lookup).isPresent() ? others.get(index) : defaultId;
       }
-      return id;
+      return defaultId;
     } finally {
       lookups.forEach(Scheduler::abandonFuture);
     }
+  }
+
+  private static boolean isUncancelled(Optional<Answer.Outcome> outcome) {
+    return outcome.isPresent()
+        && !(outcome.get().proof().result() instanceof Result.Rejection rejection
+            && rejection.request().action() instanceof Action.Cancel);
   }
 
   /** Returns the verified outcome, or nothing if neither the leader nor a majority knows one. */

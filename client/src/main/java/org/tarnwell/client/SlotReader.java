@@ -27,6 +27,7 @@ final class SlotReader {
 
   private final Set<UUID> usedIds = new HashSet<>();
   private final Queue<Map.Entry<UUID, Answer.Outcome>> unreportedOutcomes = new ArrayDeque<>();
+  private int oldestOutcomeEpoch = Integer.MAX_VALUE;
   private int slotIndex;
   private boolean isComplete;
   private Optional<WalletView> view = Optional.empty();
@@ -79,6 +80,11 @@ final class SlotReader {
     return view;
   }
 
+  /** Returns whether an outcome was found whose epoch precedes epoch. */
+  boolean hasOutcomeBefore(int epoch) {
+    return oldestOutcomeEpoch < epoch;
+  }
+
   /** Returns whether the slot has an outcome now. */
   private boolean readFirstUnusedSlot(long deadlineNs) throws InterruptedException {
     for (UUID id : listSlotIds.apply(slotIndex)) {
@@ -119,6 +125,10 @@ final class SlotReader {
   private void addOutcomes(Map<UUID, Answer.Outcome> outcomes) {
     usedIds.addAll(outcomes.keySet());
     unreportedOutcomes.addAll(outcomes.entrySet());
+    for (Answer.Outcome outcome : outcomes.values()) {
+      oldestOutcomeEpoch =
+          Math.min(oldestOutcomeEpoch, outcome.proof().header().getHeader().epoch());
+    }
     while (slotIndex < slotCount
         && listSlotIds.apply(slotIndex).stream().anyMatch(usedIds::contains)) {
       slotIndex++;

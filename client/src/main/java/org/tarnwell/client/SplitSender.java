@@ -2,6 +2,7 @@ package org.tarnwell.client;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -73,6 +74,7 @@ record SplitSender(NetworkClient client, WalletReader wallet) {
         if (missingRows.size() == openRows.size()) {
           throw refusal;
         }
+        requireSameVoidRequest(id, rows, outcomes);
         openRows = missingRows;
         continue;
       }
@@ -119,6 +121,21 @@ record SplitSender(NetworkClient client, WalletReader wallet) {
             throw new ConflictException(id, outcome.proof());
           }
         });
+  }
+
+  /** Only the nonce of a repeated debit tells a void row from one that an edit has added. */
+  private void requireSameVoidRequest(
+      UUID id, List<Action.Row> rows, Map<UUID, Answer.Outcome> outcomes) {
+    Request split =
+        new Request(wallet.address(), id, 0, new Action.MultiTransfer(rows, 0, id, true));
+    UUID nonce = Objects.requireNonNull(split.computeSplitNonce());
+    List<ResultProof> proofs = outcomes.values().stream().map(Answer.Outcome::proof).toList();
+    if (proofs.stream().noneMatch(proof -> OutcomeChecks.hasNonce(proof, nonce))) {
+      throw new ConflictException(
+          "id=%s has paid %d of these rows, but its request had other rows, or preceded format 5; nothing was sent"
+              .formatted(id, proofs.size()),
+          proofs.getFirst());
+    }
   }
 
   private boolean isOutcomeOf(Action.Row row, Answer.Outcome outcome) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -27,6 +28,7 @@ import org.tarnwell.protocol.wallet.AccountAddress;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Precondition;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
 import org.tarnwell.protocol.wallet.SignedRequest;
@@ -53,6 +55,7 @@ public final class Wallet {
   private final StatusFallback fallback;
   private final @Nullable Long maxFee;
   private final boolean hasAtomicBatches;
+  private final List<UUID> aliases;
 
   Wallet(
       NetworkClient client, WalletReader reader, Signer signer, @Nullable PendingRequests pending) {
@@ -67,9 +70,11 @@ public final class Wallet {
     this.fallback = new StatusFallback(client, reader, incoming, attempts);
     this.maxFee = null;
     this.hasAtomicBatches = false;
+    this.aliases = List.of();
   }
 
-  private Wallet(Wallet original, @Nullable Long maxFee, boolean hasAtomicBatches) {
+  private Wallet(
+      Wallet original, @Nullable Long maxFee, boolean hasAtomicBatches, List<UUID> aliases) {
     this.client = original.client;
     this.reader = original.reader;
     this.signer = original.signer;
@@ -81,6 +86,7 @@ public final class Wallet {
     this.fallback = original.fallback;
     this.maxFee = maxFee;
     this.hasAtomicBatches = hasAtomicBatches;
+    this.aliases = aliases;
   }
 
   public Address getAddress() {
@@ -105,14 +111,27 @@ public final class Wallet {
     if (maxFee < 0) {
       throw new IllegalArgumentException("maxFee=" + maxFee + " must not be negative");
     }
-    return new Wallet(this, maxFee, hasAtomicBatches);
+    return new Wallet(this, maxFee, hasAtomicBatches, aliases);
   }
 
   /**
    * Returns this wallet, but a batch has at most 256 rows, and debits all its unpaid rows or none.
    */
   public Wallet withAtomicBatches() {
-    return new Wallet(this, maxFee, true);
+    return new Wallet(this, maxFee, true, aliases);
+  }
+
+  /**
+   * Returns this wallet for one request, which another client may be sending under one of at most 2
+   * aliases. If both name the other's id, only one applies, and both get its result. Take the id
+   * from {@link #resolveId}, since the ledger compares only the last 60 blocks.
+   */
+  public Wallet withAliases(List<UUID> aliases) {
+    return new Wallet(this, maxFee, hasAtomicBatches, List.copyOf(aliases));
+  }
+
+  List<UUID> getAliases() {
+    return aliases;
   }
 
   public WalletGrants getGrants() {
@@ -173,7 +192,27 @@ public final class Wallet {
    * a payment request or to the recovery key fails with {@link ReservedIdException}.
    */
   public CompletableFuture<RequestResult> submitOnce(UUID id, Action action) {
-    return sender.sendOnce(id, action, client.computeDeadlineNs());
+    return sendOnce(sender, id, action, client.computeDeadlineNs());
+  }
+
+  private CompletableFuture<RequestResult> sendOnce(
+      RequestSender requests, UUID id, Action action, long deadlineNs) {
+    if (aliases.isEmpty() || aliases.stream().allMatch(id::equals)) {
+      return requests.sendOnce(id, action, deadlineNs);
+    }
+    return client.runRequest(
+        id,
+        () -> {
+          RequestSender exclusive = new RequestSender(requests, new Precondition(0, aliases));
+          RequestResult result = Scheduler.awaitResult(exclusive.sendOnce(id, action, deadlineNs));
+          ResultProof cancellation = result.outcome();
+          if (result.status() != RequestResult.Status.EXPIRED || cancellation == null) {
+            return result;
+          }
+          reader.outcomes().requireUpdate(cancellation.header().getHeader().height());
+          UUID usedId = client.getRequestTracker().resolveId(reader, id, aliases, deadlineNs);
+          return requests.findRepeat(usedId, action, deadlineNs).orElse(result);
+        });
   }
 
   /**
@@ -196,7 +235,7 @@ public final class Wallet {
               long limit = getFeeLimit(amount);
               Action action = createAction.apply(limit);
               return fee <= limit
-                  ? requests.sendOnce(id, action, deadlineNs)
+                  ? sendOnce(requests, id, action, deadlineNs)
                   : client.runBlocking(
                       () ->
                           requests
@@ -236,7 +275,8 @@ public final class Wallet {
 
   /**
    * Returns the id under which to send or look up a request that another client may have sent under
-   * one of aliases: the first with an outcome, unless id has one, and otherwise id.
+   * one of aliases: the first with an outcome, unless id has one, and otherwise id. A cancellation
+   * yields to any other outcome.
    */
   public CompletableFuture<UUID> resolveId(UUID id, List<UUID> aliases) {
     long deadlineNs = client.computeDeadlineNs();
@@ -302,7 +342,7 @@ public final class Wallet {
       List<Payment> rows,
       Consumer<BatchReview> checkReview,
       BiConsumer<Integer, RequestResult> onResult) {
-    return runBatch(batchId, rows, true, onResult, batch -> batch.sendRows(checkReview));
+    return sendRows(batchId, rows, true, checkReview, onResult);
   }
 
   /**
@@ -315,7 +355,38 @@ public final class Wallet {
       List<Payment> rows,
       Consumer<BatchReview> checkReview,
       BiConsumer<Integer, RequestResult> onResult) {
-    return runBatch(batchId, rows, false, onResult, batch -> batch.sendRows(checkReview));
+    return sendRows(batchId, rows, false, checkReview, onResult);
+  }
+
+  private CompletableFuture<List<RequestResult>> sendRows(
+      String batchId,
+      List<Payment> rows,
+      boolean keepsProofs,
+      Consumer<BatchReview> checkReview,
+      BiConsumer<Integer, RequestResult> onResult) {
+    Callable<List<RequestResult>> run =
+        prepareBatch(batchId, rows, keepsProofs, onResult, batch -> batch.sendRows(checkReview));
+    return client.runBlocking(
+        () -> {
+          try {
+            return run.call();
+          } catch (InvalidRowException | UnusualFeeException refusal) {
+            // A conflict follows an earlier record of the batch, or the review's own.
+            if (refusal.getCode() != ProblemCode.CONFLICT) {
+              Scheduler.awaitResult(recordBatchStart(batchId).handle((_, _) -> refusal));
+            }
+            throw refusal;
+          }
+        });
+  }
+
+  /**
+   * Dates a batch that has no record yet, so that its later runs refuse a row that is paid singly
+   * from now on. A refused run does this itself; call it if the rows cannot even be parsed. It
+   * moves no money. Fails with TIMEOUT if the ledger does not answer.
+   */
+  public CompletableFuture<?> recordBatchStart(String batchId) {
+    return BatchSender.commitEmptyPart(client, sender, BatchIds.deriveBatchUuid(batchId));
   }
 
   public CompletableFuture<List<RequestResult>> sendBatch(
@@ -373,28 +444,36 @@ public final class Wallet {
 
   private <T> CompletableFuture<T> runBatch(
       String batchId,
+      List<Payment> rows,
+      boolean keepsProofs,
+      BiConsumer<Integer, RequestResult> onResult,
+      BatchOperation<T> operation) {
+    return client.runBlocking(prepareBatch(batchId, rows, keepsProofs, onResult, operation));
+  }
+
+  private <T> Callable<T> prepareBatch(
+      String batchId,
       List<Payment> callerRows,
       boolean keepsProofs,
       BiConsumer<Integer, RequestResult> onResult,
       BatchOperation<T> operation) {
     List<Payment> rows = List.copyOf(callerRows);
     UUID uuid = BatchIds.deriveBatchUuid(batchId);
-    return client.runBlocking(
-        () -> {
-          requireValidRows(rows);
-          long minAmount = rows.stream().mapToLong(Payment::amount).min().orElse(0);
-          PartSender.Payer payer =
-              new PartSender.Payer(
-                  reader,
-                  signer,
-                  sender,
-                  getFeeLimit(minAmount),
-                  fee -> checkFee(fee, minAmount),
-                  hasAtomicBatches,
-                  BatchIds.formatStoredId(batchId));
-          return operation.runOperation(
-              new BatchSender(client, payer, uuid, rows, keepsProofs, onResult));
-        });
+    return () -> {
+      requireValidRows(rows);
+      long minAmount = rows.stream().mapToLong(Payment::amount).min().orElse(0);
+      PartSender.Payer payer =
+          new PartSender.Payer(
+              reader,
+              signer,
+              sender,
+              getFeeLimit(minAmount),
+              fee -> checkFee(fee, minAmount),
+              hasAtomicBatches,
+              BatchIds.formatStoredId(batchId));
+      return operation.runOperation(
+          new BatchSender(client, payer, uuid, rows, keepsProofs, onResult));
+    };
   }
 
   private void requireValidRows(List<Payment> rows) {

@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.wallet.Address;
@@ -164,6 +166,24 @@ class BatchOverlapTest extends NetworkFixture {
         ProblemCode.INVALID_TRANSACTION);
     wallet.sendPayment(RECIPIENT, 5, "by hand").join();
     source.timeMillis += Duration.ofDays(60).toMillis();
+    assertThatThrownBy(sendRows("March", SALARY)::join).hasMessageContaining("outside this batch");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"amount", "ledger", "fee", "file"})
+  void runThatIsRefusedBeforeItsReviewDatesTheBatch(String defect) {
+    Payment absent = new Payment(new Address(9, OTHER.key()), 5, "");
+    CompletableFuture<?> run =
+        switch (defect) {
+          case "amount" -> sendRows("March", SALARY, new Payment(OTHER, 0, ""));
+          case "ledger" -> sendRows("March", SALARY, absent);
+          case "fee" -> wallet.withMaxFee(0).sendBatch("March", List.of(SALARY), (_, _) -> {});
+          default -> wallet.recordBatchStart("March");
+        };
+    assertThat(run.handle((_, failure) -> failure != null).join())
+        .isEqualTo(!defect.equals("file"));
+    wallet.sendPayment(RECIPIENT, 5, "by hand").join();
+    source.timeMillis += Duration.ofDays(6).toMillis();
     assertThatThrownBy(sendRows("March", SALARY)::join).hasMessageContaining("outside this batch");
   }
 

@@ -73,7 +73,7 @@ class BatchTest extends NetworkFixture {
   }
 
   @Test
-  void invalidRowIsNamedAndNothingIsSent() {
+  void invalidRowIsNamedAndNothingIsPaid() {
     for (Payment invalid :
         List.of(
             new Payment(RECIPIENT, 0, ""),
@@ -85,7 +85,7 @@ class BatchTest extends NetworkFixture {
               InvalidRowException.class,
               exception -> assertThat(exception.getRowIndex()).isEqualTo(1));
     }
-    assertThat(listSubmissions()).isEmpty();
+    assertOnlyBatchStartIsSent(ID);
   }
 
   @Test

@@ -40,6 +40,7 @@ import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Grant;
 import org.tarnwell.protocol.wallet.GrantTerms;
+import org.tarnwell.protocol.wallet.Precondition;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
@@ -85,6 +86,7 @@ final class FakeLedger {
   volatile boolean marksEverySalt = true;
 
   private final Map<PublicKey, List<ResultProof>> histories = new HashMap<>();
+  private final Map<UUID, UUID> creditNonces = new HashMap<>();
   private final List<UpdateId> updateIds = new ArrayList<>();
   private Header head;
   private long channelSequence;
@@ -153,6 +155,9 @@ final class FakeLedger {
     if (outcomes.containsKey(request.id())) {
       return outcomes.get(request.id());
     }
+    if (violatesPrecondition(request)) {
+      return saveCancellation(request);
+    }
     Action.Transfer transfer = (Action.Transfer) request.action();
     Address sender = request.wallet();
     Address recipient = transfer.recipient();
@@ -179,7 +184,7 @@ final class FakeLedger {
     boolean isRejected = amount > OPENING_BALANCE || isRejecting;
     List<ResultProof> saved =
         isRejected
-            ? saveResults(new Result.Rejection(request, Reason.INSUFFICIENT_FUNDS))
+            ? saveResults(new Result.Rejection(request.removeNonce(), Reason.INSUFFICIENT_FUNDS))
             : destination == this ? saveResults(debit, credit) : saveResults(debit);
     if (destination != this && !isRejected) {
       Reason reason =
@@ -213,10 +218,27 @@ final class FakeLedger {
     return outcomes.get(request.id());
   }
 
+  boolean violatesPrecondition(Request request) {
+    Precondition precondition = request.precondition();
+    return precondition != null
+        && ((precondition.epoch() != 0 && precondition.epoch() < currentEpoch)
+            || precondition.unusedIds().stream().anyMatch(outcomes::containsKey));
+  }
+
+  Answer.Outcome saveCancellation(Request request) {
+    Request cancel =
+        new Request(
+            request.wallet(), request.id(), request.expiry(), new Action.Cancel(), request.grant());
+    return saveOutcome(request.id(), new Result.Rejection(cancel, Reason.EXPIRED));
+  }
+
   /** Applies the rows in turn, or none. Answers CONFLICT if the id of one is used. */
   synchronized Answer applyRows(Request request, List<FakeLedger> ledgers) {
     if (outcomes.containsKey(request.id())) {
       return outcomes.get(request.id());
+    }
+    if (violatesPrecondition(request)) {
+      return saveCancellation(request);
     }
     Action.MultiTransfer part = (Action.MultiTransfer) request.action();
     if (part.rows().stream().anyMatch(row -> outcomes.containsKey(row.id()))) {
@@ -228,7 +250,8 @@ final class FakeLedger {
             .mapToLong(row -> row.amount() + fee)
             .sum();
     if (isRejecting || requiredAmount > getState(request.wallet().key()).balance() - heldAmount) {
-      return saveOutcome(request.id(), new Result.Rejection(request, Reason.INSUFFICIENT_FUNDS));
+      return saveOutcome(
+          request.id(), new Result.Rejection(request.removeNonce(), Reason.INSUFFICIENT_FUNDS));
     }
     List<Result.RowOutcome> rowOutcomes = new ArrayList<>();
     isApplyingRows = true;
@@ -240,13 +263,14 @@ final class FakeLedger {
         rowOutcomes.add(new Result.RowOutcome(Reason.UNKNOWN_LEDGER, 0));
         continue;
       }
+      creditNonces.put(row.id(), request.computeSplitNonce());
       Answer.Outcome outcome = applyTransfer(rowRequest, ledgers.get(row.recipient().ledger()));
       rowOutcomes.add(
           new Result.RowOutcome(
               null, ((Result.Posting) outcome.proof().result()).channelSequence()));
     }
     isApplyingRows = false;
-    return saveOutcome(request.id(), new Result.RowOutcomes(request, rowOutcomes));
+    return saveOutcome(request.id(), new Result.RowOutcomes(request.removeNonce(), rowOutcomes));
   }
 
   /**
@@ -269,13 +293,24 @@ final class FakeLedger {
                 lost.counterparty(),
                 lost.channelSequence(),
                 lost.memo());
-        if (lost.type() == EntryType.DEBIT) {
+        UUID nonce = creditNonces.get(lost.id());
+        if (lost.type() == EntryType.DEBIT && nonce != null) {
+          ResultProof debit = saveResults(new Result.RequestNonce(nonce), entry).getLast();
+          outcomes.put(lost.id(), new Answer.Outcome(debit.redact(), null));
+        } else if (lost.type() == EntryType.DEBIT) {
           saveOutcome(lost.id(), entry);
         } else {
           saveResults(entry);
         }
       }
     }
+  }
+
+  /** A client must then read its route again, which takes minutes with long blocks. */
+  synchronized void repairInNewEpoch() {
+    EpochRecord voided = epochs.get(currentEpoch);
+    startEpoch(voided.operator(), voided.listMembers());
+    repairChannels();
   }
 
   synchronized void declareBase() {

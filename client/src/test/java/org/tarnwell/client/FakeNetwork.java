@@ -176,6 +176,9 @@ final class FakeNetwork implements AutoCloseable {
         }
         UUID id = request.id();
         PublicKey wallet = request.wallet().key();
+        if (ledger.violatesPrecondition(request)) {
+          yield ledger.saveCancellation(request);
+        }
         yield switch (request.action()) {
           case Action.Transfer claim when LegacyClaims.isClaim(claim.recipient()) ->
               ledger.saveOutcome(id, new Result.Rejection(request, Reason.UNKNOWN_LEDGER));

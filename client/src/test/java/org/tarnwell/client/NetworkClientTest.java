@@ -270,7 +270,7 @@ class NetworkClientTest extends NetworkFixture {
         .hasCauseInstanceOf(UnusualFeeException.class);
     assertThatThrownBy(wallet.withMaxFee(899_999).sendPayment(ID, RECIPIENT, 1, "")::join)
         .hasCauseInstanceOf(UnusualFeeException.class);
-    assertThat(listSubmissions()).isEmpty();
+    assertOnlyBatchStartIsSent(ID);
     assertThat(wallet.withMaxFee(900_000).sendPayment(RECIPIENT, 1, "").join().getEntry().fee())
         .isEqualTo(900_000);
   }

@@ -85,6 +85,15 @@ abstract class NetworkFixture {
         .map(call -> ((Call.Submit) call).request());
   }
 
+  /** Requires that the only submitted request is the empty part that dates the batch. */
+  void assertOnlyBatchStartIsSent(UUID batchUuid) {
+    UUID partId = RequestIds.derivePartId(batchUuid, 0);
+    assertThat(listSubmissions().map(SignedRequest::request))
+        .isNotEmpty()
+        .allMatch(
+            request -> request.id().equals(partId) && request.action() instanceof Action.Cancel);
+  }
+
   /** Returns the submitted parts of batches that have rows, each once. */
   Stream<Request> listParts() {
     return listSubmissions()

@@ -2,10 +2,11 @@ package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -13,10 +14,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Call;
+import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.api.Statement;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** Refunds and payment requests whose earlier attempts a declared base has voided. */
 class RepairedRepeatTest extends NetworkFixture {
@@ -134,11 +138,80 @@ class RepairedRepeatTest extends NetworkFixture {
   @Test
   void signatureThatWasInFlightDuringTheDeclarationPaysNoSecondRefund() {
     rejectRefund("item-1");
-    Request delayed = createRefund(1);
-    source.repairChannels();
-    wallet.refundPayment(credit, 500).join();
+    overrideAnswers(call -> call.call() instanceof Call.Submit, null);
+    CompletableFuture<RequestResult> first = wallet.refundPayment(credit, 500);
+    waitUntil(() -> findRefund(1).isPresent());
+    Request delayed = findRefund(1).orElseThrow();
+    overrideAnswers(
+        call ->
+            call.call() instanceof Call.Submit submit && submit.request().request().equals(delayed),
+        FakeNetwork.createProblem(ProblemCode.UNAVAILABLE));
+    source.repairInNewEpoch();
+    assertThat(wallet.refundPayment(credit, 500).join().status()).isEqualTo(Status.COMPLETED);
     source.applyTransfer(delayed, network.ledgers.get(1));
-    expectFailure("refund-in-flight-across-repair", () -> assertThat(listPayments()).hasSize(1));
+    assertThat(listPayments()).hasSize(1);
+    network.behaviors.clear();
+    assertThat(first.join().status()).isEqualTo(Status.COMPLETED);
+    assertThat(listPayments()).hasSize(1);
+  }
+
+  @Test
+  void signatureOfAVoidRejectionPaysNothingBesideARepeatedDebit() {
+    rejectRefund("item-1");
+    wallet.refundPayment(credit, 300, "item-1").join();
+    source.repairInNewEpoch();
+    source.applyTransfer(findRefund(0).orElseThrow(), network.ledgers.get(1));
+    assertThat(listPayments()).hasSize(1);
+  }
+
+  @Test
+  void refundReliesOnNoOutcomeThatItReadBeforeTheDeclaration() {
+    rejectRefund("item-1");
+    for (int node = 0; node < FakeLedger.NODES.size(); node++) {
+      int nodeId = node;
+      network.behaviors.put(
+          node,
+          call -> {
+            if (call.call() instanceof Call.Read && !source.hasDeclaredBase) {
+              source.repairInNewEpoch();
+            }
+            return network.answerByRole(nodeId, call);
+          });
+    }
+    assertThat(wallet.refundPayment(credit, 500).join().id())
+        .isEqualTo(RequestIds.deriveRefundId(ID, RECIPIENT, 0));
+  }
+
+  @Test
+  void partThatRetriesAVoidRejectionPaysNothingBesideTheRepeat() {
+    List<Payment> rows = List.of(new Payment(RECIPIENT, 5, "salary"));
+    UUID slotId = RequestIds.deriveRowId(ID, RECIPIENT, BigInteger.ZERO);
+    Request row =
+        new Request(
+            wallet.getAddress(), slotId, 130, new Action.Transfer(RECIPIENT, 5, 1, "salary"));
+    source.saveOutcome(slotId, new Result.Rejection(row, Reason.UNKNOWN_RECIPIENT));
+    wallet.recordBatchStart(ID.toString()).join();
+    overrideAnswers(
+        call -> findPart(call) != null, FakeNetwork.createProblem(ProblemCode.UNAVAILABLE));
+    CompletableFuture<List<RequestResult>> first = wallet.sendBatch(ID, rows, (_, _) -> {});
+    waitUntil(() -> listParts().findAny().isPresent());
+    Request delayed = listParts().findAny().orElseThrow();
+    overrideAnswers(
+        call -> delayed.equals(findPart(call)), FakeNetwork.createProblem(ProblemCode.UNAVAILABLE));
+    source.repairInNewEpoch();
+    wallet.sendSplit(ID, rows).join();
+    network.behaviors.clear();
+
+    assertThat(first.join()).extracting(RequestResult::status).containsExactly(Status.UNKNOWN);
+    assertThat(listPayments()).isEqualTo(rows);
+  }
+
+  private Optional<Request> findRefund(int slot) {
+    UUID id = RequestIds.deriveRefundId(ID, RECIPIENT, slot);
+    return listSubmissions()
+        .map(SignedRequest::request)
+        .filter(request -> request.id().equals(id))
+        .findFirst();
   }
 
   @Test

@@ -1,7 +1,6 @@
 package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.UUID;
@@ -87,9 +86,8 @@ class SplitTest extends NetworkFixture {
   void appendedRowConflictsAfterARepair() {
     submitSplit(SELLER);
     source.repairChannels();
-    wallet.submitSplit(ID, List.of(SELLER, COURIER)).exceptionally(_ -> List.of()).join();
-    expectFailure(
-        "edited-split-pays-after-repair", () -> assertThat(listPayments()).containsExactly(SELLER));
+    assertFailsWith(wallet.submitSplit(ID, List.of(SELLER, COURIER)), ProblemCode.CONFLICT);
+    assertThat(listPayments()).containsExactly(SELLER);
   }
 
   @Test
@@ -105,9 +103,8 @@ class SplitTest extends NetworkFixture {
   void replacementOfEveryRecipientConflictsAfterARepair() {
     wallet.sendSplit(ID, List.of(SELLER)).join();
     source.repairChannels();
-    wallet.sendSplit(ID, List.of(LOCAL)).exceptionally(_ -> List.of()).join();
-    expectFailure(
-        "edited-split-pays-after-repair", () -> assertThat(listPayments()).containsExactly(SELLER));
+    assertFailsWith(wallet.sendSplit(ID, List.of(LOCAL)), ProblemCode.CONFLICT);
+    assertThat(listPayments()).containsExactly(SELLER);
   }
 
   @Test

@@ -8,7 +8,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.update.ChannelMessage;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.ExecutedUpdate;
@@ -18,6 +20,7 @@ import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestKey;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 /**
@@ -38,7 +41,7 @@ public record ChannelHistory(
 
   /** The results of one update that concern the channel. */
   private static final class Outcomes {
-    private final Set<Request> rejectedRequests = new HashSet<>();
+    private final Set<RequestKey> rejectedRequests = new HashSet<>();
     private final Map<Request, ChannelMessage.KeyNotice> notices = new HashMap<>();
     private final Set<Long> refusedSequences = new HashSet<>();
 
@@ -62,7 +65,7 @@ public record ChannelHistory(
         } else if (result instanceof Result.SentKeyNotice sent) {
           notices.put(sent.request(), sent.notice());
         } else if (result instanceof Result.Rejection rejection) {
-          rejectedRequests.add(rejection.request());
+          rejectedRequests.add(createKey(rejection.request()));
         } else if (result instanceof Result.WalletEntry entry
             && entry.type() == EntryType.DEBIT
             && Objects.requireNonNull(entry.counterparty()).ledger() == peer) {
@@ -154,7 +157,7 @@ public record ChannelHistory(
               .map(notice -> new Unnumbered(inboundSequence, notice))
               .toList();
       case Entry.Submission(SignedRequest signed) ->
-          listCredits(signed.request(), peer, outcomes).stream()
+          listCredits(signed.request(), signed.request().nonce(), peer, outcomes).stream()
               .map(credit -> new Unnumbered(inboundSequence, credit))
               .toList();
       case Entry.ChannelRepair _ -> List.of();
@@ -167,9 +170,13 @@ public record ChannelHistory(
     };
   }
 
+  private static RequestKey createKey(Request request) {
+    return new RequestKey(request.wallet().key(), request.id());
+  }
+
   private static List<ChannelMessage.Credit> listCredits(
-      Request request, int peer, Outcomes outcomes) {
-    if (outcomes.rejectedRequests.contains(request.removeNonce())) {
+      Request request, @Nullable UUID nonce, int peer, Outcomes outcomes) {
+    if (outcomes.rejectedRequests.contains(createKey(request))) {
       return List.of();
     }
     if (request.action() instanceof Action.Transfer transfer
@@ -183,11 +190,12 @@ public record ChannelHistory(
               transfer.memo(),
               outcomes.chainHeight,
               transfer.terms(),
-              request.nonce(),
+              nonce,
               outcomes.hasFormatFiveDebit && request.grant() != null && request.grant().isFinal()));
     }
+    UUID rowNonce = outcomes.hasFormatFiveDebit ? request.computeSplitNonce() : null;
     return request.listRowRequests().stream()
-        .flatMap(row -> listCredits(row, peer, outcomes).stream())
+        .flatMap(row -> listCredits(row, rowNonce, peer, outcomes).stream())
         .toList();
   }
 }

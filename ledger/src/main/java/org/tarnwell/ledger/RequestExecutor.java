@@ -49,7 +49,13 @@ final class RequestExecutor {
     log.appendNonce(nonce);
     recordProvenKey(signed);
     if (reason != null) {
-      log.appendResult(new Result.Rejection(request, reason));
+      // A cancellation has no content, so every client takes the id for used up without effect.
+      Action action = reason == Reason.EXPIRED ? new Action.Cancel() : request.action();
+      log.appendResult(
+          new Result.Rejection(
+              new Request(
+                  request.wallet(), request.id(), request.expiry(), action, request.grant()),
+              reason));
       return;
     }
     int walletIndex = wallets.findIndex(request.wallet().key());
@@ -139,12 +145,13 @@ final class RequestExecutor {
 
   private void applyRows(Request request, int senderIndex) {
     List<Result.RowOutcome> outcomes = new ArrayList<>();
+    UUID nonce = state.hasFormatFiveRules() ? request.computeSplitNonce() : null;
     for (Request row : request.listRowRequests()) {
       state.consumeId(row, ReplayWindow.computeFingerprint(row));
       Action.Transfer transfer = (Action.Transfer) row.action();
       Reason reason = context.rules.checkRecipient(transfer.recipient());
       if (reason == null) {
-        outcomes.add(new Result.RowOutcome(null, applyTransfer(row, senderIndex, transfer, null)));
+        outcomes.add(new Result.RowOutcome(null, applyTransfer(row, senderIndex, transfer, nonce)));
       } else {
         log.appendResult(new Result.Rejection(row, reason));
         outcomes.add(new Result.RowOutcome(reason, 0));

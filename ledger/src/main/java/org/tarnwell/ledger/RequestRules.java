@@ -15,6 +15,7 @@ import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Grant;
 import org.tarnwell.protocol.wallet.GrantTerms;
+import org.tarnwell.protocol.wallet.Precondition;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestKey;
@@ -82,6 +83,7 @@ final class RequestRules {
 
   private static boolean needsFormatFive(Request request) {
     return request.action() instanceof Action.AnnounceKey
+        || request.precondition() != null
         || (request.grant() != null && request.grant().replacedKey() != null);
   }
 
@@ -132,6 +134,9 @@ final class RequestRules {
   @Nullable Reason findRejection(SignedRequest signed) {
     PublicKey wallet = signed.request().wallet().key();
     Action action = signed.request().action();
+    if (violatesPrecondition(signed.request())) {
+      return Reason.EXPIRED;
+    }
     int index = wallets.findIndex(wallet);
     if (signed.request().grant() != null && !(action instanceof Action.Cancel)) {
       return checkGranteeRequest(index, signed.request());
@@ -172,6 +177,15 @@ final class RequestRules {
       }
       case Action.Cancel _ -> Reason.EXPIRED;
     };
+  }
+
+  private boolean violatesPrecondition(Request request) {
+    Precondition precondition = request.precondition();
+    return precondition != null
+        && ((precondition.epoch() != 0 && precondition.epoch() < epoch.epoch())
+            || precondition.unusedIds().stream()
+                .map(id -> new RequestKey(request.wallet().key(), id).computeFingerprint())
+                .anyMatch(state.replayWindow::containsFingerprint));
   }
 
   /** Checks a transfer or an EndGrant. Without a grant, the reason shows nothing of the wallet. */

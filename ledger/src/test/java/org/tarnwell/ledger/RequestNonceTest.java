@@ -10,6 +10,7 @@ import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.verification.OutcomeChecks;
+import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
@@ -88,6 +89,30 @@ final class RequestNonceTest {
         .map(entry -> findFirstSibling(execution, entry.request().request()).equals(nonceHash))
         .containsExactly(true, false, true);
     ChannelHistoryAssertions.assertLogYieldsMessages(ledger, peer.id);
+  }
+
+  @Test
+  void rowThatARepairRepeatsHasTheNonceOfItsSplit() {
+    ledger.applyEntries();
+    long baseHeight = ledger.updates.size();
+    Request template =
+        ledger.createMultiTransfer(List.of(local, remote), 1, true).request().request();
+    Action rows = new Action.MultiTransfer(template.listRows(), TestChain.FEE, template.id(), true);
+    Request split = new Request(template.wallet(), template.id(), template.expiry(), rows);
+    peer.applyEntries();
+    ledger.applyEntries(TestLedger.wrapRequest(split));
+    ChannelHistoryAssertions.assertLogYieldsMessages(ledger, peer.id);
+    peer.applyEntries(ledger.createDelivery(peer));
+    ledger.rollBackTo(baseHeight);
+    chain.declareBase(ledger.id);
+    ledger.applyEntries();
+    TestRepairs.applyCursor(ledger, peer);
+
+    UpdateBuilder builder = ledger.beginUpdate();
+    builder.addEntry(ledger.operator.findRepairStep(TestRepairs.createPlan(ledger, peer), chain));
+
+    assertThat(findFirstSibling(ledger.finishUpdate(builder), split.listRowRequests().getLast()))
+        .isEqualTo(new Result.RequestNonce(split.computeSplitNonce()).computeHash());
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.tarnwell.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tarnwell.server.testing.Polling.waitUntil;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -137,6 +138,46 @@ class ChainRecoveryTest extends ChainRecoveryFixture {
     restartNodeWithoutBlocks();
     fixture.launchChain();
     requireHistoryPrefix(expected);
+  }
+
+  /** The wiped node of operators 0 to 2 was the only holder of the later blocks. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void wipedNodeDoesNotEndTheWaitOfAnUntrustedJournal(boolean hasJournal) throws Exception {
+    runAndRollBackHost(false);
+    fixture.deleteTipMarker();
+    if (!hasJournal) {
+      moveAside(journal);
+    }
+    restartNodeWithoutBlocks();
+    fixture.node.isReadingChain = true;
+    startLastNode(0);
+    fixture.launchChain();
+    requireWait("[0, 1, 2] have lost their stores");
+
+    assertThat(fixture.skipWait("operators=0,1,2")).isEqualTo(202);
+    requireHistoryPrefix(published);
+  }
+
+  @Test
+  void wipedNodeDelaysNoStartWithATrustedJournal() throws Exception {
+    restartNodeWithoutBlocks();
+    fixture.node.isReadingChain = true;
+    fixture.launchChain();
+    requireHistoryPrefix(published);
+  }
+
+  /** As when one snapshot holds the disks of the chain and of the nodes with the later blocks. */
+  @Test
+  void rollbackOfTheJournalAndOfEveryHolderSignsNoSecondBlock() throws Exception {
+    SignedBlock lost = runAndRollBackHost(false).getLast();
+    fixture.deleteTipMarker();
+    restartNodeWithoutBlocks();
+    startLastNode(0);
+    fixture.launchChain();
+
+    SignedBlock signed = waitForChainBlock(lost.block().height());
+    expectFailure("chain-forks-after-joint-rollback", () -> assertThat(signed).isEqualTo(lost));
   }
 
   /** The other host has seeded a journal of its own, and the former host's marker matches. */

@@ -19,6 +19,7 @@ public final class IdOption {
   private @Nullable UUID chosenId;
 
   private @Nullable UUID randomId;
+  private List<UUID> aliases = List.of();
 
   /** Returns whether the user chose the id, so that it may have been used before. */
   public boolean isChosen() {
@@ -34,8 +35,14 @@ public final class IdOption {
   /** If the chosen id was a gateway's Idempotency-Key, replaces it with that request's id. */
   public void adoptGatewayId(Resolver resolver) {
     if (chosenId != null) {
+      aliases = listGatewayIds(chosenId);
       chosenId = resolveGatewayId(resolver, chosenId);
     }
+  }
+
+  /** Returns the gateway's ids that {@link #adoptGatewayId} has looked up. */
+  public List<UUID> getAliases() {
+    return aliases;
   }
 
   /** Returns id, or the id of the request that a gateway has sent with id as its key. */

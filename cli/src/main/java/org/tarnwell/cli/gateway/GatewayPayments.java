@@ -41,7 +41,7 @@ import org.tarnwell.server.http.ApiException;
 record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallets wallets) {
   Outcome sendPayment(Input input) {
     NewPayment body = input.getBody(NewPayment.class);
-    Wallet wallet = wallets.getWallet(input);
+    Wallet wallet = wallets.getWallet(input).withAliases(input.listIdAliases());
     Payment payment = new Payment(body.to(), body.amount(), getMemo(body.memo()));
     try {
       return awaitOutcome(
@@ -96,7 +96,10 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
   Outcome sendWithdrawal(Input input) {
     NewWithdrawal body = input.getBody(NewWithdrawal.class);
     return awaitOutcome(
-        wallets.getWallet(input).withdrawFunds(resolveId(input), body.account(), body.amount()));
+        wallets
+            .getWallet(input)
+            .withAliases(input.listIdAliases())
+            .withdrawFunds(resolveId(input), body.account(), body.amount()));
   }
 
   Outcome refundPayment(Input input) {
@@ -168,6 +171,7 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
     NewGrantPayment body = input.getBody(NewGrantPayment.class);
     return awaitOutcome(
         getGrantee(input)
+            .withAliases(input.listIdAliases())
             .sendPayment(
                 resolveGranteeId(input),
                 getPayee(input, body.to()),
@@ -180,6 +184,7 @@ record GatewayPayments(NetworkClient client, GatewayConfig config, GatewayWallet
     boolean isFinal = Objects.requireNonNullElse(body.isFinal(), false);
     return awaitOutcome(
         getGrantee(input)
+            .withAliases(input.listIdAliases())
             .captureHold(
                 resolveGranteeId(input),
                 getPayee(input, body.to()),

@@ -110,7 +110,8 @@ final class AccountCommands {
 
     @Override
     int runCommand(NetworkClient client, Wallet wallet) throws IOException {
-      return runWithResolvedId(id, wallet::resolveId, () -> sendWithdrawal(client, wallet));
+      return runWithResolvedId(
+          id, wallet::resolveId, () -> sendWithdrawal(client, wallet.withAliases(id.getAliases())));
     }
 
     private int sendWithdrawal(NetworkClient client, Wallet wallet) {

@@ -105,10 +105,23 @@ final class BatchCommand extends WalletSubcommand {
     Wallet wallet =
         feeLimit.applyLimit(isAtomic ? unlimitedWallet.withAtomicBatches() : unlimitedWallet);
     UUID uuid = parseBatchId();
-    BatchFile batch = readBatchFile();
-    BatchResults output =
-        new BatchResults(getResultFile(), getReceiptDirectory(), wallet.getAddress(), uuid, batch);
-    output.requireOwnFile();
+    BatchFile batch;
+    BatchResults output;
+    try {
+      batch = readBatchFile();
+      output =
+          new BatchResults(
+              getResultFile(), getReceiptDirectory(), wallet.getAddress(), uuid, batch);
+      output.requireOwnFile();
+      if (!dryRun) {
+        Files.createDirectories(getReceiptDirectory());
+      }
+    } catch (IOException | RuntimeException refusal) {
+      if (!dryRun) {
+        recordBatchStart(wallet);
+      }
+      throw refusal;
+    }
     try {
       return dryRun ? printPreview(wallet, uuid, batch) : payRows(wallet, uuid, batch, output);
     } catch (CompletionException failure) {
@@ -133,6 +146,16 @@ final class BatchCommand extends WalletSubcommand {
         return printSummary(uuid, batch, Collections.nCopies(batch.rows().size(), UNKNOWN_REPORT));
       }
       throw failure;
+    }
+  }
+
+  private void recordBatchStart(Wallet wallet) {
+    try {
+      wallet.recordBatchStart(batchId).join();
+    } catch (CompletionException failure) {
+      printDiagnostic(
+          "tarnwell: the ledger has not recorded this run (%s). If you pay rows singly now, remove them from the file."
+              .formatted(Errors.describeError(failure)));
     }
   }
 
@@ -179,7 +202,6 @@ final class BatchCommand extends WalletSubcommand {
 
   private int payRows(Wallet wallet, UUID uuid, BatchFile batch, BatchResults output)
       throws IOException {
-    Files.createDirectories(getReceiptDirectory());
     BackgroundWriter writer = new BackgroundWriter();
     List<RequestReport> results;
     try (writer) {

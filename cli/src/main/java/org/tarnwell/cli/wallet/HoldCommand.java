@@ -118,7 +118,10 @@ final class HoldCommand {
           () -> {
             var _ = new Action.Transfer(grantee.getPayer(), amount.getAmount(), 0, fullMemo);
           });
-      return runWithResolvedId(id, grantee::resolveId, () -> sendCapture(grantee, fullMemo));
+      return runWithResolvedId(
+          id,
+          grantee::resolveId,
+          () -> sendCapture(grantee.withAliases(id.getAliases()), fullMemo));
     }
 
     private int sendCapture(Grantee grantee, String fullMemo) throws IOException {

@@ -21,6 +21,7 @@ import org.tarnwell.client.Payment;
 import org.tarnwell.client.PaymentRequest;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
+import org.tarnwell.protocol.update.ResultProof;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import picocli.CommandLine.Command;
@@ -133,8 +134,15 @@ final class PaymentCommands {
               () -> granteeOptions.resolveKey(grantee, unlimited, id.getId()),
               resolved ->
                   runWithResolvedId(
-                      id, resolved::resolveId, () -> payUnderGrant(feeLimit.applyLimit(resolved))))
-          : runWithResolvedId(id, unlimited::resolveId, () -> payFromWallet(client, unlimited));
+                      id,
+                      resolved::resolveId,
+                      () ->
+                          payUnderGrant(
+                              feeLimit.applyLimit(resolved).withAliases(id.getAliases()))))
+          : runWithResolvedId(
+              id,
+              unlimited::resolveId,
+              () -> payFromWallet(client, unlimited.withAliases(id.getAliases())));
     }
 
     private int payFromWallet(NetworkClient client, Wallet unlimited) throws IOException {
@@ -287,6 +295,11 @@ final class PaymentCommands {
 
     private int printStatus(RequestResult result) throws IOException {
       receipt.saveReceipt(result);
+      ResultProof outcome = result.outcome();
+      if (outcome != null && outcome.result().findRequest() != null) {
+        // Rows that have ended differently never get a common status.
+        return printReport(RequestReport.createReport(result), result.detail() + ".");
+      }
       return printReport(
           RequestReport.createReport(result),
           "no final status yet (%s). Ask again later. Only the payer may repeat the request, with the same id.%s"
@@ -307,9 +320,12 @@ final class PaymentCommands {
               () -> IdOption.resolveGatewayId(resolver, id), Thread::startVirtualThread);
       RequestResult result = lookup.apply(id).join();
       UUID usedId =
-          result.status() == RequestResult.Status.UNKNOWN
-              ? resolvedId.exceptionally(_ -> id).join()
-              : id;
+          switch (result.status()) {
+            case UNKNOWN -> resolvedId.exceptionally(_ -> id).join();
+            // The ledger cancels id if the gateway's request has applied.
+            case EXPIRED -> IdOption.resolveGatewayId(resolver, id);
+            default -> id;
+          };
       return usedId.equals(id) || usedId.equals(result.id())
           ? CompletableFuture.completedFuture(result)
           : lookup.apply(usedId);

@@ -96,15 +96,20 @@ final class RotateCommand extends KeyCommands.NewKeyCommand {
       if (!result.detail().isEmpty()) {
         printDiagnostic(result.detail() + ".");
       }
-      return printChanged(
-          wallet,
-          newKey,
-          result,
-          result.isRepeat()
-              ? "Nothing was changed now: an earlier run made %s the only signing key, and revoked the view keys. If that file may have been copied since, give a new file as --output."
-                  .formatted(output)
-              : "Wrote %s. It is the wallet's only signing key, and earlier view keys are revoked."
-                  .formatted(output));
+      int exitCode =
+          printChanged(
+              wallet,
+              newKey,
+              result,
+              result.isRepeat()
+                  ? "Nothing was changed now: an earlier run made %s the only signing key, and revoked the view keys. If that file may have been copied since, give a new file as --output."
+                      .formatted(output)
+                  : "Wrote %s. It is the wallet's only signing key, and earlier view keys are revoked."
+                      .formatted(output));
+      // A replaced key still has its grants on the ledgers that have not confirmed.
+      return result.detail().isEmpty()
+          ? exitCode
+          : RequestReport.getExitCode(RequestResult.Status.UNKNOWN);
     }
     return printUnfinished(result);
   }

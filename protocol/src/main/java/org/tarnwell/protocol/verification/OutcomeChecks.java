@@ -96,6 +96,11 @@ public final class OutcomeChecks {
     };
   }
 
+  /** Returns whether the request or credit behind a verified outcome has nonce. */
+  public static boolean hasNonce(ResultProof outcome, UUID nonce) {
+    return outcome.path().siblings().indexOf(new Result.RequestNonce(nonce).computeHash()) == 0;
+  }
+
   /** Verifies that decision is the destination's CREDIT or Refusal of an already verified debit. */
   public static void verifyDecision(ProofVerifier proofs, ResultProof debit, ResultProof decision) {
     if (!(decision.result() instanceof Result.Refusal refusal)) {

@@ -12,6 +12,9 @@ import org.tarnwell.protocol.encoding.Since;
  * @param replacedKey the key that the grant names, if the signer has succeeded it
  */
 public record GrantUse(UUID grantId, boolean isFinal, @Since(5) @Nullable PublicKey replacedKey) {
+  /** The nonce of every final payment that an SDK signs, since a debit does not record isFinal. */
+  public static final UUID FINAL_NONCE = new UUID(0, 1);
+
   public GrantUse(UUID grantId, boolean isFinal) {
     this(grantId, isFinal, null);
   }

@@ -5,6 +5,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Domain;
+import org.tarnwell.protocol.crypto.Hashing;
 import org.tarnwell.protocol.encoding.Since;
 
 /**
@@ -14,6 +15,7 @@ import org.tarnwell.protocol.encoding.Since;
  * @param grant null unless the key of a grant signs the request
  * @param nonce optional and random; the ledger saves it beside the outcome, which then proves
  *     whether this request or another one with its id has applied
+ * @param precondition optional; no result holds it
  */
 @Domain(1)
 public record Request(
@@ -22,7 +24,8 @@ public record Request(
     long expiry,
     Action action,
     @Since(4) @Nullable GrantUse grant,
-    @Since(4) @Nullable UUID nonce) {
+    @Since(4) @Nullable UUID nonce,
+    @Since(5) @Nullable Precondition precondition) {
   public Request(Address wallet, UUID id, long expiry, Action action) {
     this(wallet, id, expiry, action, null);
   }
@@ -31,7 +34,24 @@ public record Request(
     this(wallet, id, expiry, action, grant, null);
   }
 
+  public Request(
+      Address wallet,
+      UUID id,
+      long expiry,
+      Action action,
+      @Nullable GrantUse grant,
+      @Nullable UUID nonce) {
+    this(wallet, id, expiry, action, grant, nonce, null);
+  }
+
   public Request {
+    // A cancellation would show a grant's key that an id outside its scope is used.
+    if (grant != null
+        && precondition != null
+        && !precondition.unusedIds().stream()
+            .allMatch(unused -> GrantIds.isInScope(id.getMostSignificantBits(), unused))) {
+      throw new IllegalArgumentException("unusedIds must be in the grant's scope of id=" + id);
+    }
     if (nonce != null && action instanceof Action.MultiTransfer) {
       throw new IllegalArgumentException(
           "nonce=" + nonce + " must be absent, because a MultiTransfer has its own");
@@ -42,9 +62,23 @@ public record Request(
     }
   }
 
-  /** Returns this request as a result holds it. Clients of format 3 cannot decode a nonce. */
+  /** Returns this request as a result holds it. Earlier clients cannot decode the other fields. */
   public Request removeNonce() {
-    return nonce == null ? this : new Request(wallet, id, expiry, action, grant);
+    return nonce == null && precondition == null
+        ? this
+        : new Request(wallet, id, expiry, action, grant);
+  }
+
+  /**
+   * Returns the nonce of the credits of a split of fixed content, whose own nonce is its id, and
+   * null for any other request. A repair saves it beside each debit that it repeats, so that a
+   * client can compare its rows with those of a void request.
+   */
+  public @Nullable UUID computeSplitNonce() {
+    return action instanceof Action.MultiTransfer split && split.nonce().equals(id)
+        ? Hashing.computeFingerprint(
+            new Request(wallet, id, 0, new Action.MultiTransfer(split.rows(), 0, id, true)))
+        : null;
   }
 
   /** Returns the rows of a MultiTransfer, and none for any other action. */

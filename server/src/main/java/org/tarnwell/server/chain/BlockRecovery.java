@@ -55,6 +55,9 @@ final class BlockRecovery {
   /** The operators among those whose clocks differ from this host's. */
   private final Set<Integer> differingClocks = new TreeSet<>();
 
+  /** The operators among those that may have lost blocks above that height with their stores. */
+  private final Set<Integer> unknownHistories = new TreeSet<>();
+
   /** The operators for which a query has timed out. */
   private final Set<Integer> slowOperators = new TreeSet<>();
 
@@ -125,11 +128,13 @@ final class BlockRecovery {
       return;
     }
     roundStartHeight = log.getHeight();
-    List<OperatorRecord> queried = isClockConfirmed() ? listUnsettled() : listParticipants();
+    List<OperatorRecord> queried =
+        isClockConfirmed() && unknownHistories.isEmpty() ? listUnsettled() : listParticipants();
     pendingCount = queried.size() + 1;
     for (OperatorRecord operator : queried) {
       heights.remove(operator.id());
       differingClocks.remove(operator.id());
+      unknownHistories.remove(operator.id());
       connector
           .createConnection(operator.apiUrl(), MAX_HEALTH_BYTES)
           .sendGetAndClose(
@@ -150,6 +155,10 @@ final class BlockRecovery {
             .headers()
             .contains(Liveness.NODE_KEY_HEADER, operator.key().toString(), false)) {
       heights.put(operator.id(), health.chainHeight());
+      // Before block 1, a node without genesis files is new, and has lost nothing.
+      if (health.isHistoryUnknown() && log.getHeight() > 0) {
+        unknownHistories.add(operator.id());
+      }
       downloads.add(operator);
       recordClock(operator.id(), health.timeMs());
     }
@@ -161,6 +170,18 @@ final class BlockRecovery {
     return listParticipants().stream()
         .filter(operator -> heights.getOrDefault(operator.id(), Long.MAX_VALUE) > log.getHeight())
         .filter(operator -> !skippedOperators.contains(operator.id()))
+        .toList();
+  }
+
+  /**
+   * Returns the ids that keep an untrusted journal from being the chain's end. A node without its
+   * history cannot show that no later block was published.
+   */
+  private List<Integer> addUnknownHistories(List<Integer> unsettled) {
+    return listParticipants().stream()
+        .map(OperatorRecord::id)
+        .filter(id -> unsettled.contains(id) || unknownHistories.contains(id))
+        .filter(id -> !skippedOperators.contains(id))
         .toList();
   }
 
@@ -254,15 +275,19 @@ final class BlockRecovery {
       List<Integer> ahead = unsettled.stream().filter(heights::containsKey).toList();
       finishUnlessAwaited(ahead, "all", "a new network must have no block");
     } else if (position == JournalReplay.Position.UNCONFIRMED || log.lacksPublishedBlock()) {
-      if (unsettled.isEmpty() && observedHeight != log.getHeight()) {
+      List<Integer> awaited = addUnknownHistories(unsettled);
+      if (awaited.isEmpty() && observedHeight != log.getHeight()) {
         waitForOtherChain();
       } else {
         finishUnlessAwaited(
-            unsettled, "all", "the journal is new, damaged, or older than a published block");
+            awaited, "all", "the journal is new, damaged, or older than a published block");
       }
     } else if (replay.mayBeRolledBack()) {
       servesRoutes = 2 * settledCount > participantCount;
-      finishUnlessAwaited(unsettled, "all", "the host has rebooted, which looks like a rollback");
+      finishUnlessAwaited(
+          addUnknownHistories(unsettled),
+          "all",
+          "the host has rebooted, which looks like a rollback");
     } else if (2 * settledCount < participantCount + (log.isCurrent() ? 0 : 1)) {
       finishUnlessAwaited(unsettled, "enough", "too few participants have answered");
     } else {
@@ -312,7 +337,12 @@ final class BlockRecovery {
     String reason =
         "the chain signs nothing above height=%d until %s nodes of operators=%s have shown their newest blocks"
             .formatted(log.getHeight(), quantity, operators);
-    List<Integer> ahead = operators.stream().filter(heights::containsKey).toList();
+    List<Integer> emptied = operators.stream().filter(unknownHistories::contains).toList();
+    if (!emptied.isEmpty()) {
+      reason += "; " + emptied + " have lost their stores: return those, or skip them";
+    }
+    List<Integer> ahead =
+        operators.stream().filter(id -> heights.getOrDefault(id, 0L) > log.getHeight()).toList();
     if (!ahead.isEmpty()) {
       reason += "; " + ahead + " report later blocks but supply none";
     }

@@ -112,8 +112,12 @@ final class NodeApi {
                 "this is not the node with node_key=" + nodeKey + " in network_id=" + networkId);
           }
           Liveness liveness =
-              new Liveness(
-                  nodeKey == null ? node.getChainHeight() : node.getQueries().getHeldHeight());
+              nodeKey == null
+                  ? new Liveness(node.getChainHeight())
+                  : new Liveness(
+                      node.getQueries().getHeldHeight(),
+                      System.currentTimeMillis(),
+                      node.getStatus().isReadingChain());
           return () -> {
             if (nodeKey != null) {
               exchange.setHeader(Liveness.NODE_KEY_HEADER, nodeKey.toString());
