@@ -28,12 +28,14 @@ A ledger trusts the notices of other ledgers: a dishonest majority there can sto
 | `sixteenth-key-survives-recovery` | A thief's rotations displaced the newest of 15 proven keys | The signer of the previous notice counts as replaced too |
 | `payee-thief-captures-after-recovery` | The payee's claim overrode every other, so a seller with an arbiter's stolen key captured the escrow | It does only if the key was the payee's before the grant's creation |
 
+A later script, `announced-rotations-displace-stolen-key`, pushed the stolen key out of a full succession with 66 announced rotations. A full succession now drops its newest claims, and not its oldest.
+
 **Still open.**
 
 - A key that a rotation installed before format 5 is announced only once it has signed a request of its wallet in format 5. A recovery before that leaves it its grants: the state has no evidence that it was the wallet's.
 - Through a second wallet, a thief can still stop or end a grant whose payee is not the recovered wallet. The payer's ledger cannot tell which wallet the payer meant.
 - A ledger forgets a notice on which no grant depends after about 8,192 later ones, and a grant that is made for that key afterwards works for it.
-- After 15 rotations in 90 days, a thief's 66 announced ones push the stolen key out of the succession: a later tester's script, `announced-rotations-displace-stolen-key`. It has no test.
+- A succession holds 64 keys. If 46 earlier ones still have grants, as after an earlier theft, a thief's rotations can push the next stolen key out.
 - A client of release 0.4 announces nothing. The next rotation by a newer one does.
 
 **Tests.** `KeySuccessionTest`, with expected failures for the first three; `GrantsIT`; `grants.test.ts`.

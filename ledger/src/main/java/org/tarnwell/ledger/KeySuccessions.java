@@ -104,13 +104,14 @@ final class KeySuccessions {
       if (!earlier.signingKey().equals(notice.signingKey())) {
         times.putIfAbsent(earlier.signingKey(), Long.MAX_VALUE);
       }
-      for (int index = 0;
-          index < earlier.replacedKeys().size() && times.size() < MAX_KEYS;
-          index++) {
-        PublicKey key = earlier.replacedKeys().get(index);
-        if (grants.containsKey(key)) {
-          times.putIfAbsent(key, earlier.provenMillis().get(index));
-        }
+      // Older claims come later in the list. They stay, so a thief's rotations displace only its
+      // own.
+      List<PublicKey> keys = earlier.replacedKeys();
+      List<PublicKey> neededKeys =
+          keys.stream().filter(key -> grants.containsKey(key) && !times.containsKey(key)).toList();
+      int droppedCount = Math.max(0, times.size() + neededKeys.size() - MAX_KEYS);
+      for (PublicKey key : neededKeys.subList(droppedCount, neededKeys.size())) {
+        times.put(key, earlier.provenMillis().get(keys.indexOf(key)));
       }
     }
     KeySuccession succession =

@@ -196,6 +196,26 @@ final class KeySuccessionTest {
   }
 
   @Test
+  void thiefsAnnouncedRotationsDisplaceNoEarlierClaim() {
+    PublicKey signer = shop.key();
+    for (int index = 1; index < Limits.MAX_REPLACED_KEYS; index++) {
+      PublicKey key = TestChain.createKey("owner " + index);
+      replaceKey(shop, signer, key);
+      signer = key;
+    }
+    NamedGrant hold = createHold(signer, shop);
+    for (int index = 0; index < KeySuccessions.MAX_KEYS + 2; index++) {
+      PublicKey key = TestChain.createKey("thief " + index);
+      createGrant(GrantTerms.createGrant(key, 1));
+      replaceKey(shop, signer, key);
+      signer = key;
+    }
+    replaceKey(shop, RECOVERY_KEY, NEW_KEY);
+    assertThat(chargeGrant(hold, hold.key(), shop)).isEqualTo("UNAUTHORIZED");
+    assertThat(chargeGrant(hold, NEW_KEY, shop)).isEqualTo("APPLIED");
+  }
+
+  @Test
   void thiefsRotationsDoNotHideTheNewestOfManyKeys() {
     PublicKey signer = shop.key();
     for (int index = 1; index < Limits.MAX_REPLACED_KEYS; index++) {
