@@ -127,6 +127,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [seats](seats.md): The chain draws the seats
 - [second-format](second-format.md): Adding fields without changing stored hashes
 - [second-release-performance](second-release-performance.md): Performance of release 0.2
+- [session-keys](session-keys.md): Session signing keys in place of request tags
 - [simulated-cpu](simulated-cpu.md): Simulated CPU time
 - [simulator-exemptions](simulator-exemptions.md): What the simulator exempts
 - [simulator-findings](simulator-findings.md): Simulator findings
@@ -210,7 +211,6 @@ One file per design decision: the problem, the options with their numbers, the f
 - [underscore-name-loses-host-header](bugs/underscore-name-loses-host-header.md): For a name with an underscore, Java sends the IP address as `Host`
 - [undetected-member-rollback](bugs/undetected-member-rollback.md): An honest member on an old disk signs twice if no answering peer shows it what it signed
 - [unproven-update-precedes-void-withdrawal](bugs/unproven-update-precedes-void-withdrawal.md): An unproven update spends a balance before a void withdrawal is debited again
-- [unsigned-request-fails-audit](bugs/unsigned-request-fails-audit.md): One wallet and a dishonest leader fail a ledger's audit for good
 - [vacancy-without-candidate](bugs/vacancy-without-candidate.md): A deposed operator gets no successor while every member operates 8 ledgers
 - [view-keys-multiply-update-cost](bugs/view-keys-multiply-update-cost.md): View keys multiply the cost of a full update
 - [void-keys-invent-debits](bugs/void-keys-invent-debits.md): For 30 blocks after a declaration, two dishonest majorities can invent debits
@@ -658,6 +658,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [unreadable-store-forks-chain](bugs/unreadable-store-forks-chain.md): An unreadable store counted as empty, and the chain forked
 - [unreadable-store-voids-payments](bugs/unreadable-store-voids-payments.md): An unreadable store counted as empty, and payments were voided
 - [unserved-update-never-repaired](bugs/unserved-update-never-repaired.md): An update that a node failed to serve was not repaired
+- [unsigned-request-fails-audit](bugs/unsigned-request-fails-audit.md): One wallet and a dishonest leader fail a ledger's audit for good
 - [upgrade-forgets-resignation](bugs/upgrade-forgets-resignation.md): An operator that resigned under 0.3.0 wins a lottery after the upgrade
 - [upgrade-ignores-parameter-edit](bugs/upgrade-ignores-parameter-edit.md): The first start after an upgrade ignored an edit back to earlier parameters
 - [upgrade-steps-missing](bugs/upgrade-steps-missing.md): Intended changes had no upgrade step

@@ -1,8 +1,8 @@
 # Request tags in place of the members' signature checks
 
 Ed25519 checks of requests were the largest cost: 118 of 296 server µs per transfer in `efficiency`, and 200 of 380 in
-`one-ledger`. The leader and a majority of the members checked each signature. No faster library is available. The protocol is in
-[docs/protocol-tags.md](../docs/protocol-tags.md).
+`one-ledger`. The leader and a majority of the members checked each signature. No faster library is available. [Session keys](session-keys.md)
+replaced these tags in format 5.
 
 ## The plain design stalls a freeze
 

@@ -66,7 +66,7 @@ Ledger age and simulated scale were last measured for [the first release](first-
   A ledger's rules run on one thread, so the largest one has no room for losing half of it. Its members have fewer cores, so its leader does not yield.
 - **A cheater's other ledgers** wait while their members [reload the forked state](rollback.md).
 - **A hot ledger** is limited by its two-core members.
-- **Efficiency.** The leader checks every request's signature, and so do members unless it has [tags](../docs/protocol-tags.md).
+- **Efficiency.** The leader checks every request's signature, and so do members unless it has [tags](request-tags.md).
   The runs' hosts differ in speed, so compare only within a pair. See [efficiency.md](efficiency.md).
 - **Small machines.** With 8 cores for the whole network, `equivocation.json` and `lottery-stall.json` exceed a slow machine's capacity, and
   miss P2's deadline. The integration tests need more than one core ([bugs/j46-tests-on-two-cores.md](bugs/j46-tests-on-two-cores.md)).

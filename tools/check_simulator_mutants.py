@@ -104,18 +104,15 @@ MUTANTS = {
     "send signatures before their sync": [
         Edit("EpochSession", "member.sendEcho(ready.echo());", "member.sendEcho(ready.echo()); context.host().scheduleTask(0, () -> sendSignatures(ready));"),
     ],
-    # Request tags.
-    "tags: a tag counts without its binding": [Edit("TaggedRequest", "sessions.hasBinding(request, session)", "true")],
-    "tags: any tag is valid": [
-        Edit("TaggedRequest", "MessageDigest.isEqual(tag, key.computeTag(check.digest(), check.signature()))", "true"),
+    # Session keys.
+    "sessions: any delegation is valid": [Edit("SignedRequest", "&& (delegation == null ||", "&& (true ||")],
+    "sessions: a delegation replaces the session's signature": [
+        Edit("SignedRequest", "return verifier.verifySignature(createCheck())", "return (delegation != null || verifier.verifySignature(createCheck()))"),
     ],
-    "tags: rely without the confirmations": [Edit("TaggedUpdates", "member == proposer ||", "true ||")],
-    "tags: a confirmation is not stored": [
-        Edit("ConfirmedUpdates", "rows.putRow(UpdateId.class, createKey(getSlot(update)), update);", ""),
+    "sessions: an invalid delegation is cached": [
+        Edit("Verifier", "if (isValid) { longLivedChecks", "if (true) { longLivedChecks"),
     ],
-    "tags: a request's signature convicts the voters": [
-        Edit("UpdateIngest", "proposal, true, isConfirmed,", "proposal, false, isConfirmed,"),
-    ],
+    "sessions: the upgrade checks a confirmed update again": [Edit("ConfirmedUpdates", "return updates.contains(update);", "return false;")],
     # A node that starts from checkpoints. It answers "none" for the blocks that it has skipped.
     "checkpoint: a member executes without the extracts": [
         Edit("UpdateIngest", "!log.requestExtracts(header.chainHeight()) || !log.requestExtracts(epoch.registeredAt())", "false"),
@@ -194,7 +191,7 @@ MUTANTS = {
 TEST_CLASSES = {
     "^grant:": "GrantTest",
     "^fee:": "FeeChangeTest",
-    "^tags:": "RequestTagScenariosTest",
+    "^sessions:": "SessionScenariosTest",
     "^checkpoint:": "CheckpointTest",
     "^co-sign after|^report with|^sign again|^vote with|^members sign without": "SigningRulesTest",
     "^the selection|^select on": "BaseSelectorTest",

@@ -11,11 +11,7 @@ export type Answer =
   | ({ kind: "grants_page" } & Answer_GrantsPage)
   | ({ kind: "proven_grant" } & Answer_ProvenGrant)
   | ({ kind: "feed_head" } & Answer_FeedHead)
-  | ({ kind: "feed_page" } & Answer_FeedPage)
-  | ({ kind: "agreement_key" } & Answer_AgreementKey);
-export interface Answer_AgreementKey {
-  key: string;
-}
+  | ({ kind: "feed_page" } & Answer_FeedPage);
 export interface Answer_FeedHead {
   state: FeedState;
   statePath: MerklePath;
@@ -99,16 +95,13 @@ export type Call =
   | ({ kind: "get_grant" } & Call_GetGrant)
   | ({ kind: "get_key_succession" } & Call_GetKeySuccession)
   | ({ kind: "get_feed_head" } & Call_GetFeedHead)
-  | ({ kind: "get_feed_page" } & Call_GetFeedPage)
-  | ({ kind: "get_agreement_key" } & Call_GetAgreementKey);
+  | ({ kind: "get_feed_page" } & Call_GetFeedPage);
 export interface Call_CheckOpen {
   wallet: string;
 }
 export interface Call_GetAbsence {
   wallet: string;
   ids: string[];
-}
-export interface Call_GetAgreementKey {
 }
 export interface Call_GetCommit {
   height: bigint;
@@ -166,7 +159,6 @@ export interface Call_Read {
 }
 export interface Call_Submit {
   request: SignedRequest;
-  tags?: RequestTags;
 }
 export interface Call_Watch {
   wallet: string;
@@ -1381,6 +1373,20 @@ export interface Action_Withdraw {
   account: string;
   amount: bigint;
 }
+export interface Delegation {
+  sessionKey: string;
+  expiry: bigint;
+  signature: string;
+}
+export interface Delegation_Leaf {
+  signer: string;
+  request: Request;
+}
+export interface Delegation_Terms {
+  wallet: string;
+  sessionKey: string;
+  expiry: bigint;
+}
 export type EntryType = "open" | "debit" | "credit" | "refund" | "deposit" | "withdrawal" | "fee" | "liquidity_release" | "signing_key_set" | "recovery_key_set" | "view_key_added" | "view_key_removed";
 export interface Grant {
   wallet: string;
@@ -1438,11 +1444,6 @@ export interface RequestKey {
   wallet: string;
   id: string;
 }
-export interface RequestTags {
-  session: TagSession;
-  epoch: number;
-  tags: string;
-}
 export interface RequestTerms {
   expires: bigint;
   nonce: string;
@@ -1458,14 +1459,7 @@ export interface SignedRequest {
   signature: string;
   signer?: string;
   batchPath?: MerklePath;
-}
-export interface TagSession {
-  key: string;
-  expiry: bigint;
-}
-export interface TagSession_Binding {
-  signer: string;
-  session: TagSession;
+  delegation?: Delegation;
 }
 export interface WalletKeys {
   signingKey: string;
@@ -1484,7 +1478,6 @@ export interface WalletState {
 /** Maps each name in docs/schema.md to its type. */
 export interface Schema {
   "Answer": Answer;
-  "Answer.AgreementKey": Answer_AgreementKey;
   "Answer.FeedHead": Answer_FeedHead;
   "Answer.FeedPage": Answer_FeedPage;
   "Answer.GrantsPage": Answer_GrantsPage;
@@ -1502,7 +1495,6 @@ export interface Schema {
   "Call": Call;
   "Call.CheckOpen": Call_CheckOpen;
   "Call.GetAbsence": Call_GetAbsence;
-  "Call.GetAgreementKey": Call_GetAgreementKey;
   "Call.GetCommit": Call_GetCommit;
   "Call.GetCredit": Call_GetCredit;
   "Call.GetDeclaration": Call_GetDeclaration;
@@ -1744,6 +1736,9 @@ export interface Schema {
   "Action.SetSigningKey": Action_SetSigningKey;
   "Action.Transfer": Action_Transfer;
   "Action.Withdraw": Action_Withdraw;
+  "Delegation": Delegation;
+  "Delegation.Leaf": Delegation_Leaf;
+  "Delegation.Terms": Delegation_Terms;
   "EntryType": EntryType;
   "Grant": Grant;
   "GrantIds.ScopeInput": GrantIds_ScopeInput;
@@ -1755,18 +1750,15 @@ export interface Schema {
   "Request": Request;
   "RequestBatch": RequestBatch;
   "RequestKey": RequestKey;
-  "RequestTags": RequestTags;
   "RequestTerms": RequestTerms;
   "RequestTerms.IdInput": RequestTerms_IdInput;
   "SignedRequest": SignedRequest;
-  "TagSession": TagSession;
-  "TagSession.Binding": TagSession_Binding;
   "WalletKeys": WalletKeys;
   "WalletState": WalletState;
 }
 
 /** The records that have a hash domain. */
-export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.PayoutStatus" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "Statement.Declaration" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "SelectedBase" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.GrantOutcome" | "Result.KeySuccession" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestNonce" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.SentKeyNotice" | "Result.WalletEntry" | "RunningTotals" | "UpdateBody" | "UpdateEvidence" | "Grant" | "GrantIds.ScopeInput" | "GrantIds.SuffixInput" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "TagSession.Binding" | "WalletState";
+export type HashedName = "ChainFact.Account" | "ChainFact.Epoch" | "ChainFact.OrderStatus" | "ChainFact.Payout" | "ChainFact.PayoutStatus" | "ChainFact.Route" | "ChainFact.Summary" | "PaymentToken" | "ReadGrant" | "Statement.Absence" | "Statement.Commit" | "Statement.Declaration" | "AccountOrder" | "Accusation" | "BaseDeclaration" | "Block" | "CapacityChange" | "Checkpoint" | "Configuration" | "Endorsement" | "EpochRequest" | "ExtractPage" | "FraudVerdict" | "LiquidityTopUp" | "LoadReport" | "LossDeclaration" | "MemberPresence" | "NodeConsent" | "OrderRequest" | "PayoutApproval" | "Presence" | "RepairApproval" | "Report" | "SeatAcceptance" | "SelectedBase" | "Succession" | "Attestation" | "ChannelCursor" | "ChannelMessage" | "EntryCommitment" | "FeedLink" | "FeedState" | "Header" | "ReadNonce" | "Result.ChannelHead" | "Result.FeedSegment" | "Result.GrantOutcome" | "Result.KeySuccession" | "Result.RedactedEntry" | "Result.Refusal" | "Result.Rejection" | "Result.RequestNonce" | "Result.RequestPayment" | "Result.RowOutcomes" | "Result.SentKeyNotice" | "Result.WalletEntry" | "RunningTotals" | "UpdateBody" | "UpdateEvidence" | "Delegation.Leaf" | "Delegation.Terms" | "Grant" | "GrantIds.ScopeInput" | "GrantIds.SuffixInput" | "Request" | "RequestBatch" | "RequestKey" | "RequestTerms.IdInput" | "WalletState";
 
 export type Definition =
   | {
@@ -1781,8 +1773,7 @@ export type Definition =
   | { constants: string[] };
 
 export const DEFINITIONS: Record<keyof Schema, Definition> = {
-  "Answer": {"variants":[[1,"outcome","Answer.Outcome"],[2,"wallet_page","Answer.WalletPage"],[3,"update_page","Answer.UpdatePage"],[4,"head","Answer.Head"],[5,"problem","Answer.Problem"],[6,"signed_statement","Answer.SignedStatement"],[7,"proven_totals","Answer.ProvenTotals"],[20,"grants_page","Answer.GrantsPage"],[21,"proven_grant","Answer.ProvenGrant"],[30,"feed_head","Answer.FeedHead"],[31,"feed_page","Answer.FeedPage"],[60,"agreement_key","Answer.AgreementKey"]]},
-  "Answer.AgreementKey": {"fields":[["key","key","public_key"]]},
+  "Answer": {"variants":[[1,"outcome","Answer.Outcome"],[2,"wallet_page","Answer.WalletPage"],[3,"update_page","Answer.UpdatePage"],[4,"head","Answer.Head"],[5,"problem","Answer.Problem"],[6,"signed_statement","Answer.SignedStatement"],[7,"proven_totals","Answer.ProvenTotals"],[20,"grants_page","Answer.GrantsPage"],[21,"proven_grant","Answer.ProvenGrant"],[30,"feed_head","Answer.FeedHead"],[31,"feed_page","Answer.FeedPage"]]},
   "Answer.FeedHead": {"fields":[["state","state","FeedState"],["statePath","state_path","MerklePath"],["header","header","HeaderProof"],["noncePath","nonce_path","MerklePath"]]},
   "Answer.FeedPage": {"fields":[["previous","previous","hash"],["items","items","FeedItem[]"],["anchor","anchor","ResultProof"]]},
   "Answer.GrantsPage": {"fields":[["page","page","Answer.WalletPage"],["grants","grants","Grant[]"],["grantsPath","grants_path","MerklePath"]]},
@@ -1797,10 +1788,9 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Batch": {"fields":[["calls","calls","LedgerCall[]"]]},
   "Batch.Item": {"fields":[["index","index","int"],["answer","answer","Answer"]]},
   "BlockPage": {"fields":[["tipHeight","tip_height","long"],["blocks","blocks","SignedBlock[]"]]},
-  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"],[12,"get_totals","Call.GetTotals"],[13,"get_row_outcomes","Call.GetRowOutcomes"],[14,"get_declaration","Call.GetDeclaration"],[20,"get_grant","Call.GetGrant"],[21,"get_key_succession","Call.GetKeySuccession"],[30,"get_feed_head","Call.GetFeedHead"],[31,"get_feed_page","Call.GetFeedPage"],[60,"get_agreement_key","Call.GetAgreementKey"]]},
+  "Call": {"variants":[[1,"submit","Call.Submit"],[2,"get_outcome","Call.GetOutcome"],[3,"get_credit","Call.GetCredit"],[4,"read","Call.Read"],[5,"watch","Call.Watch"],[6,"get_updates","Call.GetUpdates"],[7,"get_head","Call.GetHead"],[8,"get_absence","Call.GetAbsence"],[9,"get_commit","Call.GetCommit"],[10,"get_incoming","Call.GetIncoming"],[11,"check_open","Call.CheckOpen"],[12,"get_totals","Call.GetTotals"],[13,"get_row_outcomes","Call.GetRowOutcomes"],[14,"get_declaration","Call.GetDeclaration"],[20,"get_grant","Call.GetGrant"],[21,"get_key_succession","Call.GetKeySuccession"],[30,"get_feed_head","Call.GetFeedHead"],[31,"get_feed_page","Call.GetFeedPage"]]},
   "Call.CheckOpen": {"fields":[["wallet","wallet","public_key"]]},
   "Call.GetAbsence": {"fields":[["wallet","wallet","public_key"],["ids","ids","uuid[]"]]},
-  "Call.GetAgreementKey": {"fields":[]},
   "Call.GetCommit": {"fields":[["height","height","long"]]},
   "Call.GetCredit": {"fields":[["source","source","int"],["channelSequence","channel_sequence","long"]]},
   "Call.GetDeclaration": {"fields":[]},
@@ -1815,7 +1805,7 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Call.GetTotals": {"fields":[]},
   "Call.GetUpdates": {"fields":[["fromHeight","from_height","long"]]},
   "Call.Read": {"fields":[["wallet","wallet","public_key"],["nonce","nonce","uuid?"],["after","after","long"],["limit","limit","int"],["withGrants","with_grants","boolean"]],"plainFieldCount":4,"formats":[1,1,1,1,4]},
-  "Call.Submit": {"fields":[["request","request","SignedRequest"],["tags","tags","RequestTags?"]],"plainFieldCount":1,"formats":[1,4]},
+  "Call.Submit": {"fields":[["request","request","SignedRequest"]]},
   "Call.Watch": {"fields":[["wallet","wallet","public_key"],["after","after","long"]]},
   "CapacityStatus": {"fields":[["chainHeight","chain_height","long"],["policy","policy","CapacityPolicy?"],["operators","operators","CapacityStatus.OperatorUsage[]"],["ledgers","ledgers","CapacityStatus.LedgerDemand[]"]]},
   "CapacityStatus.LedgerDemand": {"fields":[["id","id","int"],["peakLoad","peak_load","Load"],["requiredClass","required_class","int"],["availableClass","available_class","int"],["relocating","relocating","boolean"],["operator","operator","int"],["undersizedParticipants","undersized_participants","int[]"]]},
@@ -2042,6 +2032,9 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Action.SetSigningKey": {"fields":[["key","key","public_key"]]},
   "Action.Transfer": {"fields":[["recipient","recipient","Address"],["amount","amount","long"],["maxFee","max_fee","long"],["memo","memo","string"],["terms","terms","RequestTerms?"]],"plainFieldCount":4,"formats":[1,1,1,1,3]},
   "Action.Withdraw": {"fields":[["account","account","public_key"],["amount","amount","long"]]},
+  "Delegation": {"fields":[["sessionKey","session_key","public_key"],["expiry","expiry","long"],["signature","signature","signature"]]},
+  "Delegation.Leaf": {"domain":215,"fields":[["signer","signer","public_key"],["request","request","Request"]]},
+  "Delegation.Terms": {"domain":214,"fields":[["wallet","wallet","Address"],["sessionKey","session_key","public_key"],["expiry","expiry","long"]]},
   "EntryType": {"constants":["open","debit","credit","refund","deposit","withdrawal","fee","liquidity_release","signing_key_set","recovery_key_set","view_key_added","view_key_removed"]},
   "Grant": {"domain":170,"fields":[["wallet","wallet","public_key"],["id","id","uuid"],["terms","terms","GrantTerms"],["createdMillis","created_millis","long"],["feeLimit","fee_limit","long"],["periodIndex","period_index","long"],["spentAmount","spent_amount","long"],["spentFees","spent_fees","long"],["reservedFees","reserved_fees","long"]]},
   "GrantIds.ScopeInput": {"domain":171,"fields":[["wallet","wallet","public_key"],["key","key","public_key"],["grantId","grant_id","uuid"]]},
@@ -2053,12 +2046,9 @@ export const DEFINITIONS: Record<keyof Schema, Definition> = {
   "Request": {"domain":1,"fields":[["wallet","wallet","Address"],["id","id","uuid"],["expiry","expiry","long"],["action","action","Action"],["grant","grant","GrantUse?"],["nonce","nonce","uuid?"],["precondition","precondition","Precondition?"]],"plainFieldCount":4,"formats":[1,1,1,1,4,4,5]},
   "RequestBatch": {"domain":62,"fields":[["root","root","hash"]]},
   "RequestKey": {"domain":32,"fields":[["wallet","wallet","public_key"],["id","id","uuid"]]},
-  "RequestTags": {"fields":[["session","session","TagSession"],["epoch","epoch","int"],["tags","tags","bytes"]]},
   "RequestTerms": {"fields":[["expires","expires","long"],["nonce","nonce","uuid"]]},
   "RequestTerms.IdInput": {"domain":70,"fields":[["recipient","recipient","Address"],["amount","amount","long"],["reference","reference","string"],["terms","terms","RequestTerms"]]},
-  "SignedRequest": {"fields":[["request","request","Request"],["signature","signature","signature"],["signer","signer","public_key?"],["batchPath","batch_path","MerklePath?"]],"plainFieldCount":2,"formats":[1,1,2,2]},
-  "TagSession": {"fields":[["key","key","public_key"],["expiry","expiry","long"]]},
-  "TagSession.Binding": {"domain":211,"fields":[["signer","signer","public_key"],["session","session","TagSession"]]},
+  "SignedRequest": {"fields":[["request","request","Request"],["signature","signature","signature"],["signer","signer","public_key?"],["batchPath","batch_path","MerklePath?"],["delegation","delegation","Delegation?"]],"plainFieldCount":2,"formats":[1,1,2,2,5]},
   "WalletKeys": {"fields":[["signingKey","signing_key","public_key"],["recoveryKey","recovery_key","public_key?"],["viewKeys","view_keys","public_key[]"]]},
   "WalletState": {"domain":2,"fields":[["key","key","public_key"],["balance","balance","long"],["sequence","sequence","long"],["head","head","hash"],["keys","keys","WalletKeys?"],["awaitsFunds","awaits_funds","boolean"]],"plainFieldCount":4,"formats":[1,1,1,1,2,2]},
 };

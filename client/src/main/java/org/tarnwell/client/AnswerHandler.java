@@ -1,6 +1,7 @@
 package org.tarnwell.client;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.verification.VerificationException;
@@ -18,6 +19,11 @@ interface AnswerHandler<T> {
   /** Decides what a problem, which proves nothing, means for the call. */
   default Disposition classifyProblem(Answer.Problem problem) {
     return Disposition.RETRY;
+  }
+
+  /** Returns the submitted request if a session may sign the next attempt at the leader. */
+  default SessionSigner.@Nullable DelegatedRequest findDelegatedRequest() {
+    return null;
   }
 
   enum Disposition {

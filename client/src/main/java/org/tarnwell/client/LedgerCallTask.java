@@ -187,7 +187,8 @@ final class LedgerCallTask<T> implements LeaderTracker.DelayedCall {
         new NodeBatcher.Attempt(
             caller.createCall(route, target.node, target.isEscalation, call, credentials),
             result,
-            answer -> onAnswer(target, sendNs, answer, true)));
+            answer -> onAnswer(target, sendNs, answer, true),
+            target.isEscalation ? null : handler.findDelegatedRequest()));
   }
 
   private void onFirstRoute(@Nullable Throwable failure) {

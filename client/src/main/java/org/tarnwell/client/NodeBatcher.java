@@ -60,9 +60,17 @@ final class NodeBatcher {
    *
    * @param operation the attempt is dropped if this completes while the attempt is queued
    * @param receiver gets at most one answer; an UNAVAILABLE problem stands for a failed exchange
+   * @param delegated the request of call, if a session may sign it
    */
   record Attempt(
-      LedgerCall call, java.util.concurrent.Future<?> operation, Consumer<Answer> receiver) {}
+      LedgerCall call,
+      java.util.concurrent.Future<?> operation,
+      Consumer<Answer> receiver,
+      SessionSigner.@Nullable DelegatedRequest delegated) {
+    Attempt(LedgerCall call, java.util.concurrent.Future<?> operation, Consumer<Answer> receiver) {
+      this(call, operation, receiver, null);
+    }
+  }
 
   NodeBatcher(
       String nodeUrl,
@@ -174,10 +182,8 @@ final class NodeBatcher {
 
   /** batch must already count as in flight. */
   private void sendBatch(List<Attempt> batch) {
-    List<LedgerCall> calls = new ArrayList<>(batch.size());
     int maxItemBytes = MAX_ITEM_BYTES;
     for (Attempt attempt : batch) {
-      calls.add(attempt.call);
       if (attempt.call.call() instanceof Call.GetUpdates) {
         maxItemBytes = Json.MAX_DOCUMENT_BYTES;
       }
@@ -188,7 +194,8 @@ final class NodeBatcher {
           .endBatch(Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, refusal));
       return;
     }
-    byte[] body = options.format().encodeValue(Batch.class, new Batch(calls));
+    byte[] body =
+        options.format().encodeValue(Batch.class, new Batch(SessionSigner.signCalls(batch)));
     if (body.length > maxBodyBytes.get() && batch.size() > 1) {
       sendHalves(batch);
       return;

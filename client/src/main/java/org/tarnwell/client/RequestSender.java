@@ -63,7 +63,7 @@ final class RequestSender {
     this.wallet = wallet;
     this.signer =
         new RequestSigner(
-            tracker.getTagger().createBatchSigner(signer, wallet.address().ledger()),
+            tracker.getSessionSigner().createBatchSigner(signer, wallet.address()),
             client.getScheduler(),
             client.getQueueingDelay(wallet.address().ledger()));
     this.publicKey = signer.getPublicKey();

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.client.AnswerHandler.Disposition;
 import org.tarnwell.client.RequestResult.Status;
+import org.tarnwell.client.SessionSigner.DelegatedRequest;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.api.Answer;
 import org.tarnwell.protocol.api.Call;
@@ -45,7 +46,7 @@ final class RequestTracker {
   private final LedgerCaller caller;
   private final HistoryReader history;
   private final PayoutCollector payouts;
-  private final RequestTagger tagger;
+  private final SessionSigner sessionSigner = new SessionSigner();
   private final Verifier verifier;
   private final Scheduler scheduler;
 
@@ -55,11 +56,10 @@ final class RequestTracker {
     this.payouts = new PayoutCollector(caller);
     this.verifier = verifier;
     this.scheduler = caller.getScheduler();
-    this.tagger = new RequestTagger(caller);
   }
 
-  RequestTagger getTagger() {
-    return tagger;
+  SessionSigner getSessionSigner() {
+    return sessionSigner;
   }
 
   /**
@@ -122,7 +122,7 @@ final class RequestTracker {
     CompletableFuture<Answer.Outcome> saved =
         caller.startCall(
             signed.request().wallet().ledger(),
-            new Call.Submit(signed, tagger.findTags(signed)),
+            new Call.Submit(signed),
             CredentialSource.NONE,
             deadlineNs,
             submission);
@@ -632,6 +632,8 @@ final class RequestTracker {
     private final AtomicBoolean isCheckingExpiry = new AtomicBoolean();
     private final AtomicBoolean isCheckingRows = new AtomicBoolean();
 
+    private volatile @Nullable DelegatedRequest delegated;
+
     /** Empty if the request has expired. */
     private final CompletableFuture<Optional<Answer.Outcome>> outcome = new CompletableFuture<>();
 
@@ -641,6 +643,12 @@ final class RequestTracker {
       this.signed = signed;
       this.finalCodes = finalCodes;
       this.deadlineNs = deadlineNs;
+      delegated = sessionSigner.takeDelegatedRequest(signed);
+    }
+
+    @Override
+    public @Nullable DelegatedRequest findDelegatedRequest() {
+      return delegated;
     }
 
     @Override
@@ -651,9 +659,12 @@ final class RequestTracker {
     @Override
     public Disposition classifyProblem(Answer.Problem problem) {
       ProblemCode code = problem.code();
-      if ((code == ProblemCode.BAD_SIGNATURE && !verifier.verifySignature(signed.createCheck()))
+      if ((code == ProblemCode.BAD_SIGNATURE && !signed.verifySignatures(verifier))
           || finalCodes.contains(code)) {
         return Disposition.FAIL;
+      }
+      if (code == ProblemCode.MALFORMED) {
+        delegated = null; // The ledger may not have format 5 yet.
       }
       Request request = signed.request();
       boolean mayBeExpired =

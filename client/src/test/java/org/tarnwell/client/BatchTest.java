@@ -254,8 +254,7 @@ class BatchTest extends NetworkFixture {
         IntStream.range(0, 500).mapToObj(_ -> wallet.sendPayment(RECIPIENT, 1, "")).toList();
     assertThat(results).allMatch(result -> result.join().status() == Status.COMPLETED);
     Verifier verifier = new Verifier(Ed25519.SCHEME, FakeLedger.NETWORK_ID);
-    assertThat(listSubmissions())
-        .allMatch(signed -> verifier.verifySignature(signed.createCheck()));
+    assertThat(listSubmissions()).allMatch(signed -> signed.verifySignatures(verifier));
     assertThat(listSubmissions().map(SignedRequest::signature).distinct()).hasSizeLessThan(250);
   }
 }

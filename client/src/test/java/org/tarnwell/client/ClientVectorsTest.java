@@ -56,7 +56,7 @@ class ClientVectorsTest {
       assertThat(signer.signDigest(vector.hash()).equals(vector.signed().signature()))
           .as(vector.description())
           .isEqualTo(vector.valid());
-      assertThat(verifier.verifySignature(vector.signed().createCheck()))
+      assertThat(vector.signed().verifySignatures(verifier))
           .as(vector.description())
           .isEqualTo(vector.valid());
     }

@@ -170,7 +170,7 @@ final class FakeNetwork implements AutoCloseable {
   synchronized Answer answerHonestly(LedgerCall call) {
     FakeLedger ledger = ledgers.get(call.ledger());
     return switch (call.call()) {
-      case Call.Submit(SignedRequest(Request request, _, _, _), _) -> {
+      case Call.Submit(SignedRequest(Request request, _, _, _, _)) -> {
         if (ledger.chainHeight > request.expiry() && !ledger.outcomes.containsKey(request.id())) {
           yield createProblem(ProblemCode.EXPIRED);
         }

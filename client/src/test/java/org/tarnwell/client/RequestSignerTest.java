@@ -35,7 +35,7 @@ class RequestSignerTest {
       List<SignedRequest> signed = futures.stream().map(CompletableFuture::join).toList();
       Verifier verifier = new Verifier(Ed25519.SCHEME, Hash.ZERO);
       assertThat(signed).extracting(SignedRequest::request).isEqualTo(requests);
-      assertThat(signed).allMatch(request -> verifier.verifySignature(request.createCheck()));
+      assertThat(signed).allMatch(request -> request.verifySignatures(verifier));
       assertThat(signed.getFirst().batchPath()).isNull();
       assertThat(signed.stream().map(SignedRequest::signature).distinct()).hasSizeLessThan(500);
     } finally {

@@ -39,7 +39,7 @@ public final class EntryChecks {
    */
   public static @Nullable List<SignatureCheck> listChecks(Entry entry, ChainReader chain) {
     return switch (entry) {
-      case Entry.Submission submission -> List.of(submission.request().createCheck());
+      case Entry.Submission submission -> submission.request().listChecks();
       case Entry.Delivery delivery -> {
         EpochRecord epoch = findCertifyingEpoch(delivery, chain);
         yield epoch == null

@@ -44,7 +44,8 @@ final class RequestRules {
     Request request = signed.request();
     if (request.wallet().ledger() != state.ledgerId
         || (request.action() instanceof Action.AddLedgerViewKey && !state.hasFormatFourRules())
-        || (needsFormatFive(request) && !state.hasFormatFiveRules())) {
+        || ((needsFormatFive(request) || signed.delegation() != null)
+            && !state.hasFormatFiveRules())) {
       return Admission.INVALID;
     }
     if (state.replayWindow.containsFingerprint(fingerprint)) {

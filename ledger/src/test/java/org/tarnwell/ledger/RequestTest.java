@@ -8,14 +8,17 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.chain.VaultEvent;
+import org.tarnwell.protocol.crypto.Ed25519;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MerklePath;
+import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Delegation;
 import org.tarnwell.protocol.wallet.EntryType;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
@@ -148,7 +151,15 @@ final class RequestTest {
         new MerklePath(0, Collections.nCopies(SignedRequest.MAX_PATH_LENGTH, Hash.ZERO));
     for (SignedRequest signed :
         List.of(
-            single, new SignedRequest(single.request(), single.signature(), second.key(), path))) {
+            single,
+            new SignedRequest(single.request(), single.signature(), second.key(), path),
+            SignedRequest.signWithSession(
+                    new Signer(Ed25519.SCHEME, Hash.ZERO, new byte[32]),
+                    Collections.nCopies(SignedRequest.MAX_SESSION_BATCH, single),
+                    Collections.nCopies(
+                        SignedRequest.MAX_SESSION_BATCH,
+                        new Delegation(second.key(), Long.MAX_VALUE, single.signature())))
+                .getFirst())) {
       Entry entry = new Entry.Submission(signed);
       assertThat(EntryChecks.estimateBytes(entry))
           .isGreaterThanOrEqualTo(Encoding.encodeValue(Entry.class, entry).length);

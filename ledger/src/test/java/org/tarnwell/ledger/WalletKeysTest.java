@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.tarnwell.protocol.Limits;
+import org.tarnwell.protocol.crypto.MerklePath;
 import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
+import org.tarnwell.protocol.wallet.Delegation;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
@@ -63,6 +65,44 @@ final class WalletKeysTest {
     assertThat(ledger.getBalance(wallet)).isEqualTo(987);
     assertThat(ledger.member.canRead(wallet.key(), NEXT)).isTrue();
     assertThat(ledger.member.canRead(wallet.key(), wallet.key())).isFalse();
+  }
+
+  /** Returns a payment that THIEF signs as a session, under signer's delegation. */
+  private Entry.Submission createDelegatedPayment(PublicKey signer) {
+    SignedRequest own = createRequest(signer, payment).request();
+    return new Entry.Submission(
+        new SignedRequest(
+            own.request(),
+            own.signature(),
+            own.signer(),
+            new MerklePath(0, List.of()),
+            new Delegation(THIEF, Long.MAX_VALUE, own.signature())));
+  }
+
+  @Test
+  void rotationEndsTheOldKeysDelegations() {
+    assertThat(ledger.applyEntries(createDelegatedPayment(wallet.key())).getFirst())
+        .isInstanceOf(Result.WalletEntry.class);
+    assertApplied(wallet.key(), new Action.SetSigningKey(NEXT));
+
+    assertThat(ledger.offerEntry(createDelegatedPayment(wallet.key())))
+        .isEqualTo(Admission.UNAUTHORIZED);
+  }
+
+  @Test
+  void recoveryKeyCannotDelegateAPayment() {
+    assertApplied(wallet.key(), new Action.SetRecoveryKey(RECOVERY));
+
+    assertThat(ledger.offerEntry(createDelegatedPayment(RECOVERY)))
+        .isEqualTo(Admission.UNAUTHORIZED);
+  }
+
+  @Test
+  void delegationIsInvalidBeforeFormatFive() {
+    ledger.format = 4;
+
+    assertThat(ledger.offerEntry(createDelegatedPayment(wallet.key())))
+        .isEqualTo(Admission.INVALID);
   }
 
   @Test

@@ -29,15 +29,12 @@ import org.tarnwell.protocol.api.Batch;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.Credential;
 import org.tarnwell.protocol.api.LedgerCall;
-import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.encoding.Json;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Request;
-import org.tarnwell.protocol.wallet.RequestTags;
 import org.tarnwell.protocol.wallet.SignedRequest;
-import org.tarnwell.protocol.wallet.TagSession;
 import org.tarnwell.server.config.ResourceLimits;
 import org.tarnwell.server.testing.LoopThread;
 
@@ -200,13 +197,7 @@ class ClientIsolationTest {
                 new UUID(1, 2),
                 9,
                 new Action.MultiTransfer(rows, 1, ids.getFirst(), true)));
-    RequestTags tags =
-        new RequestTags(new TagSession(wallet.key(), 0), 1, Bytes.wrapArray(new byte[100_000]));
-    for (Call call :
-        List.of(
-            new Call.Submit(((Call.Submit) createSubmission()).request(), tags),
-            new Call.Submit(split),
-            new Call.GetAbsence(wallet.key(), ids))) {
+    for (Call call : List.of(new Call.Submit(split), new Call.GetAbsence(wallet.key(), ids))) {
       long pendingCount = getPendingCalls();
       Credential reader = Credential.Reader.createCredential(fixture.accountSigner, 7, 0, 0);
       sendBatch("127.0.0.2", List.of(new LedgerCall(7, true, call, reader)));

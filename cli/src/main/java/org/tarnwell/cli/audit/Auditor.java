@@ -355,7 +355,6 @@ public final class Auditor {
     }
     long targetHeight = Math.max(headHeight, minimumHeight);
     List<FindingException> failures = new ArrayList<>();
-    Set<AuditReport.Finding> earlierFindings = new HashSet<>();
     Comparator<Map.Entry<OperatorRecord, UpdateId>> highestFirst =
         Comparator.comparingLong(head -> -head.getValue().height());
     for (Map.Entry<OperatorRecord, UpdateId> head :
@@ -365,14 +364,11 @@ public final class Auditor {
         HeaderChain headers = new HeaderChain(source, ledger, head.getKey());
         outcomes.put(
             ledger, replay.replayHistory(headers, targetHeight, checkpoints, this::reportProgress));
-        findings.addAll(replay.listFindings());
         return;
       } catch (FindingException exception) {
         failures.add(exception);
-        earlierFindings.addAll(replay.listFindings());
       }
     }
-    findings.addAll(earlierFindings);
     throw failures.stream()
         .filter(failure -> failure.getFinding().check() != Check.UNAVAILABLE)
         .findFirst()

@@ -1,17 +1,15 @@
 package org.tarnwell.cli.audit;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntConsumer;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.tarnwell.cli.audit.AuditReport.Check;
 import org.tarnwell.ledger.EntryChecks;
 import org.tarnwell.ledger.InvalidUpdateException;
@@ -20,7 +18,6 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
-import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Attestation;
@@ -29,7 +26,6 @@ import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
-import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** Verifies and executes one ledger's updates, as one node serves them. */
@@ -56,7 +52,6 @@ final class LedgerReplay {
   private final Map<Integer, ChannelTally> channels = new TreeMap<>();
   private final long cutMillis;
   private final Map<Integer, ChannelTally> cutChannels = new TreeMap<>();
-  private final Queue<AuditReport.Finding> findings = new ConcurrentLinkedQueue<>();
   private boolean isPastCut;
   private long signatureCount;
 
@@ -103,11 +98,6 @@ final class LedgerReplay {
         channels,
         head == null ? 0 : head.timeMillis(),
         cutChannels);
-  }
-
-  /** Returns the findings that did not stop the replay, also after another one has. */
-  List<AuditReport.Finding> listFindings() {
-    return List.copyOf(findings);
   }
 
   private void readChannelEnds() {
@@ -169,24 +159,24 @@ final class LedgerReplay {
     Set<SignatureCheck> checks = new HashSet<>();
     EpochRecord epoch = chain.findEpoch(ledgerId, header.epoch());
     boolean isSigned = epoch != null && !update.isTrimmed();
-    int proposer = epoch != null && isSigned ? findProposer(update, epoch) : -1;
-    if (isSigned && proposer < 0) {
+    if (epoch != null && isSigned && !isProposedByParticipant(update, epoch)) {
       return -1;
     }
-    Map<SignatureCheck, Request> taggable = new LinkedHashMap<>();
+    List<SignedRequest> requests = new ArrayList<>();
     int deliverySignatureCount = 0;
     for (Entry entry : update.body().entries()) {
       if (entry instanceof Entry.PrunedDelivery && update.body().isPruned()) {
+        continue;
+      }
+      if (entry instanceof Entry.Submission(SignedRequest signed)) {
+        requests.add(signed);
         continue;
       }
       List<SignatureCheck> entryChecks = EntryChecks.listChecks(entry, chain);
       if (entryChecks == null) {
         return -1;
       }
-      if (entry instanceof Entry.Submission(SignedRequest signed)
-          && signed.findLastSibling() != null) {
-        taggable.putIfAbsent(entryChecks.getFirst(), signed.request());
-      } else if (!(entry instanceof Entry.Delivery delivery)) {
+      if (!(entry instanceof Entry.Delivery delivery)) {
         checks.addAll(entryChecks);
       } else if (countInvalid(entryChecks) < getSourceMajority(delivery)) {
         deliverySignatureCount += entryChecks.size();
@@ -194,45 +184,21 @@ final class LedgerReplay {
         return -1;
       }
     }
-    if (!update.hasMatchingCore() || !checks.stream().allMatch(verifier::verifySignature)) {
+    if (!update.hasMatchingCore()
+        || !checks.stream().allMatch(verifier::verifySignature)
+        || !requests.stream().allMatch(request -> request.verifySignatures(verifier))) {
       return -1;
     }
-    taggable.entrySet().stream()
-        .filter(entry -> !verifier.verifySignature(entry.getKey()))
-        .findFirst()
-        .ifPresent(entry -> reportUnsignedRequest(header.height(), entry.getValue(), proposer));
-    return checks.size() + taggable.size() + deliverySignatureCount + (isSigned ? 1 : 0);
+    int batchCount = (int) requests.stream().map(SignedRequest::signature).distinct().count();
+    return checks.size() + batchCount + deliverySignatureCount + (isSigned ? 1 : 0);
   }
 
-  /**
-   * Honest members accept a request by its wallet's tags, which are not stored. A dishonest
-   * majority can make a theft look the same.
-   */
-  private void reportUnsignedRequest(long height, Request request, int proposer) {
-    String detail =
-        "request id=%s of wallet=%s has an invalid signature; %s is at fault. Either a majority of the quorum has forged it, or the wallet has tagged it without signing"
-            .formatted(
-                request.id(),
-                request.wallet(),
-                proposer < 0
-                    ? "the update's proposer"
-                    : "its proposer, operator=" + proposer + ",");
-    findings.add(createViolation(height, detail).getFinding());
-  }
-
-  /** Returns the participant that signed update, or -1. */
-  private int findProposer(Update update, EpochRecord epoch) {
+  private boolean isProposedByParticipant(Update update, EpochRecord epoch) {
     Hash digest =
         Hashing.hashRecord(new Attestation(Attestation.Kind.PROPOSE, update.header().computeId()));
-    Predicate<PublicKey> hasSigned =
-        key -> verifier.verifySignature(new SignatureCheck(key, digest, update.signature()));
-    return hasSigned.test(epoch.operatorKey())
-        ? epoch.operator()
-        : epoch.members().stream()
-            .filter(seat -> hasSigned.test(seat.key()))
-            .mapToInt(Seat::operator)
-            .findFirst()
-            .orElse(-1);
+    return Stream.concat(Stream.of(epoch.operatorKey()), epoch.members().stream().map(Seat::key))
+        .anyMatch(
+            key -> verifier.verifySignature(new SignatureCheck(key, digest, update.signature())));
   }
 
   private long countInvalid(List<SignatureCheck> checks) {

@@ -41,6 +41,7 @@ import org.tarnwell.protocol.update.RunningTotals;
 import org.tarnwell.protocol.update.Totals;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Delegation;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
@@ -349,46 +350,52 @@ final class AuditorTest {
         .contains("ledger 1 height 3", "signature");
   }
 
-  private Entry createUnsignedRequest(List<Hash> siblings) {
+  /** Saves a transfer that sessionKey signs, under delegator's delegation to the signer 90. */
+  private void saveDelegatedTransfer(int delegator, int sessionKey) {
+    SignedRequest own =
+        network.createRequest(1, new Action.Transfer(network.getAddress(1), 1, 10, "")).request();
+    Delegation delegation =
+        Delegation.signDelegation(
+            network.getSigner(delegator),
+            own.request().wallet(),
+            network.getSigner(90).getPublicKey(),
+            own.request().expiry());
+    network.saveUpdate(
+        1,
+        new Entry.Submission(
+            SignedRequest.signWithSession(
+                    network.getSigner(sessionKey), List.of(own), List.of(delegation))
+                .getFirst()));
+    network.saveUpdate(1);
+  }
+
+  @Test
+  void acceptsADelegatedTransferAndFindsAForgedSessionSignature() throws IOException {
+    saveDelegatedTransfer(51, 90);
+    assertThat(runAudit().findings()).isEmpty();
+
+    saveDelegatedTransfer(51, 91);
+    assertOnlyFinding(runAudit(), Check.HISTORY, 1, 5);
+  }
+
+  @Test
+  void findsAForgedDelegation() throws IOException {
+    saveDelegatedTransfer(90, 90);
+
+    assertOnlyFinding(runAudit(), Check.HISTORY, 1, 3);
+  }
+
+  @Test
+  void findsAForgedSignatureOfABatch() throws IOException {
     Request request = network.createRequest(1, new Action.Open()).request().request();
-    return new Entry.Submission(
-        new SignedRequest(
-            request, network.getSigner(1).signRecord(request), null, new MerklePath(0, siblings)));
-  }
-
-  @Test
-  void stopsAtAnInvalidSignatureWhosePathHoldsNoBinding() throws IOException {
-    network.saveUpdate(1, createUnsignedRequest(List.of()));
+    MerklePath path = new MerklePath(0, List.of(Hash.ZERO));
+    network.saveUpdate(
+        1,
+        new Entry.Submission(
+            new SignedRequest(request, network.getSigner(51).signRecord(request), null, path)));
     network.saveUpdate(1);
 
-    AuditReport report = runAudit();
-
-    assertOnlyFinding(report, Check.HISTORY, 1, 3);
-    assertThat(report.findings().getFirst().detail()).doesNotContain("tag");
-  }
-
-  @Test
-  void keepsAnInvalidSignatureAmongTheFindingsIfTheReplayFailsLater() throws IOException {
-    network.saveUpdate(1, createUnsignedRequest(List.of(Hash.ZERO)));
-    network.saveUpdate(1, createUnsignedRequest(List.of()));
-    network.saveUpdate(1);
-
-    assertThat(runAudit().findings())
-        .map(finding -> finding.height())
-        .containsExactlyInAnyOrder(3L, 4L);
-  }
-
-  @Test
-  void namesTheProposerAndTheQuorumForARequestThatMayHaveHadTags() throws IOException {
-    network.saveUpdate(1, createUnsignedRequest(List.of(Hash.ZERO)));
-    network.saveUpdate(1);
-
-    AuditReport report = runAudit();
-
-    assertOnlyFinding(report, Check.HISTORY, 1, 3);
-    assertThat(report.findings().getFirst().detail())
-        .contains("proposer, operator=1,", "a majority of the quorum has forged");
-    assertThat(report.ledgers()).hasSize(MemoryNetwork.LEDGER_COUNT);
+    assertOnlyFinding(runAudit(), Check.HISTORY, 1, 3);
   }
 
   @Test

@@ -18,8 +18,6 @@ final class AcknowledgementAttack implements Attack {
     return switch (message) {
       case PeerMessage.Echo(int ledger, UpdateId id) when isMisled(peer, ledger, id.epoch()) ->
           new PeerMessage.Echo(ledger, Records.withField(id, "hash", context.createRandomHash()));
-      case PeerMessage.Confirm(int ledger, UpdateId id) when isMisled(peer, ledger, id.epoch()) ->
-          null;
       case PeerMessage.Locked locked when isMisled(peer, locked.ledger(), locked.epoch()) -> null;
       default -> message;
     };

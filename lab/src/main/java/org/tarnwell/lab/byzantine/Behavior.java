@@ -18,7 +18,7 @@ public enum Behavior {
   SERVE_STALE,
   /**
    * As operator, proposes deliveries in which its own signature is invalid and has valid tags, and
-   * requests whose signature is zero.
+   * requests whose signatures are invalid.
    */
   FORGE_TAGS,
   /**
@@ -44,10 +44,7 @@ public enum Behavior {
   WITHHOLD_REVEAL,
   /** As member, sends no vote or co-signature, but reports and reveals. */
   WITHHOLD_VOTES,
-  /**
-   * As member, sends some or all members false echoes and no acknowledgement of a lock or
-   * confirmation of tags.
-   */
+  /** As member, sends some or all members false echoes and no acknowledgement of a lock. */
   SELECTIVE_ACKNOWLEDGEMENT,
 
   /** As witness, acknowledges every lock, stores none, and answers each read as empty. */

@@ -23,9 +23,12 @@ import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.NodeSignature;
 import org.tarnwell.protocol.update.QuorumProof;
 import org.tarnwell.protocol.update.ResultProof;
+import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.replication.message.PeerMessage;
 
-/** Abuses the tags that stand in for the signature checks of deliveries and requests. */
+/**
+ * Abuses the tags that stand in for the signature checks of deliveries, and accepts any request.
+ */
 final class TagAttack implements Attack {
   /** An invalid signature that the node's own checks accept, so that it proposes the delivery. */
   private static final Signature FORGED_SIGNATURE = Signature.wrapArray(new byte[Signature.LENGTH]);
@@ -50,7 +53,8 @@ final class TagAttack implements Attack {
   public void overrideChecks(List<? extends Signed> checks, BitSet passed) {
     for (int index = 0; index < checks.size(); index++) {
       if ((context.isEnabled(Behavior.FORGE_TAGS) || context.isEnabled(Behavior.FORGE_CERTIFICATE))
-          && checks.get(index).signature().equals(FORGED_SIGNATURE)) {
+          && (checks.get(index) instanceof SignedRequest
+              || checks.get(index).signature().equals(FORGED_SIGNATURE))) {
         passed.set(index);
       }
     }
@@ -115,7 +119,7 @@ final class TagAttack implements Attack {
 
   @Override
   public @Nullable PeerMessage filterOutbound(int peer, PeerMessage message) {
-    if ((message instanceof PeerMessage.ProposalTags || message instanceof PeerMessage.MemberTags)
+    if (message instanceof PeerMessage.ProposalTags
         && context.appliesAsOperator(Behavior.WITHHOLD_TAGS, message.ledger())
         && isFirstHonestMember(message.ledger(), peer)) {
       return null;

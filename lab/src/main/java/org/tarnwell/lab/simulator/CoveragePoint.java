@@ -25,7 +25,7 @@ public enum CoveragePoint {
   /** A coalition node led a view of an epoch that it did not operate. */
   BYZANTINE_MEMBER_LED,
   MEMBER_CONVICTED,
-  /** A committed entry has an invalid signature, which members accepted by its tag. */
+  /** A committed delivery has an invalid signature, which members accepted by its tag. */
   INVALID_SIGNATURE_COMMITTED,
   /** A member's presence on the chain cancelled its removal. */
   REMOVAL_CANCELLED,

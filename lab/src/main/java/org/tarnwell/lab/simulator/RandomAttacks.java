@@ -16,8 +16,8 @@ import org.tarnwell.lab.simulator.fault.FaultInjector;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.runtime.World;
+import org.tarnwell.lab.simulator.traffic.SessionForger;
 import org.tarnwell.lab.simulator.traffic.SimulatedWallets;
-import org.tarnwell.lab.simulator.traffic.TagForger;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Seat;
@@ -299,8 +299,8 @@ final class RandomAttacks {
         simulation.getTraffic().scheduleBurst(source);
       }
     }
-    if (simulation.getWallets().hasTags() && random.nextInt(3) != 0) {
-      forgeRequestTags(epoch.ledger(), honestMembers.getLast());
+    if (simulation.getWallets().hasSession() && random.nextInt(3) != 0) {
+      forgeDelegatedRequest(epoch.ledger());
     }
     if (random.nextBoolean()) {
       world
@@ -314,10 +314,10 @@ final class RandomAttacks {
     }
   }
 
-  /** After the payments that bind a wallet, one follows with tags and no valid signature. */
-  private void forgeRequestTags(int ledger, int honestMember) {
+  /** After the payments by which the members cache a delegation, a forgery follows. */
+  private void forgeDelegatedRequest(int ledger) {
     SimulatedWallets wallets = simulation.getWallets();
-    TagForger forger = new TagForger(world, simulation.getModel(), wallets);
+    SessionForger forger = new SessionForger(world, wallets);
     Address wallet = wallets.getAddress(ledger, 0);
     double intervalBlocks = random.nextDouble(0.02, 0.2);
     for (int index = 0; index < 3; index++) {
@@ -327,14 +327,11 @@ final class RandomAttacks {
               index * intervalBlocks,
               () -> wallets.sendPayment(wallet, wallets.getAddress(ledger, 1), 1));
     }
-    Runnable sendForgery =
-        switch (random.nextInt(8)) {
-          case 0 -> () -> forger.stealWithOtherSession(wallet);
-          case 1 -> () -> forger.stealWithOtherTags(wallet);
-          case 2, 3 -> () -> forger.sendOwnPayment(wallet, member -> member != honestMember);
-          default -> () -> forger.sendOwnPayment(wallet, _ -> true);
-        };
-    world.getLoop().scheduleAfterBlocks(3 * intervalBlocks, sendForgery);
+    SessionForger.Forgery[] forgeries = SessionForger.Forgery.values();
+    SessionForger.Forgery forgery = forgeries[random.nextInt(forgeries.length)];
+    world
+        .getLoop()
+        .scheduleAfterBlocks(3 * intervalBlocks, () -> forger.sendForgery(ledger, forgery));
   }
 
   /** The restored disk knows neither the newest epoch nor its own signatures in it. */

@@ -179,7 +179,7 @@ public final class Simulation {
       world.getChain().setCheckpointSchedule(new CheckpointIndex.Schedule(checkpointBlocks, 8));
     }
     if (Math.floorMod(world.getVerifier().getNetworkId().hashCode() >> 2, 4) != 0) {
-      wallets.enableTags(Long.MAX_VALUE);
+      wallets.enableSession();
     }
     for (SimulatedNode node : world.getNodes()) {
       node.setCpuCosts(

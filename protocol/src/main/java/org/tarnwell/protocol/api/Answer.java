@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.MerklePath;
-import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.update.FeedState;
 import org.tarnwell.protocol.update.HeaderProof;
@@ -37,7 +36,7 @@ public sealed interface Answer {
       case FeedPage page -> List.of(page.anchor().header());
       case Head head -> List.of(new HeaderProof(List.of(), head.certificate()));
       case ProvenTotals totals -> List.of(new HeaderProof(List.of(), totals.certificate()));
-      case UpdatePage _, Problem _, AgreementKey _, SignedStatement _ -> List.of();
+      case UpdatePage _, Problem _, SignedStatement _ -> List.of();
     };
   }
 
@@ -83,10 +82,6 @@ public sealed interface Answer {
       return new Problem(code, detail, null);
     }
   }
-
-  /** The node's X25519 public key for request tags. A false one only invalidates its own tags. */
-  @Tag(60)
-  record AgreementKey(PublicKey key) implements Answer {}
 
   /** One member's statement. It counts only together with those of a majority. */
   @Tag(6)

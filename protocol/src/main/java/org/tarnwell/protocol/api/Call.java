@@ -9,7 +9,6 @@ import org.tarnwell.protocol.encoding.Since;
 import org.tarnwell.protocol.encoding.Tag;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
-import org.tarnwell.protocol.wallet.RequestTags;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 /** One operation of the wallet API, addressed to a ledger. */
@@ -31,19 +30,9 @@ public sealed interface Call {
 
   /**
    * Answered with the saved {@link Answer.Outcome} of (wallet, id), which may be an earlier one.
-   *
-   * @param tags optional; they only make the request cheaper for the members
    */
   @Tag(1)
-  record Submit(SignedRequest request, @Since(4) @Nullable RequestTags tags) implements Call {
-    public Submit(SignedRequest request) {
-      this(request, null);
-    }
-  }
-
-  /** Answered by any replica with its node's {@link Answer.AgreementKey}. */
-  @Tag(60)
-  record GetAgreementKey() implements Call {}
+  record Submit(SignedRequest request) implements Call {}
 
   /** Answered with the saved {@link Answer.Outcome}, or with NOT_FOUND, which proves nothing. */
   @Tag(2)

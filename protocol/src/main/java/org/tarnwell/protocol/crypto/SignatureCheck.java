@@ -6,7 +6,7 @@ package org.tarnwell.protocol.crypto;
  */
 public record SignatureCheck(PublicKey key, Hash digest, Signature signature) implements Signed {
   @Override
-  public SignatureCheck createCheck() {
-    return this;
+  public boolean verifySignatures(Verifier verifier) {
+    return verifier.verifySignature(this);
   }
 }

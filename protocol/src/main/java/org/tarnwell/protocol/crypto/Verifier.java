@@ -1,6 +1,8 @@
 package org.tarnwell.protocol.crypto;
 
+import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Verifies the signatures of one network. Thread-safe. */
 public final class Verifier {
@@ -9,6 +11,11 @@ public final class Verifier {
   /** Recent valid checks, direct-mapped by digest, so that a batch of requests costs one. */
   private final AtomicReferenceArray<SignatureCheck> validChecks =
       new AtomicReferenceArray<>(CACHE_SLOT_COUNT);
+
+  /** The hashes of valid checks that recur for minutes, in up to a sixteenth of the heap. */
+  private final HashCache longLivedChecks = new HashCache(Runtime.getRuntime().maxMemory() / 16);
+
+  private final LongAdder longLivedHitCount = new LongAdder();
 
   private final SignatureScheme scheme;
   private final Hash networkId;
@@ -38,5 +45,30 @@ public final class Verifier {
       validChecks.set(slot, check);
     }
     return isValid;
+  }
+
+  /** As {@link #verifySignature}, for a signature that many requests repeat, far apart. */
+  public boolean verifyLongLivedSignature(SignatureCheck check) {
+    Hash hash =
+        Hashing.hashBytes(
+            ByteBuffer.allocate(PublicKey.LENGTH + Hash.LENGTH + Signature.LENGTH)
+                .put(check.key().getArray())
+                .put(check.digest().getArray())
+                .put(check.signature().getArray())
+                .array());
+    if (longLivedChecks.containsHash(hash)) {
+      longLivedHitCount.increment();
+      return true;
+    }
+    boolean isValid = verifySignature(check);
+    if (isValid) {
+      longLivedChecks.addHash(hash);
+    }
+    return isValid;
+  }
+
+  /** Returns the number of checks that the cache of long-lived signatures has saved. */
+  public long getLongLivedHitCount() {
+    return longLivedHitCount.sum();
   }
 }

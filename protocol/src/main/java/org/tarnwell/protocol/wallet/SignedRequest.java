@@ -13,6 +13,7 @@ import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.protocol.crypto.Signer;
+import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.encoding.Since;
 
 /**
@@ -22,14 +23,22 @@ import org.tarnwell.protocol.encoding.Since;
  * @param signer null exactly if it is the key of the wallet's address
  * @param batchPath the path from the request to the signed {@link RequestBatch}; null if the
  *     request itself is signed
+ * @param delegation null unless its session key has signed for the signer; batchPath then starts at
+ *     the request's {@link Delegation.Leaf}
  */
 public record SignedRequest(
     Request request,
     Signature signature,
     @Since(2) @Nullable PublicKey signer,
-    @Since(2) @Nullable MerklePath batchPath)
+    @Since(2) @Nullable MerklePath batchPath,
+    @Since(5) @Nullable Delegation delegation)
     implements Signed {
   public static final int MAX_PATH_LENGTH = Integer.numberOfTrailingZeros(Limits.MAX_SIGNED_BATCH);
+
+  /** A delegation is smaller than 4 hashes, so the bound on a batched request's size holds. */
+  private static final int MAX_DELEGATED_PATH_LENGTH = MAX_PATH_LENGTH - 4;
+
+  public static final int MAX_SESSION_BATCH = 1 << MAX_DELEGATED_PATH_LENGTH;
 
   /** Larger batches lengthen every path and save under a microsecond per request. */
   private static final int BATCH_SIZE = 256;
@@ -39,13 +48,29 @@ public record SignedRequest(
       throw new IllegalArgumentException(
           "signer must be omitted if it is the key of the wallet's address");
     }
-    if (batchPath != null && batchPath.siblings().size() > MAX_PATH_LENGTH) {
+    int maxPathLength = delegation == null ? MAX_PATH_LENGTH : MAX_DELEGATED_PATH_LENGTH;
+    if (batchPath != null && batchPath.siblings().size() > maxPathLength) {
       throw new IllegalArgumentException(
           "batchPath has "
               + batchPath.siblings().size()
               + " siblings; the limit is "
-              + MAX_PATH_LENGTH);
+              + maxPathLength);
     }
+    if (delegation != null && (batchPath == null || !delegation.coversRequest(request))) {
+      throw new IllegalArgumentException(
+          "a request with a delegation must be a transfer with a batchPath, and its expiry="
+              + request.expiry()
+              + " must be at most "
+              + delegation.expiry());
+    }
+  }
+
+  public SignedRequest(
+      Request request,
+      Signature signature,
+      @Nullable PublicKey signer,
+      @Nullable MerklePath batchPath) {
+    this(request, signature, signer, batchPath, null);
   }
 
   /** Wraps the signature of request by the key of its wallet's address. */
@@ -60,57 +85,77 @@ public record SignedRequest(
 
   /** Signs any number of requests, in order, with one signature per batch. */
   public static List<SignedRequest> signRequests(Signer signer, List<Request> requests) {
-    return signRequests(signer, requests, null);
-  }
-
-  /** Each signature also binds signer to session, unless that is null. */
-  public static List<SignedRequest> signRequests(
-      Signer signer, List<Request> requests, @Nullable TagSession session) {
-    Hash binding = session == null ? null : session.computeBinding(signer.getPublicKey());
     List<SignedRequest> signed = new ArrayList<>(requests.size());
     for (int start = 0; start < requests.size(); start += BATCH_SIZE) {
       List<Request> batch = requests.subList(start, Math.min(requests.size(), start + BATCH_SIZE));
-      if (batch.size() == 1 && binding == null) {
+      if (batch.size() == 1) {
         signed.add(signRequest(signer, batch.getFirst()));
         continue;
       }
       MerkleTree tree = new MerkleTree(batch.stream().map(Hashing::hashRecord).toList());
-      Hash root = binding == null ? tree.getRoot() : Hashing.combineHashes(tree.getRoot(), binding);
-      Signature signature = signer.signRecord(new RequestBatch(root));
+      Signature signature = signer.signRecord(new RequestBatch(tree.getRoot()));
       for (int index = 0; index < batch.size(); index++) {
         Request request = batch.get(index);
-        MerklePath path = binding == null ? tree.getPath(index) : extendPath(tree, index, binding);
-        signed.add(new SignedRequest(request, signature, findSignerField(signer, request), path));
+        signed.add(
+            new SignedRequest(
+                request, signature, findSignerField(signer, request), tree.getPath(index)));
       }
     }
     return signed;
   }
 
-  private static MerklePath extendPath(MerkleTree tree, int index, Hash rightSibling) {
-    List<Hash> siblings = new ArrayList<>(tree.getPath(index).siblings());
-    siblings.add(rightSibling);
-    return new MerklePath(index, siblings);
+  /**
+   * Returns up to MAX_SESSION_BATCH requests with one signature of sessionKey in place of their
+   * own, which the caller must have produced.
+   *
+   * @param delegations for each request, that of its signer to sessionKey
+   */
+  public static List<SignedRequest> signWithSession(
+      Signer sessionKey, List<SignedRequest> requests, List<Delegation> delegations) {
+    MerkleTree tree = new MerkleTree(requests.stream().map(SignedRequest::hashLeaf).toList());
+    Signature signature = sessionKey.signRecord(new RequestBatch(tree.getRoot()));
+    List<SignedRequest> signed = new ArrayList<>(requests.size());
+    for (int index = 0; index < requests.size(); index++) {
+      SignedRequest own = requests.get(index);
+      signed.add(
+          new SignedRequest(
+              own.request, signature, own.signer, tree.getPath(index), delegations.get(index)));
+    }
+    return signed;
   }
 
-  /** Returns the hash that is a {@link TagSession.Binding} if the request has tags. */
-  public @Nullable Hash findLastSibling() {
-    return batchPath == null || batchPath.siblings().isEmpty()
-        ? null
-        : batchPath.siblings().getLast();
+  private Hash hashLeaf() {
+    return Hashing.hashRecord(new Delegation.Leaf(getSigner(), request));
   }
 
+  /** Returns the key whose rights apply, which is never a session's. */
   public PublicKey getSigner() {
     return signer == null ? request.wallet().key() : signer;
   }
 
-  /** Returns a check that is equal for all requests of one batch. */
+  /** Returns the checks that {@link #verifySignatures} consists of. */
+  public List<SignatureCheck> listChecks() {
+    return delegation == null
+        ? List.of(createCheck())
+        : List.of(createCheck(), delegation.createCheck(getSigner(), request.wallet()));
+  }
+
   @Override
-  public SignatureCheck createCheck() {
-    Hash digest = Hashing.hashRecord(request);
+  public boolean verifySignatures(Verifier verifier) {
+    return verifier.verifySignature(createCheck())
+        && (delegation == null
+            || verifier.verifyLongLivedSignature(
+                delegation.createCheck(getSigner(), request.wallet())));
+  }
+
+  /** Returns a check that is equal for all requests of one batch. */
+  private SignatureCheck createCheck() {
+    Hash digest = delegation == null ? Hashing.hashRecord(request) : hashLeaf();
     if (batchPath != null) {
       digest = Hashing.hashRecord(new RequestBatch(batchPath.computeRoot(digest)));
     }
-    return new SignatureCheck(getSigner(), digest, signature);
+    return new SignatureCheck(
+        delegation == null ? getSigner() : delegation.sessionKey(), digest, signature);
   }
 
   private static @Nullable PublicKey findSignerField(Signer signer, Request request) {

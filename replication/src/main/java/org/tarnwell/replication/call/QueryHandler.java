@@ -25,7 +25,6 @@ final class QueryHandler {
   private static final Answer NO_CERTIFICATE =
       CallGate.createUnavailable("this node holds no certificate yet");
 
-  private final PublicKey agreementKey;
   private final LedgerHead log;
   private final Leadership leadership;
   private final InboundChannels inbound;
@@ -42,7 +41,6 @@ final class QueryHandler {
       PendingCalls pendingCalls,
       Escalations escalations,
       RequestQueue queue) {
-    this.agreementKey = context.macKeys().getClientSessions().getPublicKey();
     this.log = log;
     this.leadership = leadership;
     this.inbound = inbound;
@@ -69,7 +67,6 @@ final class QueryHandler {
     QuorumProof.Certificate certificate = log.findCertificate();
     return switch (call) {
       case Call.GetHead _ -> certificate == null ? null : new Answer.Head(certificate);
-      case Call.GetAgreementKey _ -> new Answer.AgreementKey(agreementKey);
       case Call.GetTotals _ ->
           certificate == null
               ? null
@@ -134,7 +131,6 @@ final class QueryHandler {
       }
       case Call.GetHead _,
           Call.GetTotals _,
-          Call.GetAgreementKey _,
           Call.GetUpdates _,
           Call.GetAbsence _,
           Call.GetCommit _,

@@ -58,7 +58,6 @@ public final class ReadAuthorizer {
       case Call.Submit _,
           Call.GetHead _,
           Call.GetTotals _,
-          Call.GetAgreementKey _,
           Call.GetCommit _,
           Call.GetDeclaration _,
           Call.CheckOpen _ ->

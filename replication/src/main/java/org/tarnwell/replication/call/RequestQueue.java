@@ -42,7 +42,6 @@ public final class RequestQueue {
   private final Leadership leadership;
   private final PendingCalls pendingCalls;
   private final DivergedChannels divergedChannels;
-  private final RelayedTags tags;
   private final DebitLimiter limiter;
 
   /** Escalated requests go first, so that overload never looks like censorship. */
@@ -81,17 +80,12 @@ public final class RequestQueue {
     this.leadership = leadership;
     this.pendingCalls = pendingCalls;
     this.divergedChannels = divergedChannels;
-    tags = new RelayedTags(context);
     limiter =
         new DebitLimiter(
             context.leaders()::getLeader,
             this::appendRequest,
             signed ->
                 pendingCalls.refuseRequest(signed.request(), Admission.DESTINATION_UNAVAILABLE));
-  }
-
-  public RelayedTags getTags() {
-    return tags;
   }
 
   void countDirectArrival() {
@@ -207,7 +201,7 @@ public final class RequestQueue {
         && ledger.checkRequest(signed, context.chain()) == Admission.APPLIED
         && HistoryIndex.RequestKey.listKeys(signed.request()).stream()
             .noneMatch(log::mayHaveOutcome)
-        && context.settings().verifier().verifySignature(signed.createCheck());
+        && signed.verifySignatures(context.settings().verifier());
   }
 
   public void onTick() {

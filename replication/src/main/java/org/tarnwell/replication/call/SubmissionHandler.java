@@ -99,9 +99,6 @@ final class SubmissionHandler {
           .accept(PendingCalls.createProblem(request, Admission.DESTINATION_UNAVAILABLE));
       return;
     }
-    if (leadership.isLeading()) {
-      queue.getTags().addTags(call.request(), call.tags());
-    }
     gate.addVerifyingWeight(request.getWeight());
     unverified.add(submission);
     if (unverified.size() == 1) {

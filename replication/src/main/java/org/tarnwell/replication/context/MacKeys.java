@@ -28,7 +28,6 @@ public final class MacKeys {
 
   private final Hash secret;
   private final MacKey masterKey;
-  private final ClientSessions clientSessions;
   private final Map<Integer, MacKey> bySigner = new HashMap<>();
   private final Map<Integer, MacKey> byVerifier = new HashMap<>();
   private final Map<Integer, Long> requestedAtTick = new HashMap<>();
@@ -38,11 +37,6 @@ public final class MacKeys {
   public MacKeys(Signer signer) {
     secret = Hashing.hashBytes(signer.signRecord(new SecretInput(1)).getArray());
     masterKey = new MacKey(secret);
-    clientSessions = new ClientSessions(secret);
-  }
-
-  public ClientSessions getClientSessions() {
-    return clientSessions;
   }
 
   /** Returns a value for {@code UpdateBody.salt} that no other node can predict. */

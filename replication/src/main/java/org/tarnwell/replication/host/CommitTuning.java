@@ -9,14 +9,7 @@ package org.tarnwell.replication.host;
  *     latency
  * @param queueingPercent an addition to the interval, as a percentage of the commit latency that
  *     load adds
- * @param confirmationCostChecks the signature checks per member that request tags must save in an
- *     update, to pay for a sync and the confirmations (journal/request-tags.md)
  */
-public record CommitTuning(
-    int minIntervalMicros, int roundTripPercent, int queueingPercent, int confirmationCostChecks) {
-  public static final CommitTuning DEFAULTS = new CommitTuning(4000, 40, 70, 8);
-
-  public CommitTuning withConfirmationCost(int checkCount) {
-    return new CommitTuning(minIntervalMicros, roundTripPercent, queueingPercent, checkCount);
-  }
+public record CommitTuning(int minIntervalMicros, int roundTripPercent, int queueingPercent) {
+  public static final CommitTuning DEFAULTS = new CommitTuning(4000, 40, 70);
 }

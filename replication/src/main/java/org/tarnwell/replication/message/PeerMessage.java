@@ -10,7 +10,6 @@ import org.tarnwell.protocol.chain.SignedBlock;
 import org.tarnwell.protocol.chain.SignedReport;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
-import org.tarnwell.protocol.crypto.MacKey;
 import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Tag;
@@ -26,7 +25,6 @@ import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.SignedRequest;
-import org.tarnwell.protocol.wallet.TagSession;
 
 /** A message between two nodes. The transport authenticates the sender and nothing else. */
 public sealed interface PeerMessage {
@@ -74,22 +72,6 @@ public sealed interface PeerMessage {
    */
   @Tag(53)
   record ProposalTags(int ledger, Bytes tags) implements PeerMessage {}
-
-  /**
-   * The recipient's tags for the requests of update, which the sender proposes next.
-   *
-   * @param rows for each request, an index into sessions in two bytes, and the tag
-   */
-  @Tag(150)
-  record MemberTags(int ledger, UpdateId update, List<TagSession> sessions, Bytes rows)
-      implements PeerMessage {
-    public static final int ROW_BYTES = Short.BYTES + MacKey.TAG_BYTES;
-    public static final int NO_SESSION = -1;
-  }
-
-  /** The sender, a member, has authenticated every request of update, and has synced that. */
-  @Tag(151)
-  record Confirm(int ledger, UpdateId update) implements PeerMessage {}
 
   /**
    * Tells the preceding seats that the sender, a member, has received update. Its later echoes

@@ -145,18 +145,6 @@ record AppendPolicy(
   }
 
   @Override
-  public boolean mayAwaitConfirmations(SignedAttestation proposal) {
-    UpdateId update = proposal.attestation().update();
-    EpochSession session = sessions.findSession(update.epoch());
-    return session != null
-        && session.rules.isMember()
-        && session.rules.canAttest()
-        && !session.rules.isChangingView()
-        && session.rules.getLeader() == proposal.signer()
-        && !session.rules.needsVote(update.height());
-  }
-
-  @Override
   public void onProposal(SignedAttestation proposal, @Nullable SignedAttestation sibling) {
     EpochSession session = sessions.findSession(proposal.attestation().update().epoch());
     if (session != null) {

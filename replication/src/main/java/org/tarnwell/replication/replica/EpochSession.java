@@ -250,7 +250,6 @@ final class EpochSession {
     }
     if (ready.report() != null) {
       takeover.onOwnReport(ready.report());
-      fraud.onOwnReport();
     }
   }
 

@@ -18,7 +18,6 @@ import org.tarnwell.protocol.update.Entry;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
 import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
-import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.call.RequestQueue;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
@@ -68,10 +67,7 @@ final class LeaderSession implements Role {
   private final CommitWindow window = new CommitWindow();
 
   /** A proposal that waits for its sync, and the members' tags for it. */
-  private record Unsent(
-      long signedAtMicros,
-      Map<Integer, Bytes> tags,
-      Map<Integer, PeerMessage.MemberTags> requestTags) {}
+  private record Unsent(long signedAtMicros, Map<Integer, Bytes> tags) {}
 
   private final NavigableMap<Long, Unsent> unsent = new TreeMap<>();
 
@@ -382,10 +378,7 @@ final class LeaderSession implements Role {
     Update update = rules.signProposal(execution.header(), execution.id(), execution.body());
     unsent.put(
         height,
-        new Unsent(
-            context.getTimeMicros(),
-            channels.inboundTags.takeMemberTags(update, members),
-            takeRequestTags(update, execution.id())));
+        new Unsent(context.getTimeMicros(), channels.inboundTags.takeMemberTags(update, members)));
     pacer.onProposed(height);
     linger.onProposed();
     writer.appendUpdate(
@@ -394,13 +387,6 @@ final class LeaderSession implements Role {
         executionMicros);
     window.setExecutionCost(timers.meter.getMinNanosPerResult());
     scheduleProposal();
-  }
-
-  /** Tags need every member's confirmation, so the locked path has none. */
-  private Map<Integer, PeerMessage.MemberTags> takeRequestTags(Update update, UpdateId id) {
-    Map<Integer, PeerMessage.MemberTags> tags =
-        queue.getTags().takeMemberTags(id, update, rules.getRecord());
-    return path.isLocking() ? Map.of() : tags;
   }
 
   /** Sends a proposal of this view, which is now durable. */
@@ -419,7 +405,6 @@ final class LeaderSession implements Role {
             (member, own) ->
                 context.broadcastMessage(
                     List.of(member), new PeerMessage.ProposalTags(log.getLedgerId(), own)));
-    proposal.requestTags().forEach((member, own) -> context.broadcastMessage(List.of(member), own));
     int stride = strideItemCount < CERTIFICATE_STRIDE_ITEMS ? CERTIFICATE_STRIDE : 1;
     context.broadcastMessage(
         log.getEpochs().listParticipants(),

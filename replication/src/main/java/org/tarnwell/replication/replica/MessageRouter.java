@@ -5,7 +5,6 @@ import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.update.Header;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof;
-import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.replication.call.RequestQueue;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.log.LedgerHead;
@@ -70,18 +69,6 @@ record MessageRouter(
         }
         return false;
       }
-      case PeerMessage.MemberTags tags -> {
-        EpochSession session = sessions.findSession(tags.update().epoch());
-        if (session != null && session.rules.getLeader() == peer) {
-          sync.ingest.getTaggedUpdates().onTags(tags);
-        }
-        return false;
-      }
-      case PeerMessage.Confirm(int _, UpdateId update) ->
-          routeToEpoch(
-              peer,
-              update.epoch(),
-              _ -> sync.ingest.getTaggedUpdates().onConfirmation(peer, update));
       case PeerMessage.Forward forward -> {
         if (isParticipant && sessions.isLeading()) {
           queue.onForward(peer, forward);

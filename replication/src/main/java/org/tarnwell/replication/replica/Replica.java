@@ -124,7 +124,6 @@ public final class Replica {
       // The event continues when the hashes arrive.
       return;
     }
-    sync.ingest.resumeUnconfirmed();
     sessions.listSessions().forEach(EpochSession::updateRole);
     sessions.listSessions().forEach(EpochSession::flushRules);
     if (sync.recovery.advanceSelection()) {

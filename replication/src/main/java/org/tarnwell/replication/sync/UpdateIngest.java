@@ -63,13 +63,11 @@ public final class UpdateIngest {
   private enum Stage {
     UNCHECKED,
     VERIFYING,
-    /** Its requests are authentic by their tags, and not every member has confirmed that yet. */
-    UNCONFIRMED,
     VERIFIED,
     /** A verified certificate covers it, so its entries need no checks. */
     COMMITTED,
     BAD_SIGNATURE,
-    /** A request has an invalid signature, which other members may accept by its tag. */
+    /** A request has an invalid signature, which only some members check at first. */
     BAD_REQUEST,
     /** Only a delivery has an invalid signature, which other members may accept by its tag. */
     BAD_DELIVERY,
@@ -85,7 +83,6 @@ public final class UpdateIngest {
     final EncodedBody encodedBody;
     Stage stage;
     List<SignedRequest> deferredRequests = List.of();
-    long confirmationDeadlineMicros;
 
     Candidate(
         Update update,
@@ -128,7 +125,6 @@ public final class UpdateIngest {
   private final Map<Hash, Rejection> rejections = new HashMap<>();
 
   private final DeliveryProofs deliveryProofs;
-  private final TaggedUpdates taggedUpdates;
 
   private int lastProposer = -1;
 
@@ -163,11 +159,6 @@ public final class UpdateIngest {
     this.validator = validator;
     this.onAdvanced = onAdvanced;
     deliveryProofs = new DeliveryProofs(context);
-    taggedUpdates = new TaggedUpdates(context, log);
-  }
-
-  public TaggedUpdates getTaggedUpdates() {
-    return taggedUpdates;
   }
 
   /**
@@ -350,7 +341,7 @@ public final class UpdateIngest {
       return;
     }
     int repairCheckCount = checks.size();
-    boolean usesTags = addRequestChecks(candidate, checks);
+    addRequestChecks(candidate, checks);
     int requestCheckCount = checks.size();
     checks.addAll(deliveryChecks);
     if (checks.isEmpty()) {
@@ -376,8 +367,6 @@ public final class UpdateIngest {
                   candidate.stage = Stage.BAD_REQUEST;
                 } else if (firstFailed < checks.size()) {
                   candidate.stage = Stage.BAD_DELIVERY;
-                } else if (usesTags) {
-                  confirmCandidate(candidate);
                 } else {
                   candidate.stage = Stage.VERIFIED;
                 }
@@ -389,65 +378,15 @@ public final class UpdateIngest {
             });
   }
 
-  /** Adds the requests that this node checks now to checks. Returns whether it may accept tags. */
-  private boolean addRequestChecks(Candidate candidate, List<Signed> checks) {
-    UpdateId id = candidate.getId();
-    Header header = candidate.update.header();
+  /** Adds the requests that this node checks now to checks. */
+  private void addRequestChecks(Candidate candidate, List<Signed> checks) {
     List<SignedRequest> requests = UncheckedSignatures.listRequests(candidate.update);
-    if (log.getConfirmedUpdates().containsUpdate(id)) {
-      // This member can no longer drop the update for a signature, so it defers no check.
-      checks.addAll(validator.isSelected(id) ? List.of() : requests);
-      return false;
-    }
-    List<Signed> tagged =
-        validator.mayAwaitConfirmations(candidate.proposal)
-            ? taggedUpdates.takeTaggedRequests(id, header.chainHeight(), requests)
-            : null;
-    if (tagged == null) {
-      candidate.deferredRequests = validator.takeDeferrable(header, requests);
-    }
-    checks.addAll(tagged == null ? requests : tagged);
-    return tagged != null;
-  }
-
-  private void confirmCandidate(Candidate candidate) {
-    // Another candidate of the same update may have entered the log with deferred checks.
-    if (byParent.get(candidate.update.header().parent()) != candidate
-        // A frozen member may have signed a verdict that says that it never confirms the update.
-        || !validator.mayAwaitConfirmations(candidate.proposal)
-        || !taggedUpdates.mayConfirm(candidate.getId())) {
-      candidate.stage = Stage.UNCHECKED;
+    if (!log.getConfirmedUpdates().containsUpdate(candidate.getId())) {
+      candidate.deferredRequests = validator.takeDeferrable(candidate.update.header(), requests);
+    } else if (validator.isSelected(candidate.getId())) {
       return;
     }
-    candidate.stage = Stage.UNCONFIRMED;
-    candidate.confirmationDeadlineMicros =
-        context.getTimeMicros() + context.getTimeouts().getRetryMicros();
-    taggedUpdates.confirmUpdate(candidate.getId(), getEpoch(candidate).listMembers());
-  }
-
-  /**
-   * Resumes the candidates that every member has confirmed, and checks the signatures of those that
-   * may wait no longer. Call it after each event.
-   */
-  public void resumeUnconfirmed() {
-    boolean hasChanged = false;
-    for (Candidate candidate : byParent.values()) {
-      if (candidate.stage != Stage.UNCONFIRMED) {
-        continue;
-      }
-      if (taggedUpdates.isConfirmedByAll(
-          candidate.getId(), candidate.proposal.signer(), getEpoch(candidate).listMembers())) {
-        candidate.stage = Stage.VERIFIED;
-      } else if (!validator.mayAwaitConfirmations(candidate.proposal)
-          || context.getTimeMicros() >= candidate.confirmationDeadlineMicros) {
-        candidate.stage = Stage.UNCHECKED;
-        beginChecks(candidate);
-      }
-      hasChanged |= candidate.stage != Stage.UNCONFIRMED;
-    }
-    if (hasChanged) {
-      drainCandidates();
-    }
+    checks.addAll(requests);
   }
 
   /** Returns null if a repair is invalid whatever its signatures. No member shares these checks. */
@@ -573,7 +512,6 @@ public final class UpdateIngest {
     EpochRecord epoch = getEpoch(candidate);
     if (candidate.stage == Stage.UNCHECKED
         || candidate.stage == Stage.VERIFYING
-        || candidate.stage == Stage.UNCONFIRMED
         || candidate.stage == Stage.REPEATED_ID
         || header.chainHeight() > context.chain().getHeight()
         || !log.isNextIn(epoch)
@@ -804,7 +742,6 @@ public final class UpdateIngest {
     Candidate next = byParent.get(log.getId().hash());
     return next != null
         && (next.stage == Stage.VERIFYING
-            || next.stage == Stage.UNCONFIRMED
             || (next.stage == Stage.UNCHECKED && isVerifierFull())
             || isExecutingLargeUpdate
             || usedMicros >= SLICE_MICROS);

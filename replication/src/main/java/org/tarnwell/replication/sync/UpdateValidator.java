@@ -38,20 +38,13 @@ public interface UpdateValidator {
   List<SignedRequest> takeDeferrable(Header header, List<SignedRequest> requests);
 
   /**
-   * Returns whether this node may wait for the members' confirmations of proposal, which belong to
-   * the unanimous path.
-   */
-  boolean mayAwaitConfirmations(SignedAttestation proposal);
-
-  /**
    * Handles a verified proposal that is not in the log. sibling is a waiting one with the same
    * parent.
    */
   void onProposal(SignedAttestation proposal, @Nullable SignedAttestation sibling);
 
   /**
-   * isProposerOnly is whether the only defect is the signature of a request or a delivery, which
-   * others may accept by its tag.
+   * isProposerOnly is whether the only defect found is the signature of a request or a delivery.
    */
   void onInvalidUpdate(Update update, SignedAttestation proposal, boolean isProposerOnly);
 }

@@ -55,9 +55,6 @@ public final class FraudReporter {
   private @Nullable SignedAttestation invalidProposal;
   private @Nullable SignedAttestation abandonedProposal;
 
-  /** Whether this process has signed a report, and synced it. */
-  private boolean hasReported;
-
   public FraudReporter(
       NodeContext context,
       LedgerHead log,
@@ -196,9 +193,9 @@ public final class FraudReporter {
   }
 
   /**
-   * Handles a proposal that this node found invalid. If only the signature of a request or a
-   * delivery is, honest members may have accepted that by its tag and voted, so this verdict
-   * convicts only the proposer. {@link #inspectUnconfirmedUpdate} may add one against the voters.
+   * Handles a proposal that this node found invalid. If it has only found an invalid signature, the
+   * verdict convicts the proposer alone: an honest voter may have accepted a delivery's by its tag.
+   * Members check different requests first, so each then checks all for {@link #inspectRequests}.
    */
   public void onInvalidUpdate(Update update, SignedAttestation proposal, boolean isProposerOnly) {
     if (record.findSeat(context.self()) == null) {
@@ -208,7 +205,9 @@ public final class FraudReporter {
     if (invalidProposal == null) {
       invalidProposal = proposal;
       publishVerdict(update, isProposerOnly);
-      inspectUnconfirmedUpdate();
+      if (isProposerOnly) {
+        inspectRequests(update, id);
+      }
     }
     inspectProposal(proposal);
     freezeForFraud(proposal.signer(), id);
@@ -230,31 +229,12 @@ public final class FraudReporter {
     submitInvalidUpdate();
   }
 
-  /** Call it once the report that this process has signed is durable. */
-  public void onOwnReport() {
-    hasReported = true;
-    inspectUnconfirmedUpdate();
-  }
-
-  /**
-   * Signs a verdict against the voters too, if a request's signature is invalid and this member
-   * never confirms the update. No honest member then relies on its tags, so none votes for it. The
-   * report shows that the freeze is durable, and that the peers have found no rollback of the disk.
-   */
-  private void inspectUnconfirmedUpdate() {
-    PeerMessage.Invalid own = proposerVerdicts.get(context.self());
-    if (own == null
-        || !hasReported
-        || log.getConfirmedUpdates().mayHaveConfirmed(own.update().header().computeId())) {
-      return;
+  /** No honest member votes for a request with an invalid signature, except by format 4's tags. */
+  private void inspectRequests(Update update, UpdateId id) {
+    if (!log.getConfirmedUpdates().containsUpdate(id)) {
+      runIfAnyInvalid(
+          UncheckedSignatures.listRequests(update), () -> publishVerdict(update, false));
     }
-    runIfAnyInvalid(
-        UncheckedSignatures.listRequests(own.update()),
-        () -> {
-          if (!rules.getState().hasLostState()) {
-            publishVerdict(own.update(), false);
-          }
-        });
   }
 
   private void runIfAnyInvalid(List<? extends Signed> checks, Runnable task) {
@@ -288,16 +268,16 @@ public final class FraudReporter {
                 verdict.isProposerOnly(),
                 verdict.verdictSignature()));
     if (verdict.isProposerOnly() && invalidProposal == null && inspectedPeers.add(member)) {
-      inspectTaggedEntries(verdict.update());
+      inspectDeliveries(verdict.update());
     }
     submitInvalidUpdate();
   }
 
   /**
-   * Checks the entries of an update in the log whose tags this node may have accepted. It stays
+   * Checks the deliveries of an update in the log, whose tags this node may have accepted. It stays
    * there.
    */
-  private void inspectTaggedEntries(Update update) {
+  private void inspectDeliveries(Update update) {
     Header header = update.header();
     SignedAttestation proposal =
         header.equals(log.findHeader(header.height())) && update.hasMatchingBody()
@@ -308,12 +288,8 @@ public final class FraudReporter {
     if (proposal == null || deliveryChecks == null) {
       return;
     }
-    List<Signed> checks = new ArrayList<>(deliveryChecks);
-    if (log.getConfirmedUpdates().containsUpdate(proposal.attestation().update())) {
-      checks.addAll(UncheckedSignatures.listRequests(update));
-    }
     runIfAnyInvalid(
-        checks,
+        deliveryChecks,
         () ->
             onInvalidUpdate(
                 new Update(header, proposal.signature(), update.body()), proposal, true));

@@ -186,7 +186,7 @@ final class OfferValidator {
       }
       return !needsChecks;
     }
-    // A quorum can commit a request by its tags although its signature is invalid.
+    // A quorum of format 4 could commit a request by its tags although its signature is invalid.
     if (synchronizer.getBranchFetcher().isUnlinked(createChain(scope, branch))
         || (synchronizer.getIngest().isInvalid(link.update().hash())
             && !confirmedUpdates.contains(link.update().hash()))) {

@@ -25,9 +25,7 @@ final class CallSizes {
   static int countUnits(LedgerCall call) {
     int variableBytes =
         switch (call.call()) {
-          case Call.Submit submit ->
-              submit.request().request().listRows().size() * ROW_BYTES
-                  + (submit.tags() == null ? 0 : submit.tags().tags().getLength());
+          case Call.Submit submit -> submit.request().request().listRows().size() * ROW_BYTES;
           case Call.GetAbsence absence -> absence.ids().size() * ID_BYTES;
           default -> 0;
         };

@@ -266,7 +266,10 @@ public final class NodeRuntime implements NodeHost, PeerTransport.Listener, Auto
     page.addGauge("chain_connected", "1 while the chain answers", follower.isConnected() ? 1 : 0);
     page.addCounter(
         "signature_checks", "Signatures checked in batches", verifier.getCompletedChecks());
-    page.addCounter("request_tags", "Signatures accepted by a tag", verifier.getAcceptedTags());
+    page.addCounter(
+        "delegation_cache_hits",
+        "Delegations accepted without a check",
+        verifier.getDelegationHitCount());
     page.addCounter(
         "credential_checks", "Signatures of credentials checked", credentials.getCheckCount());
     return () -> {

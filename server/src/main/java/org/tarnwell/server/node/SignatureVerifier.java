@@ -7,7 +7,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.protocol.crypto.SignatureCheck;
 import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.server.runtime.CoreLoop;
@@ -45,7 +44,6 @@ final class SignatureVerifier implements AutoCloseable {
   private final int backlogLimit;
   private int pendingChecks;
   private long completedChecks;
-  private long acceptedTags;
 
   SignatureVerifier(CoreLoop loop, Verifier verifier, int threadCount) {
     this.loop = loop;
@@ -80,8 +78,8 @@ final class SignatureVerifier implements AutoCloseable {
     return completedChecks;
   }
 
-  long getAcceptedTags() {
-    return acceptedTags;
+  long getDelegationHitCount() {
+    return verifier.getLongLivedHitCount();
   }
 
   /** No thread may change checks until callback has run. */
@@ -105,7 +103,6 @@ final class SignatureVerifier implements AutoCloseable {
     private int nextIndex;
     private int remainingCount;
     private int distinctCount;
-    private int taggedCount;
 
     Job(List<? extends Signed> checks, Consumer<BitSet> callback) {
       this.checks = checks;
@@ -152,18 +149,17 @@ final class SignatureVerifier implements AutoCloseable {
       }
       long passedBits = 0;
       int checkCount = 0;
-      int tagCount = 0;
-      SignatureCheck previous = null;
-      boolean isValid = false;
+      Signed previous = null;
       for (int index = start; index < end; index++) {
-        SignatureCheck check = checks.get(index).createCheck();
-        if (!check.equals(previous)) {
-          Signed.Validity validity = checks.get(index).verifyCheck(verifier, check);
-          isValid = validity != Signed.Validity.INVALID;
-          previous = check;
-          checkCount++;
-          tagCount += validity == Signed.Validity.VALID_TAG ? 1 : 0;
-        }
+        Signed value = checks.get(index);
+        boolean isValid = value.verifySignatures(verifier);
+        boolean isRepeat =
+            previous != null
+                && (isValid
+                    ? value.signature().equals(previous.signature())
+                    : value.equals(previous));
+        checkCount += isRepeat ? 0 : 1;
+        previous = value;
         passedBits |= (isValid ? 1L : 0) << (index - start);
       }
       synchronized (this) {
@@ -171,7 +167,6 @@ final class SignatureVerifier implements AutoCloseable {
           passed.set(index, (passedBits >> (index - start) & 1) != 0);
         }
         distinctCount += checkCount;
-        taggedCount += tagCount;
         remainingCount -= end - start;
         if (remainingCount == 0 && end > start) {
           return SliceResult.JOB_COMPLETE;
@@ -191,8 +186,7 @@ final class SignatureVerifier implements AutoCloseable {
 
     private void completeJob() {
       pendingChecks -= checks.size();
-      completedChecks += distinctCount - taggedCount;
-      acceptedTags += taggedCount;
+      completedChecks += distinctCount;
       callback.accept(passed);
     }
   }

@@ -19,7 +19,6 @@ final class CallSizesTest {
     assertThat(listVariableComponents(LedgerCall.class))
         .containsOnly(
             "GetAbsence.ids",
-            "RequestTags.tags",
             "MultiTransfer.rows",
             // Their constructors bound these within the base size.
             "MultiTransfer.batchId",

@@ -18,7 +18,6 @@ import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Seat;
 import org.tarnwell.protocol.update.UpdateId;
-import org.tarnwell.protocol.wallet.SignedRequest;
 
 /**
  * Tracks which ledgers the promises cover. A ledger is covered until, in one of its epochs, the
@@ -50,7 +49,6 @@ public final class FaultModel implements SimulationObserver {
   private final World world;
   private final Map<EpochKey, EpochFaults> faultsByEpoch = new HashMap<>();
   private final BitSet byzantineNodes = new BitSet();
-  private final Map<SignedRequest, Long> tagExpiries = new HashMap<>();
   private final Map<Integer, IntPredicate> targetsByNode = new HashMap<>();
   private final Map<Integer, Integer> blockedRedrawCounts = new HashMap<>();
   private final BitSet stalledLedgers = new BitSet();
@@ -68,15 +66,6 @@ public final class FaultModel implements SimulationObserver {
   public FaultModel(World world) {
     this.world = world;
     diskLostUntilMicros = new long[world.getNodes().size()];
-  }
-
-  /** Records that a dishonest wallet has tagged request, and not signed it. */
-  public void recordTaggedRequest(SignedRequest request, long sessionExpiry) {
-    tagExpiries.put(request, sessionExpiry);
-  }
-
-  public boolean isTaggedByWallet(SignedRequest request, long chainHeight) {
-    return chainHeight <= tagExpiries.getOrDefault(request, -1L);
   }
 
   public boolean isByzantine(int node) {

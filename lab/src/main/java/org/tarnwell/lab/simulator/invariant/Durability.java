@@ -417,13 +417,8 @@ public final class Durability implements SimulationObserver {
     uncommitted.forEach(this::executeUpdate);
   }
 
-  /** Only a signer can tag its invalid signature: a wallet, or a Byzantine member of a source. */
-  private boolean isAuthentic(Entry entry, List<SignatureCheck> checks, long chainHeight) {
-    if (entry instanceof Entry.Submission submission
-        && model.isTaggedByWallet(submission.request(), chainHeight)) {
-      world.logEvent("invalid_signature_committed", "id=" + submission.request().request().id());
-      return true;
-    }
+  /** Only a Byzantine signer of a delivery's certificate can tag an invalid signature. */
+  private boolean isAuthentic(Entry entry, List<SignatureCheck> checks) {
     for (int index = 0; index < checks.size(); index++) {
       if (!world.getVerifier().verifySignature(checks.get(index))) {
         if (!(entry instanceof Entry.Delivery delivery)
@@ -441,7 +436,7 @@ public final class Durability implements SimulationObserver {
     int ledger = update.header().ledger();
     for (Entry entry : update.body().entries()) {
       List<SignatureCheck> checks = EntryChecks.listChecks(entry, world.getChain().getReader());
-      if (checks == null || !isAuthentic(entry, checks, update.header().chainHeight())) {
+      if (checks == null || !isAuthentic(entry, checks)) {
         throw new InvariantViolation(
             "CommittedUpdatesAreValid",
             "update=%s has an invalid signature in entry=%s",

@@ -32,7 +32,7 @@ public final class Invariants {
         new Solvency(
             world, model, linearHistory, ledger -> getDurability().getReferenceLedger(ledger));
     progress = new Progress(world, model, faults::isNetworkHealthy);
-    noSilentLoss = new NoSilentLoss(world.getVerifier(), model);
+    noSilentLoss = new NoSilentLoss(world.getVerifier());
     transferDeadline =
         new TransferDeadline(
             world,

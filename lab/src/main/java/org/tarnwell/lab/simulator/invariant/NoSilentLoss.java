@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.lab.simulator.fault.FaultModel;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.protocol.crypto.Verifier;
 import org.tarnwell.protocol.update.Entry;
@@ -19,9 +18,9 @@ import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Request;
 
 /**
- * P5, as far as it is safety: a request has at most one result, only if its wallet signed or tagged
- * it and only before its expiry, and what the sender learns is that result. {@code Simulation}
- * checks that every sender does learn it.
+ * P5, as far as it is safety: a request has at most one result, only if its wallet signed it and
+ * only before its expiry, and what the sender learns is that result. {@code Simulation} checks that
+ * every sender does learn it.
  */
 public final class NoSilentLoss implements CommittedUpdateListener {
   private static final String NAME = "NoSilentLoss";
@@ -29,13 +28,11 @@ public final class NoSilentLoss implements CommittedUpdateListener {
   private record RequestKey(Address wallet, UUID id) {}
 
   private final Verifier verifier;
-  private final FaultModel model;
   private final Set<RequestKey> committedRequests = new HashSet<>();
   private final Set<RequestKey> expiredRequests = new HashSet<>();
   private final Map<RequestKey, Result> results = new HashMap<>();
 
-  public NoSilentLoss(Verifier verifier, FaultModel model) {
-    this.model = model;
+  public NoSilentLoss(Verifier verifier) {
     this.verifier = verifier;
   }
 
@@ -46,8 +43,7 @@ public final class NoSilentLoss implements CommittedUpdateListener {
       if (entry instanceof Entry.Submission submission) {
         Request request = submission.request().request();
         RequestKey key = new RequestKey(request.wallet(), request.id());
-        if (!verifier.verifySignature(submission.request().createCheck())
-            && !model.isTaggedByWallet(submission.request(), update.header().chainHeight())) {
+        if (!submission.request().verifySignatures(verifier)) {
           throw new InvariantViolation(
               NAME, "request=%s was committed without its wallet's signature", request);
         }

@@ -28,6 +28,7 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.chain.OperatorRecord;
 import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.PublicKey;
+import org.tarnwell.protocol.crypto.Signature;
 import org.tarnwell.protocol.crypto.Signed;
 import org.tarnwell.protocol.crypto.Signer;
 import org.tarnwell.protocol.crypto.Verifier;
@@ -67,6 +68,7 @@ public final class SimulatedNode {
   private long offloadCount;
   private long syncCount;
   private long signatureCheckCount;
+  private @Nullable Signature rejectedSignature;
   private @Nullable NodeProcess process;
   private Collusion collusion = Collusion.UNRESTRICTED;
   private @Nullable Interceptor interceptor;
@@ -112,6 +114,11 @@ public final class SimulatedNode {
 
   public long getSyncCount() {
     return syncCount;
+  }
+
+  /** Makes a valid signature fail this node's checks, as one that format 4 accepted by a tag. */
+  public void rejectSignature(Signature signature) {
+    rejectedSignature = signature;
   }
 
   public long getSignatureCheckCount() {
@@ -468,8 +475,7 @@ public final class SimulatedNode {
               verifier,
               world.getRandom().nextLong(),
               restoreMarkerPresent,
-              // The simulator's updates are too small for tags to pay.
-              world.getTopology().tuning().withConfirmationCost(0),
+              world.getTopology().tuning(),
               world.getTopology().getUpdatePeriodMicros(),
               failoverTimeoutMicros);
       node = new ByzantineNode(settings, disk, this, () -> exitRequested = true);
@@ -648,8 +654,8 @@ public final class SimulatedNode {
         Signed signed = checks.get(index);
         passed.set(
             index,
-            signed.verifyCheck(world.getVerifier(), signed.createCheck())
-                != Signed.Validity.INVALID);
+            signed.verifySignatures(world.getVerifier())
+                && !signed.signature().equals(rejectedSignature));
       }
       signatureCheckCount += checks.size();
       // Batches queue on a second core.

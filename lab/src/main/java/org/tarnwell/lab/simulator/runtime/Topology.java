@@ -73,7 +73,7 @@ public record Topology(
         random.nextInt(16) == 0,
         random.nextInt(4) != 0
             ? CommitTuning.DEFAULTS
-            : new CommitTuning(0, random.nextInt(2) * 10, 0, 0),
+            : new CommitTuning(0, random.nextInt(2) * 10, 0),
         random.nextInt(3) == 0
             ? NodeSettings.DEFAULT_FAILOVER_TIMEOUT_MICROS
             : random.nextLong(2_000_000, LONG_FAILOVER_TIMEOUT_MICROS),

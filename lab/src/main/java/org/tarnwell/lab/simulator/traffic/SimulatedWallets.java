@@ -75,16 +75,20 @@ public final class SimulatedWallets {
     return address;
   }
 
-  /** Makes the wallets bind their keys to one session, and tag their requests. */
-  public void enableTags(long sessionExpiry) {
-    session = new SimulatedSession(world, 0, sessionExpiry);
+  /** Makes the wallets delegate their transfers to one session. */
+  public void enableSession() {
+    session = createSession(0, Long.MAX_VALUE);
   }
 
-  public boolean hasTags() {
+  SimulatedSession createSession(int index, long expiry) {
+    return new SimulatedSession(world.createWalletSigner(-2, index), expiry);
+  }
+
+  public boolean hasSession() {
     return session != null;
   }
 
-  public SimulatedSession getSession() {
+  SimulatedSession getSession() {
     return Objects.requireNonNull(session);
   }
 
@@ -133,7 +137,9 @@ public final class SimulatedWallets {
   }
 
   List<SignedRequest> signWithKey(Signer key, List<Request> requests) {
-    return SignedRequest.signRequests(key, requests, session == null ? null : session.getId());
+    return session == null
+        ? SignedRequest.signRequests(key, requests)
+        : session.signRequests(key, requests);
   }
 
   /** Signs a MultiTransfer with a row of amount for each recipient. Its ids are of version 7. */
@@ -258,14 +264,9 @@ public final class SimulatedWallets {
 
   private void sendRequest(SimulatedRequest pending) {
     Request request = pending.getRequest();
-    SignedRequest signed = pending.getSignedRequest();
     calls.startCall(
         request.wallet().ledger(),
-        new Call.Submit(
-            signed,
-            session == null || signed.batchPath() == null
-                ? null
-                : session.createTags(signed, _ -> true)),
+        new Call.Submit(pending.getSignedRequest()),
         (node, answer) -> {
           if (answer instanceof Answer.Problem problem && problem.code() == ProblemCode.EXPIRED) {
             proveExpiry(pending);

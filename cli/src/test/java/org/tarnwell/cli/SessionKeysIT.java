@@ -20,13 +20,13 @@ import org.tarnwell.client.NetworkClient;
 import org.tarnwell.client.RequestResult;
 import org.tarnwell.client.Wallet;
 
-class RequestTagsIT {
-  private static final Pattern TAG_METRIC =
-      Pattern.compile("^tarnwell_request_tags_total (\\S+)$", Pattern.MULTILINE);
+class SessionKeysIT {
+  private static final Pattern HIT_METRIC =
+      Pattern.compile("^tarnwell_delegation_cache_hits_total (\\S+)$", Pattern.MULTILINE);
   private static final int MAX_ROUNDS = 300;
 
   @Test
-  void everyMemberAcceptsTheSdksTagsAndTheAuditPasses(
+  void everyMemberCachesTheSdksDelegationsAndTheAuditPasses(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     try (TestCluster cluster =
             TestCluster.startCluster(
@@ -38,25 +38,25 @@ class RequestTagsIT {
       List<Wallet> payers =
           Stream.generate(() -> client.getWallet(0, payer.getSigner())).limit(64).toList();
 
-      for (int round = 0; round < MAX_ROUNDS && countMembersWithTags(cluster) < 3; round++) {
+      for (int round = 0; round < MAX_ROUNDS && countMembersWithHits(cluster) < 3; round++) {
         List<CompletableFuture<RequestResult>> results =
             payers.stream().map(each -> each.sendPayment(recipient.getAddress(), 1, "")).toList();
         assertThat(results)
             .allMatch(result -> result.join().status() == RequestResult.Status.COMPLETED);
       }
 
-      assertThat(countMembersWithTags(cluster)).isEqualTo(3);
+      assertThat(countMembersWithHits(cluster)).isEqualTo(3);
       cluster.requireCleanAudit();
     }
   }
 
-  private static int countMembersWithTags(TestCluster cluster) throws IOException {
+  private static int countMembersWithHits(TestCluster cluster) throws IOException {
     int memberCount = 0;
     for (int node = 1; node <= 3; node++) {
       URI uri = URI.create(cluster.processes.getNode(node).getUrl() + "/metrics");
       try (InputStream page = uri.toURL().openStream()) {
         Matcher metric =
-            TAG_METRIC.matcher(new String(page.readAllBytes(), StandardCharsets.UTF_8));
+            HIT_METRIC.matcher(new String(page.readAllBytes(), StandardCharsets.UTF_8));
         memberCount += metric.find() && Double.parseDouble(metric.group(1)) > 0 ? 1 : 0;
       }
     }
