@@ -166,9 +166,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [competing-payment-refunds-completed-one](bugs/competing-payment-refunds-completed-one.md): After a declaration, a competing payment of a request gets the completed one refunded
 - [damaged-index-row-drops-store](bugs/damaged-index-row-drops-store.md): One damaged index row makes a node move its whole store aside
 - [depositions-leave-no-candidate](bugs/depositions-leave-no-candidate.md): After many depositions, one dead node stalls every ledger
-- [dishonest-minority-evades-base-fence](bugs/dishonest-minority-evades-base-fence.md): A dishonest minority can complete a payment that `declare-base` then voids
 - [diverged-channel-stays-closed](bugs/diverged-channel-stays-closed.md): A channel that diverged under 0.3.0 or earlier stays closed, with its wrong amounts
-- [force-gives-up-newly-silent-holder](bugs/force-gives-up-newly-silent-holder.md): `declare-lost --force` gives up a holder that fell silent after the preview
 - [forwards-gain-lead](bugs/forwards-gain-lead.md): A member gains a quiet ledger's lead by forwarding requests
 - [gap-blocks-rotation-to-existing-key](bugs/gap-blocks-rotation-to-existing-key.md): After a permanent gap, a rotation to an existing key times out
 - [gap-blocks-statement](bugs/gap-blocks-statement.md): After a permanent gap, a statement of a later period can time out
@@ -299,6 +297,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [declaration-ignores-salvaged-outsider](bugs/declaration-ignores-salvaged-outsider.md): A declaration ignored a copy on a node outside the ledger
 - [declaration-voids-readable-updates](bugs/declaration-voids-readable-updates.md): A forced declaration voided updates that a salvage had read
 - [declare-base-ignores-replaced-store](bugs/declare-base-ignores-replaced-store.md): `declare-base` voided payments that a running node's replaced store held
+- [declared-holder-is-given-up-again](bugs/declared-holder-is-given-up-again.md): `declare-base` gives up a holder that only an earlier declaration named
 - [delayed-recovery-reinstalls-rotated-key](bugs/delayed-recovery-reinstalls-rotated-key.md): A delayed recovery reinstalls a key that the signing key has installed and replaced
 - [deleted-lock-file](bugs/deleted-lock-file.md): Deleting `lock` admitted a second process
 - [deleted-store-stalls-ledger](bugs/deleted-store-stalls-ledger.md): A ledger still waited after an unreadable store was deleted
@@ -314,6 +313,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [derived-id-collisions](bugs/derived-id-collisions.md): Derived ids fell into reserved ranges
 - [descheduled-frame-starves-peers](bugs/descheduled-frame-starves-peers.md): A descheduled frame withheld all peers' frames for up to 25 turns
 - [discarded-branch-loses-payments](bugs/discarded-branch-loses-payments.md): The repair of a chain fork can lose completed payments
+- [dishonest-minority-evades-base-fence](bugs/dishonest-minority-evades-base-fence.md): A dishonest minority can complete a payment that `declare-base` then voids
 - [dry-run-accepts-paid-request](bugs/dry-run-accepts-paid-request.md): `pay --dry-run` accepted a paid request and a reserved id
 - [dry-run-accepts-used-id](bugs/dry-run-accepts-used-id.md): A dry run accepted an id that was used for other content
 - [dry-run-ignores-fee-limit](bugs/dry-run-ignores-fee-limit.md): A dry run ignored the fee limit
@@ -342,6 +342,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [finished-batch-refuses-next-id](bugs/finished-batch-refuses-next-id.md): A finished batch refused the same rows under another id
 - [first-dns-address-only](bugs/first-dns-address-only.md): One dead address of a host name cut off nodes and clients
 - [first-payment-needs-chain](bugs/first-payment-needs-chain.md): A client without a cached route cannot pay while the chain is down
+- [force-gives-up-newly-silent-holder](bugs/force-gives-up-newly-silent-holder.md): `declare-lost --force` gives up a holder that fell silent after the preview
 - [forced-declaration-voids-unproven-update](bugs/forced-declaration-voids-unproven-update.md): A forced declaration voided a payment that the operator held without its certificate
 - [fork-attack-never-delivered](bugs/fork-attack-never-delivered.md): The lab's forger sometimes never showed a forgery to a member
 - [fork-counts-as-served](bugs/fork-counts-as-served.md): A fork in a replaced store made a leader refuse every payment

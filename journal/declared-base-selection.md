@@ -37,7 +37,7 @@ A dishonest participant can still sign an unproven update that spends a balance 
 ## Races
 
 A holder that returned between the search and the block of `declare-base` let payments complete that the declaration then voided. Members now vote for nothing during 3 blocks after each signature, and the chain refuses older ones. A freeze before the declaration would be stronger, but takes another transaction and a held window.
-The fence is stored, and stops proposals too. It has one gap: with 5 or 7 members, a full dishonest minority can sign the selection and still vote beside the honest members that did not sign. Requiring more signatures would let that minority block the command.
+The fence is stored, and stops proposals too. With 5 or 7 members, a dishonest minority could sign and still vote, so the command [needs more signers](bugs/dishonest-minority-evades-base-fence.md).
 Likewise a pending epoch commits nothing during a recovery, which cancels it.
 
 A recovery always starts a new epoch, also at a handover: a listed handover may never have committed, and only a new epoch holds the channels.

@@ -106,12 +106,12 @@ Eight of 20,000 fail on `a886046a`. We only compared their traces with the known
 
 ## Seeds that fail on 5360747e
 
-None is traced or has a test. Replay the first three with `simulate --runbook --seed N --trace`; 4,000 such seeds ran.
+Only the first two are traced. Replay the first three with `simulate --runbook --seed N --trace`; 4,000 such seeds ran.
 
 | seed | check | what the trace shows |
 | --- | --- | --- |
-| 52003195 | `DeclaredLosses`: **a payment that a running node holds is void** | The holder had been declared lost, and started just before a `declare-base` whose `--without` did not name it |
-| 52002825 | `Atomicity`: two debits at one position of a channel | It follows a lowered base, so it may be [lowered-base-diverges-channel](bugs/lowered-base-diverges-channel.md) |
+| 52003195 | `DeclaredLosses`: **a payment that a running node holds is void** | [Fixed](bugs/declared-holder-is-given-up-again.md) |
+| 52002825 | `Atomicity`: two debits at one position of a channel | Traced: the peer answered from restored disks, as in [lowered-base-diverges-channel](bugs/lowered-base-diverges-channel.md) |
 | 52002499 | `Atomicity`: a transfer is undebited after 3 blocks | Not read |
 | 53001655, 53002425 | `Atomicity`: a debited transfer is open after 3 blocks | Not read |
 | 53000203 | `LoadIsNoFault`: a stall accusation | Not read |

@@ -34,7 +34,7 @@ A later run of some thousand seeds had five failures:
 | seeds | cause | state |
 | --- | --- | --- |
 | 51001263, 51003170 | [Declarations in one block](bugs/queued-declarations-hide-loss.md) named no loss | Fixed |
-| 51001511 | [A lowered base diverges a channel](bugs/lowered-base-diverges-channel.md) | Open |
+| 51001511 | [A lowered base diverges a channel](bugs/lowered-base-diverges-channel.md) | Partly fixed |
 | 51001444 | The checker. One block lowered a base and returned a redeemed stake, which redraws the quorum. `SeatRetention` spent that redraw on the lowered base's epoch, whose members had not changed | Fixed |
 | 51003121 | The checker. A status keeps reporting a void update that a replaced store has certified as its `backfillHeight`, so that nobody deletes the store. `Liveness` took that for an unfinished backfill | Fixed |
 

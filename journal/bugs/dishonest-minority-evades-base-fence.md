@@ -1,11 +1,14 @@
 # A dishonest minority can complete a payment that `declare-base` then voids
 
-**Status:** open
+**Status:** fixed
 
-A review found it by reading. Members that sign a lower base vote for nothing during 3 blocks. With 5 or 7 members, a full dishonest minority can sign and still vote beside the honest members that have not signed. If a holder that was given up returns in that block, a payment can complete, and the declaration voids it.
+A review found it by reading. Members that sign a lower base vote for nothing during 3 blocks. With 5 or 7 members, a full dishonest minority could sign and still vote beside the honest members that had not signed. If a holder that was given up returned in that block, a payment could complete, and the declaration voided it.
 
 **Cause.** A majority of selections does not share an honest member with every vote threshold.
 
-**Rejected.** Requiring more selections lets that minority block the command for good. A freeze of the current epoch before the declaration would fix it, and is not built.
+**Fix.** The command needs an agreement threshold of selections, which does. A majority suffices only if `--without` names every other member, so a minority that withholds its signatures blocks nothing.
+A payment can then complete only if all its honest voters are members that the administrator has given up. They and the dishonest members must be a vote threshold, which is beyond any quorum's fault model, as after `declare-lost`.
 
-**Test.** `DeclaredBaseTest.selectionsFenceAnHonestMemberOfEveryVoteThreshold` is marked as expected to fail. It shows that the chain accepts too few signers; no test runs the whole attack.
+**Rejected.** If the chain required the threshold, that minority could block the command for good. A freeze before the declaration fences no more: its reports are a majority too, and the other honest members may not see the block.
+
+**Tests.** `DeclaredBaseTest.selectionsFenceAnHonestMemberOfEveryVoteThreshold` checks the command's search, and `tools/check_freeze_rule.py` the counts. No test runs the whole attack.

@@ -1,11 +1,19 @@
 # `declare-lost --force` gives up a holder that fell silent after the preview
 
-**Status:** open
+**Status:** fixed
 
-A tester saw it on real processes: the run without `--force` named one silent holder, and the forced run also gave up an intact node that was restarting. The forced run names that node, but has applied by then.
+A tester saw it on real processes: the run without `--force` named one silent holder, and the forced run also gave up an intact node that was restarting. The forced run named that node, but had applied by then.
 
-**Cause.** Each run searches anew, and `--force` accepts whatever that search finds. Such a node's updates are kept only if it answers within half a block of the recovery's start.
+**Cause.** Each run searches anew, and `--force` accepted whatever that search found. Such a node's updates are kept only if it answers within half a block of the recovery's start.
 
-**Not built, for lack of time.** Requiring each silent holder in the ids or in `--without`, as `declare-base` does, would fix it. It changes the runbook and every script that forces a declaration beside a dead operator.
+**Fix.** A declaration with a risk applies only if its ids or `--without` name every node that does not answer. [`declare-base`](declared-holder-is-given-up-again.md) has the same rule.
 
-**Test.** `OfferedUpdatesTest.forceGivesUpNoHolderThatThePreviewDidNotName` is marked as expected to fail.
+| Rejected | Why |
+| --- | --- |
+| Name only the participants | A salvage can bring the last copy to any node, and restarts that node |
+| Apply it, and await the unnamed nodes | The ledger would stall after a command that succeeded |
+| Also without a risk | A majority then holds every commit, and scripts that need no `--force` would break |
+
+**Cost.** A script that forces a declaration while another node is down needs `--without`. Retired operators stay in that list.
+
+**Tests.** `OfferedUpdatesTest.forceGivesUpNoHolderThatThePreviewDidNotName`, and `DeclareBaseIT` on real processes.

@@ -2,12 +2,29 @@
 
 **Status:** open
 
-**Found by** `simulate --runbook`, seed 51001511. It was not tried on real processes.
+Most of it is fixed; two cases remain.
 
-**How it shows.** Ledgers 0 and 2 lose most of their disks. `declare-base` lowers ledger 0 to height 464, on a branch that left the committed one below height 463. Both ledgers then log `channel_diverged`: ledger 0 has sent 8 messages, and ledger 2 has processed 10. The repair logs `awaits=messages blocks_requests=true` for the remaining 60 blocks, and a transfer stays open.
+**Found by** `simulate --runbook`, seeds 51001511 and 52002825 on `5360747e`. It was not tried on real processes.
 
-**Probable cause,** from the trace and the code only. `ChannelCheck` drops an abandoned branch only if a majority of the peer's members shows a conflicting message. Ledger 0 selected its base while ledger 2 was still frozen, with one member of 3 absent and two restored from backups. Ledger 2 resumed afterwards, from a base with the committed branch's messages.
+**How it shows.** Ledgers 0 and 2 lose most of their disks, and both lack their bases. `declare-base` lowers ledger 0 to an abandoned branch, whose debits reuse sequence numbers that ledger 2's base has processed. In the first seed a holder of that base then returns. Both ledgers log `channel_diverged`, and the repair never ends. A recovery could keep such a branch too.
 
-**Not built, for lack of time.** A selection could wait for a frozen peer's base, but two frozen ledgers must not wait for each other.
+**Cause.** `ChannelCheck` drops a branch if a majority of the peer's members shows a conflicting message. Members answered from restored or empty disks, which counted against the conflict. So did the members that the administrator had given up, and below a lost base any that were silent for 3 blocks.
 
-**Test.** `RunbookSeedsTest.baseThatIsLoweredBesideAFrozenPeerKeepsTheirChannelOpen` is marked as expected to fail. It pins the seed, so a change of the simulation's timing can hide the bug without fixing it.
+**Fix.** A member answers only if it holds its epoch's base and has not lost its state, so a selection waits for the peer's recovery. `declare-base` refuses until the missing members answer or are in `--without`. Those end the wait only if no other member is missing or shows a conflict.
+Two ledgers must not wait for each other. So a selection that waits for a peer answers provisionally, from the updates that it has validated, and so does one that has used such an answer.
+
+**Cost.** A ledger with unproven cross-ledger updates resumes after those peers. The administrator must recover them first.
+
+**What remains.** The peer's only conflicting copies are on nodes in `--without`, they return before the peer's own declaration, and either:
+
+- they include all its members, so nobody was left to wait for; or
+- the peer answered provisionally, because its own unproven updates awaited a ledger.
+
+| Not built | Why |
+| --- | --- |
+| Wait for the peer in every case | Two ledgers deadlock, and a dead ledger stalls its peers |
+| Drop an update that no peer has compared | It may hold a completed payment, on a running node |
+| One declaration for several ledgers | It ends only the second case |
+| A repair that renumbers the kept branch's messages | It ends both, and is the real fix. It must also undo that branch's decisions about credits, and there was no time for it |
+
+**Tests.** In `OfferedUpdatesTest`: `selectionAwaitsAPeerLedgerThatHasLostItsDisksToo`, `selectionAwaitsThePeersRecoveryIfItsOnlyRunningMemberShowsAConflict` and `selectionsThatAwaitEachOtherBothEnd`. `peerLedgerThatTheAdministratorGivesUpReturnsToAConsistentChannel` shows the first remaining case, and is marked as expected to fail.

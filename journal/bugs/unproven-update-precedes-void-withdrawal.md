@@ -7,5 +7,6 @@ Found by reading, while building [the selection of a declared base](../declared-
 **Cause.** Members cannot tell that branch from a committed one, and do not know the void withdrawals. Heights and times prove nothing, since its signer chooses them.
 
 **Not built, for lack of time.** The command could end the base before an unproven update that leaves a void withdrawal uncovered. That needs the members' balances of those wallets at each unproven update.
+It is also unsound by itself: the update may be committed, and a lost payment to that wallet may have funded the withdrawal. The command would then void a completed payment that a running node holds.
 
 **Test.** `OfferedUpdatesTest.unprovenUpdateSpendsNothingThatAVoidWithdrawalHasPaidOut` is marked as expected to fail.

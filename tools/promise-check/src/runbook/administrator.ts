@@ -125,9 +125,10 @@ export class RandomAdministrator {
     ]);
     const isScoped = Number(ledger.frozen_at) > 0 && random.drawFraction() < 0.5;
     const omitsAbsentNodes = absentNodes.size > 0 && random.drawFraction() < 0.5;
+    const without = omitsAbsentNodes ? [`--without=${[...absentNodes]}`] : [];
     if (operators.size > 0 && !ledger.is_endorsed) {
       const scope = isScoped ? [`--ledger=${ledger.id}`] : [];
-      const args = [`${[...operators]}`, ...scope, ...force];
+      const args = [`${[...operators]}`, ...scope, ...without, ...force];
       let result = await this.runChainCommand("declare-lost", ...args);
       if (isForced && result.stderr.includes("--keep HASH")) {
         const hashes = (result.stderr.match(/has conflicting updates.*/g) ?? []).map((conflict) =>
@@ -138,7 +139,6 @@ export class RandomAdministrator {
       this.recordWarnings(result, result.stderr.match(/can lose completed payments: .*/g) ?? []);
     }
     if (Number(ledger.missing_base_height) > 0) {
-      const without = omitsAbsentNodes ? [`--without=${[...absentNodes]}`] : [];
       const result = await this.runChainCommand(
         "declare-base",
         `${ledger.id}`,

@@ -104,7 +104,7 @@ final class FreezeCommands {
         split = ",",
         paramLabel = "ID",
         description =
-            "Stop waiting for these running nodes, whose copies are damaged or withheld. It costs them nothing.")
+            "Give up the copies of these nodes, which are gone, damaged or withheld. It costs them nothing.")
     private List<Integer> excludedNodes = List.of();
 
     @Option(
@@ -139,13 +139,19 @@ final class FreezeCommands {
             "tarnwell: the nodes of operators=%s answer, and no frozen ledger waits for them"
                 .formatted(result.runningOperators()));
       }
+      if (!result.unnamedNodes().isEmpty()) {
+        printDiagnostic(
+            "tarnwell: the nodes of operators=%s do not answer, and may hold a copy. Start them, or name them with --without; --force gives up no other node"
+                .formatted(result.unnamedNodes()));
+      }
       if (result.needsChoice()) {
         throw new CommandException(
             "nothing was declared. Repeat the command with --force, and with --keep HASH for one update of each conflict. A dishonest participant can sign a conflicting update, so consider who holds each");
       }
       if (!result.applied()) {
         throw new CommandException(
-            "nothing was declared. Check the ids and recover the operators' disks if you can. If only other ledgers are at risk, name the waiting one with --ledger; otherwise repeat the command with --force");
+            "nothing was declared. Check the ids and recover the operators' disks if you can. If only other ledgers are at risk, name the waiting one with --ledger; otherwise repeat the command with --force"
+                + (result.unnamedNodes().isEmpty() ? "" : " and --without"));
       }
       return printOutcome(
           result,
@@ -267,7 +273,7 @@ final class FreezeCommands {
       clauses.add("its next members select its base");
       addClause(
           clauses,
-          "they await operators=%s. If that lasts, repeat `chain declare-lost`, with --without for those that run",
+          "they await operators=%s. If that lasts, recover the other waiting ledgers, and then repeat `chain declare-lost` with --without",
           ledger.awaitedNodes());
       if (ledger.hasFork()) {
         clauses.add("they hold conflicting updates. Repeat `chain declare-lost` to choose");

@@ -106,12 +106,17 @@ class DeclareBaseIT {
       waitForStatus(cluster, 1, "members=[2, 3] lost their data");
       waitForStatus(cluster, 6, "members=[1] lost their data");
       waitForStatus(cluster, 7, "members=[1, 2] lost their data");
+      cluster
+          .runChain("declare-lost", "1,2,3", "--force")
+          .requireFailure("operators=[0] do not answer, and may hold a copy");
       cluster.runChain("declare-lost", "0,1,2,3", "--force").requireSuccess();
       waitForStatus(cluster, 0, "chain declare-base 0");
+      cluster.runChain("declare-base", 0, "--force").requireFailure("operator=0 does not answer");
       TestCluster.waitUntil(
-              () -> cluster.runChain("declare-base", 0), run -> run.errors().contains("--force"))
+              () -> cluster.runChain("declare-base", 0, "--without", 0),
+              run -> run.errors().contains("--force"))
           .requireFailure("1 paid withdrawals of amount=3000");
-      cluster.runChain("declare-base", 0, "--force").requireSuccess();
+      cluster.runChain("declare-base", 0, "--without", 0, "--force").requireSuccess();
 
       // Only the local payment of 7 is lost.
       waitForBalance(cluster, alice, 9000 - fee);

@@ -152,6 +152,7 @@ public final class BaseSearch implements HolderSearch {
       }
       UpdateId base = signed.selection().base();
       if (leadsTo(status, base)
+          && ignoredHolders.containsAll(status.awaitedNodes())
           && base.height() < getAwaitedBase().height()
           && signed.selection().chainHeight() >= state.getHeight() - 1
           && verifier.verifySignature(
@@ -268,7 +269,24 @@ public final class BaseSearch implements HolderSearch {
 
   /** Returns whether only the members' selection is missing, which takes a few blocks. */
   public boolean isSelecting() {
-    return isBaseMissing() && state.getHeight() >= getDueHeight() && listSelections().isEmpty();
+    return isBaseMissing()
+        && state.getHeight() >= getDueHeight()
+        && (listSelections().isEmpty() || !listUnfencedMembers().isEmpty());
+  }
+
+  /**
+   * Returns the members that answer and could still complete a payment beside dishonest signers of
+   * the selection, unless the administrator gives them up. Every vote threshold shares an honest
+   * member with an agreement threshold of signers.
+   */
+  private List<Integer> listUnfencedMembers() {
+    List<Integer> signers = listSelections().stream().map(SignedSelection::member).toList();
+    return signers.size() >= epoch.getThresholds().agreementThreshold()
+        ? List.of()
+        : listMemberAnswers().stream()
+            .map(HeldUpdate::operator)
+            .filter(member -> !signers.contains(member) && !ignoredHolders.contains(member))
+            .toList();
   }
 
   private long getDueHeight() {
@@ -299,6 +317,24 @@ public final class BaseSearch implements HolderSearch {
       obstacles.add(
           "no majority of members=%s has validated the same last update"
               .formatted(epoch.listMembers()));
+      List<Integer> peers =
+          streamStatuses(epoch)
+              .flatMap(status -> status.awaitedNodes().stream())
+              .filter(node -> !ignoredHolders.contains(node))
+              .distinct()
+              .sorted()
+              .toList();
+      if (!peers.isEmpty()) {
+        obstacles.add(
+            "the members await operators=%s, whose ledgers may contradict that update: recover the other waiting ledgers first"
+                .formatted(peers));
+      }
+    } else {
+      listUnfencedMembers()
+          .forEach(
+              member ->
+                  obstacles.add(
+                      "operator=" + member + " has not selected the base, and may still vote"));
     }
     long baseHeight =
         statuses.isEmpty()
@@ -316,6 +352,7 @@ public final class BaseSearch implements HolderSearch {
     NavigableSet<Integer> participants = listHolders();
     NavigableSet<Integer> holders = new TreeSet<>(participants);
     holders.addAll(answers.keySet());
+    holders.addAll(silentNodes);
     for (int holder : holders) {
       String obstacle =
           ignoredHolders.contains(holder) ? null : describeHolder(holder, baseHeight, rejected);
@@ -325,7 +362,7 @@ public final class BaseSearch implements HolderSearch {
                 + holder
                 + " "
                 + obstacle
-                + (participants.contains(holder)
+                + (participants.contains(holder) || !answers.containsKey(holder)
                     ? ""
                     : ". If the members do not fetch them, salvage a copy of its store on one of members="
                         + epoch.listMembers()));
@@ -337,7 +374,7 @@ public final class BaseSearch implements HolderSearch {
   private @Nullable String describeHolder(int holder, long baseHeight, Set<UpdateLink> rejected) {
     HeldUpdate answer = answers.get(holder);
     if (answer == null) {
-      return state.lostOperators.contains(holder) ? null : "does not answer, and may hold the base";
+      return "does not answer, and may hold the base";
     }
     long committedHeight = answer.computeId(ledger.id).height();
     if (committedHeight > baseHeight) {

@@ -3,6 +3,7 @@ package org.tarnwell.settlement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,12 +38,15 @@ public final class LossSearch implements HolderSearch {
    * @param silentHolders one sentence for each ledger with holders that do not answer
    * @param needsChoice whether updates conflict, and neither keptUpdates nor an earlier declaration
    *     orders them
+   * @param unnamedNodes if there is a risk, the nodes that do not answer and that the administrator
+   *     has not named. Any node may hold a copy, so they rule out the declaration
    */
   public record Outcome(
       Transaction.DeclareLost transaction,
       List<String> lossRisks,
       List<String> silentHolders,
-      boolean needsChoice) {}
+      boolean needsChoice,
+      List<Integer> unnamedNodes) {}
 
   private final ChainState state;
   private final Mempool mempool;
@@ -52,6 +56,9 @@ public final class LossSearch implements HolderSearch {
   private final Map<Integer, OfferTree> trees = new TreeMap<>();
   private final Map<Integer, NavigableSet<Integer>> silentHolders = new TreeMap<>();
   private final Set<Query> participants = new HashSet<>();
+
+  /** Whether each node that was asked has answered all its queries. */
+  private final Map<Integer, Boolean> hasAnsweredByNode = new HashMap<>();
 
   /** The queries of the participants and other holders that have answered. */
   private final Set<Query> answered = new LinkedHashSet<>();
@@ -90,6 +97,8 @@ public final class LossSearch implements HolderSearch {
   public void addAnswer(Query query, @Nullable HeldUpdate answer) {
     unanswered.remove(query);
     LedgerState ledger = state.requireLedger(query.ledger());
+    hasAnsweredByNode.merge(
+        query.node(), answer != null && answer.operator() == query.node(), Boolean::logicalAnd);
     if (answer == null || answer.operator() != query.node()) {
       if (participants.contains(query) || ledger.otherHolders.contains(query.node())) {
         silentHolders.computeIfAbsent(query.ledger(), _ -> new TreeSet<>()).add(query.node());
@@ -128,13 +137,8 @@ public final class LossSearch implements HolderSearch {
       IntPredicate isAnswering, Collection<Integer> excludedNodes, Collection<Hash> keptUpdates) {
     NavigableSet<Integer> ignoredNodes = new TreeSet<>(excludedNodes);
     IntStream.range(0, state.operators.size())
-        .filter(isAnswering.negate())
+        .filter(node -> !hasAnsweredByNode.getOrDefault(node, isAnswering.test(node)))
         .forEach(ignoredNodes::add);
-    answered.stream()
-        .map(Query::node)
-        .filter(node -> !excludedNodes.contains(node))
-        .forEach(ignoredNodes::remove);
-    silentHolders.values().forEach(ignoredNodes::addAll);
     List<String> risks = new ArrayList<>();
     answered.stream()
         .filter(query -> excludedNodes.contains(query.node()))
@@ -167,7 +171,9 @@ public final class LossSearch implements HolderSearch {
             preferredUpdates,
             answered.stream()
                 .filter(
-                    query -> !participants.contains(query) && !excludedNodes.contains(query.node()))
+                    query ->
+                        !excludedNodes.contains(query.node())
+                            && (!participants.contains(query) || hasReturned(query.node())))
                 .sorted(Comparator.comparingInt(Query::ledger).thenComparingInt(Query::node))
                 .map(query -> new LedgerHolder(query.ledger(), query.node()))
                 .toList());
@@ -181,7 +187,20 @@ public final class LossSearch implements HolderSearch {
                     "ledger=%d resumes without the copies of operators=%s, which do not answer"
                         .formatted(entry.getKey(), entry.getValue()))
             .toList(),
-        needsChoice);
+        needsChoice,
+        ignoredNodes.stream()
+            .filter(node -> !risks.isEmpty() && !excludedNodes.contains(node) && !isNamed(node))
+            .toList());
+  }
+
+  private boolean isNamed(int node) {
+    return declaration.operators().contains(node)
+        || declaration.recoveredOperators().contains(node);
+  }
+
+  /** Returns whether only an earlier declaration has given up node, which has answered. */
+  private boolean hasReturned(int node) {
+    return state.lostOperators.contains(node) && !state.isConvicted(node) && !isNamed(node);
   }
 
   /**

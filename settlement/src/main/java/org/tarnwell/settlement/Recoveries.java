@@ -54,7 +54,9 @@ final class Recoveries {
       return;
     }
     List<Integer> ignoredNodes =
-        Stream.concat(ledger.ignoredNodes.stream(), state.lostOperators.stream())
+        Stream.concat(
+                ledger.ignoredNodes.stream(),
+                state.lostOperators.stream().filter(node -> !ledger.otherHolders.contains(node)))
             .distinct()
             .sorted()
             .toList();

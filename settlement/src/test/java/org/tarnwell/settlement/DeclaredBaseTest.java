@@ -2,7 +2,6 @@ package org.tarnwell.settlement;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +37,7 @@ import org.tarnwell.protocol.wallet.EntryType;
 
 /** Ledger 0 has operator 0 and members 1 to 3. Each handover is 100 updates after the last. */
 class DeclaredBaseTest {
-  private final TestNetwork network = TestNetwork.createNetwork(3);
+  private TestNetwork network = TestNetwork.createNetwork(3);
   private final Header base = network.createHeader(0, 10);
 
   private void endEpoch() {
@@ -116,10 +115,23 @@ class DeclaredBaseTest {
         .toList();
   }
 
+  private static HeldUpdate createEmptyAnswer(int operator) {
+    return new HeldUpdate(operator, null, null, UpdateId.createOrigin(0), 0, Offer.EMPTY, null);
+  }
+
+  /** A node above 3 that answers omits holds nothing. */
   private BaseSearch searchBase(Map<Integer, HeldUpdate> answers, Integer... ignoredHolders) {
     BaseSearch search = network.chain.beginBaseSearch(0, List.of(ignoredHolders));
     while (!search.listQueries().isEmpty()) {
-      search.listQueries().forEach(query -> search.addAnswer(query, answers.get(query.node())));
+      search
+          .listQueries()
+          .forEach(
+              query ->
+                  search.addAnswer(
+                      query,
+                      answers.getOrDefault(
+                          query.node(),
+                          query.node() > 3 ? createEmptyAnswer(query.node()) : null)));
     }
     return search;
   }
@@ -474,27 +486,45 @@ class DeclaredBaseTest {
         .isEqualTo(base.computeId());
   }
 
+  /** Node 0 may have returned since its declaration, and a salvage may have given node 5 a copy. */
+  @Test
+  void searchGivesUpOnlyTheSilentNodesThatItNames() {
+    endEpoch();
+    network.commitTransactions(network.chain.createDeclaration(List.of(0), false, true));
+    network.createBlocks(BaseSearch.MIN_WAIT_BLOCKS);
+    Map<Integer, HeldUpdate> answers = new HashMap<>();
+    network
+        .getCurrentEpoch(0)
+        .listMembers()
+        .forEach(member -> answers.put(member, createAnswer(member, base)));
+    answers.put(5, null);
+
+    assertThat(searchBase(answers).listObstacles())
+        .containsExactly(
+            "operator=0 does not answer, and may hold the base",
+            "operator=5 does not answer, and may hold the base");
+    assertThat(searchBase(answers, 0, 5).listObstacles()).isEmpty();
+  }
+
   /**
    * If two of the three signers lie, they form a vote threshold with the two members that are not
    * fenced.
    */
   @Test
   void selectionsFenceAnHonestMemberOfEveryVoteThreshold() {
-    TestNetwork five = TestNetwork.createNetwork(5);
-    Header lower = five.createHeader(0, 10);
-    five.commitTransactions(five.createRequest(0, 1, EpochRequest.Kind.RENEW));
-    five.commitTransactions(five.createHandover(0));
-    EpochRecord epoch = five.getCurrentEpoch(0);
-    VoidPayouts payouts = new VoidPayouts(0, lower);
-    five.follower.blocks.stream().skip(payouts.getNextHeight() - 1).forEach(payouts::addBlock);
-    List<SignedSelection> selections = five.selectBase(epoch, lower.computeId(), five.getHeight());
-    five.submitValid(
-        five.chain.createBaseDeclaration(requireNonNull(epoch.start()), payouts, null, selections));
+    network = TestNetwork.createNetwork(5);
+    Header lower = network.createHeader(0, 10);
+    endEpoch();
+    network.createBlocks(BaseSearch.MIN_WAIT_BLOCKS);
+    Map<Integer, HeldUpdate> answers = new HashMap<>();
+    List.of(1, 2, 3).forEach(member -> answers.put(member, createAnswer(member, lower)));
+    List.of(4, 5).forEach(member -> answers.put(member, createEmptyAnswer(member)));
 
-    expectFailure(
-        "dishonest-minority-evades-base-fence",
-        () ->
-            assertThat(selections)
-                .hasSizeGreaterThanOrEqualTo(epoch.getThresholds().agreementThreshold()));
+    assertThat(searchBase(answers, 0).isSelecting()).isTrue();
+    assertThat(searchBase(answers, 0, 5).listObstacles())
+        .containsExactly("operator=4 has not selected the base, and may still vote");
+    assertThat(searchBase(answers, 0, 4, 5).listObstacles()).as("a minority withholds").isEmpty();
+    answers.put(4, createAnswer(4, lower));
+    assertThat(searchBase(answers, 0).listObstacles()).isEmpty();
   }
 }

@@ -185,7 +185,7 @@ final class RandomAdministrator implements SimulationObserver {
       Integer scope = status != null && random.nextBoolean() ? ledger : null;
       runCommand(
           "declare-lost operators=%s ledger=%s force=%b".formatted(distinct, scope, isForced),
-          () -> commands.declareLost(distinct, scope, isForced));
+          () -> commands.declareLost(distinct, scope, isForced, absent));
     }
     if (isForced) {
       List<Integer> ignored = random.nextBoolean() ? absent : List.of();

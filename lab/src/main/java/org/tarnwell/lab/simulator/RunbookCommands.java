@@ -49,13 +49,17 @@ public final class RunbookCommands {
   }
 
   /** Runs `chain declare-lost`, and throws IllegalArgumentException if it refuses. */
-  Output declareLost(List<Integer> operators, @Nullable Integer ledger, boolean isForced) {
+  Output declareLost(
+      List<Integer> operators,
+      @Nullable Integer ledger,
+      boolean isForced,
+      List<Integer> excludedNodes) {
     SimulatedChain chain = world.getChain();
     Transaction.DeclareLost draft =
         ledger == null
             ? chain.getState().createDeclaration(operators, false, isForced)
             : chain.getState().createLedgerDeclaration(ledger, operators, isForced);
-    LossSearch.Outcome outcome = chain.declareLost(draft, List.of(), List.of());
+    LossSearch.Outcome outcome = chain.declareLost(draft, excludedNodes, List.of());
     return new Output(
         outcome.lossRisks(), !outcome.transaction().declaration().preferredUpdates().isEmpty());
   }

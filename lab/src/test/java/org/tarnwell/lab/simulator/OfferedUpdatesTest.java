@@ -8,6 +8,7 @@ import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +17,7 @@ import org.tarnwell.lab.byzantine.Behavior;
 import org.tarnwell.lab.simulator.fault.FaultInjector.DiskImage;
 import org.tarnwell.lab.simulator.runtime.SimulatedChain;
 import org.tarnwell.lab.simulator.runtime.SimulatedDisk;
+import org.tarnwell.lab.simulator.runtime.SimulatedNetwork;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
 import org.tarnwell.protocol.Limits;
@@ -25,6 +27,7 @@ import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.Offer;
 import org.tarnwell.protocol.api.UpdateLink;
 import org.tarnwell.protocol.chain.TakeoverOutcome;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.protocol.wallet.Action;
@@ -278,6 +281,138 @@ class OfferedUpdatesTest {
         .isEqualTo(SimulatedRequest.State.COMPLETED);
   }
 
+  private static Scenario createScenarioWithLossyPeer() {
+    Scenario scenario = Scenario.createWithLostCommits(Topology.createTopology(12, 3), 1, 0, 6);
+    scenario.simulation.runBlocks(0.8);
+    return scenario;
+  }
+
+  /** Returns the operator's update, whose sibling ledger 6 has processed. */
+  private static UpdateId forkChannel(Scenario scenario) {
+    UpdateId abandoned = abandonProposal(scenario, () -> submitOnce(scenario, 6));
+    assertThat(
+            scenario.awaitOutcome(
+                scenario.wallets.sendPayment(
+                    scenario.wallets.getAddress(0, 1), scenario.getWallet(6), 5),
+                2))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+    return abandoned;
+  }
+
+  /**
+   * The members of ledger 6 answer from backups that predate the conflicting message, and its
+   * operator returns later. A payout puts a certificate of a lost update on the chain.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void selectionAwaitsAPeerLedgerThatHasLostItsDisksToo(boolean isBaseLost) {
+    Scenario scenario = createScenarioWithLossyPeer();
+    List<DiskImage> backups = Stream.of(7, 8, 9).map(scenario.faults::captureDisk).toList();
+    UpdateId abandoned = forkChannel(scenario);
+    if (isBaseLost) {
+      scenario.wallets.withdrawFunds(scenario.getWallet(0), 100);
+      scenario.simulation.runUntil(
+          "the payout", 5, () -> scenario.world.getChain().getLedger(0).vault().withdrawn() > 0);
+    }
+    crashNode(scenario, 6);
+    scenario.faults.restoreDisks(backups, 0.1);
+    scenario.faults.wipeDisks(List.of(1, 2, 3), 0.1);
+    startNodes(scenario, List.of(0));
+    scenario.simulation.runBlocks(4);
+    declareLost(scenario, List.of(1, 2, 3), true, List.of(6));
+    scenario.simulation.runBlocks(12);
+
+    assertThat(!scenario.listOutcomes().isEmpty()).isEqualTo(isBaseLost);
+    if (isBaseLost) {
+      assertThat(Runbook.searchBase(scenario, 0, 6).listObstacles())
+          .anyMatch(obstacle -> obstacle.startsWith("the members await operators=[7, 8, 9]"));
+    }
+
+    startNodes(scenario, List.of(6));
+    Runbook.declareRecoveredMembers(scenario);
+    scenario.simulation.runBlocks(14);
+    if (readStatus(scenario).isBaseMissing()) {
+      Runbook.declareBase(scenario, 0);
+    }
+    assertThat(Objects.requireNonNull(scenario.getEpoch().start()).height())
+        .isEqualTo(abandoned.height() - 1);
+    assertThat(scenario.awaitOutcome(scenario.sendPayment(0, 6, 9), 15))
+        .isEqualTo(SimulatedRequest.State.COMPLETED);
+  }
+
+  /** Member 7 alone shows the conflict, until the recovery of ledger 6 replaces the other two. */
+  @Test
+  void selectionAwaitsThePeersRecoveryIfItsOnlyRunningMemberShowsAConflict() {
+    Scenario scenario = createScenarioWithLossyPeer();
+    UpdateId abandoned = forkChannel(scenario);
+    List.of(6, 8, 9).forEach(node -> crashNode(scenario, node));
+    scenario
+        .world
+        .getChain()
+        .getDropFilters()
+        .add(
+            transaction ->
+                transaction instanceof Transaction.AddCertificate added
+                    && added.certificate().header().ledger() == 0);
+    scenario.faults.wipeDisks(List.of(1, 2, 3), 0.1);
+    startNodes(scenario, List.of(0));
+    scenario.simulation.runBlocks(4);
+    declareLost(scenario, List.of(1, 2, 3), true, List.of(6, 8, 9));
+    scenario.simulation.runBlocks(8);
+    assertThat(readStatus(scenario).listAwaitedNodes()).containsExactly(8, 9);
+
+    scenario.world.getChain().declareLost(false, true, 6, 8, 9);
+
+    assertThat(scenario.awaitOutcome().base().conflictsWith(abandoned)).isFalse();
+    assertThat(scenario.simulation.getInvariants().getDurability().isCommitted(abandoned))
+        .isFalse();
+  }
+
+  /** Each operator holds an unproven payment to the other's ledger. */
+  @Test
+  void selectionsThatAwaitEachOtherBothEnd() {
+    Scenario scenario = createScenarioWithLossyPeer();
+    scenario
+        .world
+        .getNodes()
+        .forEach(node -> scenario.simulation.getModel().markImpaired(node.getId()));
+    scenario
+        .world
+        .getNetwork()
+        .getDropFilters()
+        .add((_, _, message) -> message instanceof PeerMessage.Propose);
+    SimulatedRequest first = scenario.sendPayment(0, 6, 5);
+    SimulatedRequest second = scenario.sendPayment(6, 0, 7);
+    scenario.simulation.runBlocks(0.01);
+    scenario.faults.wipeDisks(List.of(1, 2, 3, 7, 8, 9), 0.1);
+    scenario.world.getNetwork().getDropFilters().clear();
+    List<PeerMessage.InboundHead> answers = scenario.recordMessages(PeerMessage.InboundHead.class);
+
+    Runbook.declareRecoveredMembers(scenario);
+
+    assertThat(scenario.awaitOutcome(first, 20)).isEqualTo(SimulatedRequest.State.COMPLETED);
+    assertThat(scenario.awaitOutcome(second, 20)).isEqualTo(SimulatedRequest.State.COMPLETED);
+    assertThat(answers).anyMatch(PeerMessage.InboundHead::isProvisional);
+  }
+
+  @Test
+  void peerLedgerThatTheAdministratorGivesUpReturnsToAConsistentChannel() {
+    Scenario scenario = createScenarioWithLossyPeer();
+    forkChannel(scenario);
+    List<Integer> peers = List.of(6, 7, 8, 9);
+    peers.forEach(node -> crashNode(scenario, node));
+    scenario.faults.wipeDisks(List.of(1, 2, 3), 0.1);
+    startNodes(scenario, List.of(0));
+    scenario.simulation.runBlocks(4);
+    declareLost(scenario, List.of(1, 2, 3), true, peers);
+
+    Throwable violation = catchThrowable(scenario::awaitOutcome);
+
+    assertThat(Stream.ofNullable(violation))
+        .allMatch(each -> String.valueOf(each.getMessage()).contains("two debits"));
+    expectFailure("lowered-base-diverges-channel", () -> assertThat(violation).isNull());
+  }
+
   /** The wallet repeats the withdrawal at the next leader, and the vault pays it. */
   @Test
   void lowerBaseOmitsAnAbandonedCopyOfAPaidWithdrawal() {
@@ -463,19 +598,57 @@ class OfferedUpdatesTest {
         .anyMatch(risk -> risk.startsWith("ledger=0 epoch=1 keeps only"));
   }
 
-  @Test
-  void forceGivesUpNoHolderThatThePreviewDidNotName() {
+  /** Node 0 is the operator. Node 6 is no participant, but a salvage may have given it a copy. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void forceGivesUpNoHolderThatThePreviewDidNotName(int holder) {
     Scenario scenario = createScenario(3);
     List<Integer> members = scenario.listMembers();
     scenario.faults.wipeDisks(members, 0.1);
     scenario.simulation.runBlocks(5);
     assertThatThrownBy(() -> declareLost(scenario, members, false, List.of()))
         .hasMessageContaining("can lose completed payments");
+    crashNode(scenario, holder);
+
+    assertThatThrownBy(() -> declareLost(scenario, members, true, List.of()))
+        .hasMessage("operators=[%d] do not answer", holder);
+    assertThat(
+            declareLost(scenario, members, true, List.of(holder))
+                .transaction()
+                .declaration()
+                .ignoredNodes())
+        .containsExactly(holder);
+  }
+
+  /** The operator's presence does not reach the chain, and its messages are late. */
+  @Test
+  void recoveryAwaitsAnAnsweringHolderThatAnEarlierDeclarationGaveUp() {
+    Scenario scenario = createScenario(3);
+    List<Integer> members = scenario.listMembers();
+    UpdateId committed = completePayment(scenario, scenario.payLocally());
     crashNode(scenario, 0);
+    scenario.faults.wipeDisks(members, 0.1);
+    SimulatedChain chain = scenario.world.getChain();
+    chain.declareLost(false, true, 0);
+    chain
+        .getDropFilters()
+        .add(
+            transaction ->
+                (transaction instanceof Transaction.ProvePresence proof
+                        && proof.presence().operator() == 0)
+                    || transaction instanceof Transaction.Redeem);
+    SimulatedNetwork.MessageFilter filter = scenario.dropMessages((sender, _, _) -> sender == 0);
+    scenario.simulation.runBlocks(4);
+    startNodes(scenario, List.of(0));
+    scenario.simulation.runBlocks(1);
 
-    Throwable refusal = catchThrowable(() -> declareLost(scenario, members, true, List.of()));
+    declareLost(scenario, members, true, List.of());
+    scenario.simulation.runBlocks(8);
 
-    expectFailure("force-gives-up-newly-silent-holder", () -> assertThat(refusal).isNotNull());
+    assertThat(readStatus(scenario).listAwaitedNodes()).contains(0);
+    chain.getDropFilters().clear();
+    scenario.world.getNetwork().getDropFilters().remove(filter);
+    assertResumesAfter(scenario, committed);
   }
 
   /** The abandoned update pays 7 from a balance that the committed branch has withdrawn in full. */

@@ -14,6 +14,7 @@ import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.RandomTraffic;
 import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.settlement.BaseSearch;
 
 /**
  * Every node returns to a backup of another age, so both ends of a channel lose random traffic. The
@@ -73,20 +74,35 @@ class RandomLossTest {
     scenario.simulation.runBlocks(4);
     Runbook.declareRecoveredMembers(scenario);
     scenario.simulation.runBlocks(12);
-    for (int ledger = 0; ledger < NODE_COUNT; ledger++) {
-      if (Runbook.searchBase(scenario, ledger).isBaseMissing()) {
-        // The command refuses while new members are still copying the ledger.
-        if (!Runbook.searchBase(scenario, ledger).listObstacles().isEmpty()) {
-          scenario.simulation.runBlocks(2);
-        }
-        Runbook.declareBase(scenario, ledger);
-      }
-    }
+    declareLostBases(scenario);
     scheduleMore.accept(3);
     scenario.simulation.getTraffic().scheduleOperations(60, 6);
     scenario.simulation.runBlocks(6);
     scenario.finishScenario();
 
     assertThat(pages).isNotEmpty();
+  }
+
+  /**
+   * The command refuses while new members copy the ledger, or await a peer ledger's recovery. Each
+   * round must end at least one wait.
+   */
+  private static void declareLostBases(Scenario scenario) {
+    for (int previousCount = NODE_COUNT + 1; ; scenario.simulation.runBlocks(2)) {
+      int refusalCount = 0;
+      for (int ledger = 0; ledger < NODE_COUNT; ledger++) {
+        BaseSearch search = Runbook.searchBase(scenario, ledger);
+        if (search.listObstacles().isEmpty()) {
+          Runbook.declareBase(scenario, ledger);
+        } else if (search.isBaseMissing()) {
+          refusalCount++;
+        }
+      }
+      if (refusalCount == 0) {
+        return;
+      }
+      assertThat(refusalCount).isLessThan(previousCount);
+      previousCount = refusalCount;
+    }
   }
 }

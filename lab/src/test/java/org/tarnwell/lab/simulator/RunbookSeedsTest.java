@@ -1,9 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RunbookSeedsTest {
@@ -26,14 +24,5 @@ class RunbookSeedsTest {
   void selectionSurvivesASnapshotAboveItsFloor() throws InterruptedException {
     assertThat(new SeedRunner(SeedKind.RUNBOOK, 1, _ -> {}).runSeeds(51_005_735, 1, 1).failures())
         .isEmpty();
-  }
-
-  @Test
-  void baseThatIsLoweredBesideAFrozenPeerKeepsTheirChannelOpen() throws InterruptedException {
-    List<SeedRunner.Failure> failures =
-        new SeedRunner(SeedKind.RUNBOOK, 1, _ -> {}).runSeeds(51_001_511, 1, 1).failures();
-
-    assertThat(failures).allMatch(failure -> failure.detail().contains("waiting for transfer"));
-    expectFailure("lowered-base-diverges-channel", () -> assertThat(failures).isEmpty());
   }
 }

@@ -11,7 +11,8 @@ import org.tarnwell.protocol.update.UpdateId;
  * @param floor the highest lock or certificate on the chain, or the epoch's start
  * @param ignoredNodes those whose answers the selection does not await, in ascending order
  * @param preferredUpdates the administrator's order among conflicting updates, by header hash
- * @param otherHolders the nodes outside the recent epochs that store updates of the ledger
+ * @param otherHolders the nodes that store updates of the ledger, but are outside the recent epochs
+ *     or were declared lost earlier
  */
 public record Recovery(
     long startedAt,

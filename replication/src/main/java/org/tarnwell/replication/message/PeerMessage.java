@@ -379,9 +379,14 @@ public sealed interface PeerMessage {
   @Tag(162)
   record FetchInboundHead(int ledger, int peerLedger) implements PeerMessage {}
 
-  /** Answers {@link FetchInboundHead}. ledger is the source of the messages. */
+  /**
+   * Answers {@link FetchInboundHead}. ledger is the source of the messages.
+   *
+   * @param isProvisional whether the sender is still selecting the base of peerLedger
+   */
   @Tag(163)
-  record InboundHead(int ledger, int peerLedger, long sequence, Hash head) implements PeerMessage {}
+  record InboundHead(int ledger, int peerLedger, long sequence, Hash head, boolean isProvisional)
+      implements PeerMessage {}
 
   /** Asks a replica of ledger to prove the header at height, which a delivery relies on. */
   @Tag(94)

@@ -5,9 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.chain.SignedBlock;
-import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.HeaderProof;
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
@@ -78,7 +76,7 @@ public final class PeerRequests {
           respondAfterSync(peer, () -> BranchReader.readBranch(context.store(), fetch));
       case PeerMessage.FetchOffer fetch -> sendResponse(peer, () -> findOffer(fetch, replica));
       case PeerMessage.FetchInboundHead fetch ->
-          sendResponse(peer, () -> findInboundHead(fetch, replica));
+          sendResponse(peer, () -> replica == null ? null : replica.findInboundHead(fetch));
       case PeerMessage.FetchHeaderProof fetch -> sendResponse(peer, () -> findHeaderProof(fetch));
       case PeerMessage.FetchSnapshot fetch -> sendSnapshotChunk(peer, fetch, replica);
       case PeerMessage.FetchCertificate fetch ->
@@ -164,20 +162,6 @@ public final class PeerRequests {
             HeldUpdates.readHeldUpdate(context, fetch.ledger(), null),
             null)
         : replica.sync.recovery.createOffer();
-  }
-
-  /** A node without the ledger's state has processed nothing. */
-  private static PeerMessage findInboundHead(
-      PeerMessage.FetchInboundHead fetch, @Nullable Replica replica) {
-    Ledger ledger = replica == null ? null : replica.log.findLedger();
-    int source = fetch.peerLedger();
-    return ledger == null
-        ? new PeerMessage.InboundHead(source, fetch.ledger(), 0, Hash.ZERO)
-        : new PeerMessage.InboundHead(
-            source,
-            fetch.ledger(),
-            ledger.getInboundSequence(source),
-            ledger.getInboundHead(source));
   }
 
   private @Nullable PeerMessage findHeaderProof(PeerMessage.FetchHeaderProof fetch) {

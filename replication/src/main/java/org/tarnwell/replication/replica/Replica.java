@@ -355,6 +355,12 @@ public final class Replica {
         .anyMatch(session -> session.rules.getState().isResigning());
   }
 
+  @Nullable PeerMessage findInboundHead(PeerMessage.FetchInboundHead fetch) {
+    EpochSession current = sessions.findCurrentSession();
+    return sync.recovery.findInboundHead(
+        fetch.peerLedger(), current != null && !current.rules.getState().hasLostState());
+  }
+
   PeerMessage.Status createHeartbeat(int recipient) {
     return getLiveSession().heartbeats.createStatus(recipient);
   }

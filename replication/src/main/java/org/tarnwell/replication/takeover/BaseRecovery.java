@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.ledger.Ledger;
 import org.tarnwell.protocol.api.SelectionStatus;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Recovery;
@@ -61,6 +63,10 @@ public final class BaseRecovery {
   private @Nullable SignedSelection signedSelection;
   private long provenHeight;
   private List<Header> selectedHeaders = List.of();
+
+  /** The members of peer ledgers that had not answered when this node selected the base. */
+  private List<Integer> uncomparedNodes = List.of();
+
   private boolean isComplete;
   private boolean hasSubmitted;
   private List<Integer> awaitedNodes = List.of();
@@ -147,6 +153,7 @@ public final class BaseRecovery {
       selection = null;
       signedSelection = null;
       selectedHeaders = List.of();
+      uncomparedNodes = List.of();
       offers.requestOffers();
     }
   }
@@ -197,6 +204,31 @@ public final class BaseRecovery {
     if (offers != null) {
       offers.onWitnessLost(peer, epoch);
     }
+  }
+
+  /**
+   * Returns null while this node may lack messages that its ledger has processed, so that the
+   * requester waits for this ledger's recovery. A selection that itself awaits a peer ledger
+   * answers from the updates that it has validated, or two ledgers would wait for each other.
+   *
+   * @param isIntact whether this node has kept its state in the current epoch
+   */
+  public @Nullable PeerMessage findInboundHead(int source, boolean isIntact) {
+    Ledger ledger = log.findLedger();
+    EpochRecord epoch = getCurrentEpoch();
+    UpdateId start = epoch.start();
+    boolean isCurrent =
+        isIntact
+            && epoch.findSeat(context.self()) != null
+            && (start == null || log.containsUpdate(start));
+    return ledger != null && (isCurrent || (offers != null && offers.validator.dependsOnPeer()))
+        ? new PeerMessage.InboundHead(
+            source,
+            log.getLedgerId(),
+            ledger.getInboundSequence(source),
+            ledger.getInboundHead(source),
+            !isCurrent)
+        : null;
   }
 
   public void onInboundHead(int peer, PeerMessage.InboundHead head) {
@@ -300,6 +332,7 @@ public final class BaseRecovery {
     }
     selection = next;
     List<Header> headers = current.recovery == null ? listHeaders(base, floorHeight) : List.of();
+    List<Integer> uncompared = current.validator.listUncomparedNodes();
     // This node may be the only honest holder of the updates above the floor.
     context
         .host()
@@ -310,6 +343,7 @@ public final class BaseRecovery {
                     new SignedSelection(next, context.self(), context.signRecord(next));
                 provenHeight = floorHeight;
                 selectedHeaders = headers;
+                uncomparedNodes = uncompared;
                 PeerMessage offer = createOffer();
                 getQuorum(current.recovery)
                     .listMembers()
@@ -355,7 +389,7 @@ public final class BaseRecovery {
             .flatMap(header -> validator.listWithdrawals(header).stream())
             .toList(),
         validator.listRejectedLinks(),
-        awaitedNodes,
+        Stream.concat(awaitedNodes.stream(), uncomparedNodes.stream()).distinct().toList(),
         hasFork);
   }
 

@@ -54,12 +54,14 @@ final class ChannelCheck {
   }
 
   /** The log's head, to which every answer is compared. */
-  final UpdateId head;
+  private final UpdateId head;
 
   private final NodeContext context;
   private final LedgerHead log;
   private final Map<Integer, List<Extent>> extentsByPeer = new TreeMap<>();
+  private final Map<Integer, List<Integer>> membersByPeer = new TreeMap<>();
   private final Map<Server, Scan> scans = new LinkedHashMap<>();
+  private boolean hasProvisionalAnswer;
 
   /** The branch is that of the log, above floorHeight and through height. */
   ChannelCheck(NodeContext context, LedgerHead log, long floorHeight, long height) {
@@ -71,17 +73,34 @@ final class ChannelCheck {
     LongStream.rangeClosed(Math.max(floorHeight, skippedHeight) + 1, height)
         .forEach(this::addExtents);
     for (int peer : extentsByPeer.keySet()) {
-      listMembers(peer).forEach(member -> scans.put(new Server(peer, member), new Scan()));
+      List<Integer> members = listMembers(peer);
+      membersByPeer.put(peer, members);
+      members.forEach(member -> scans.put(new Server(peer, member), new Scan()));
     }
     onTick();
+  }
+
+  /** Returns whether neither the log nor the members of a peer ledger have changed. */
+  boolean isCurrent() {
+    return head.equals(log.getId())
+        && membersByPeer.entrySet().stream()
+            .allMatch(entry -> entry.getValue().equals(listMembers(entry.getKey())));
+  }
+
+  boolean hasProvisionalAnswer() {
+    return hasProvisionalAnswer;
   }
 
   private Ledger getLedger() {
     return Objects.requireNonNull(log.findLedger());
   }
 
+  /** In a recovery, the next quorum holds the peer's updates. */
   private List<Integer> listMembers(int peer) {
-    EpochRecord epoch = context.chain().findCurrentEpoch(peer);
+    EpochRecord epoch =
+        context.chain().findRecovery(peer) == null
+            ? context.chain().findCurrentEpoch(peer)
+            : context.chain().listOpenEpochs(peer).getLast();
     return epoch == null ? List.of() : epoch.listMembers();
   }
 
@@ -134,6 +153,7 @@ final class ChannelCheck {
     if (scan == null || scan.isComplete || scan.position != null) {
       return;
     }
+    hasProvisionalAnswer |= answer.isProvisional();
     long acknowledged = getLedger().getAcknowledgedSequence(peer);
     scan.isComplete =
         answer.sequence() <= acknowledged
@@ -226,7 +246,11 @@ final class ChannelCheck {
         .orElse(NO_CONFLICT);
   }
 
-  /** Returns the members whose answers could still complete a majority for a conflict. */
+  /**
+   * Returns the members that have not answered, of each peer ledger without a majority against a
+   * conflict. Ignored members end that wait only if no other is missing and none shows a conflict,
+   * since the peer's recovery replaces them.
+   */
   List<Integer> listAwaitedMembers(IntPredicate isIgnored) {
     List<Integer> awaited = new ArrayList<>();
     for (List<Server> servers : groupServers().values()) {
@@ -234,14 +258,15 @@ final class ChannelCheck {
           servers.stream()
               .filter(server -> !getScan(server).isComplete)
               .map(Server::member)
-              .filter(member -> !isIgnored.test(member))
               .toList();
       long conflictCount =
           servers.stream()
               .filter(server -> getConflictHeight(server, getScan(server)) != NO_CONFLICT)
               .count();
       if (conflictCount + pending.size() > servers.size() / 2) {
-        awaited.addAll(pending);
+        List<Integer> unignored =
+            pending.stream().filter(member -> !isIgnored.test(member)).toList();
+        awaited.addAll(unignored.isEmpty() && conflictCount > 0 ? pending : unignored);
       }
     }
     return awaited;

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,7 @@ final class OfferValidator {
   /** How long an update that no awaited node offers may stay unobtainable. */
   private static final int LINK_TIMEOUT_TICKS = NodeContext.TICKS_PER_BLOCK;
 
-  /** The same for the answers of peer ledgers, if no administrator names the silent nodes. */
+  /** The same for the answers of peer ledgers below a lost base. The command names those nodes. */
   private static final int CHECK_TIMEOUT_TICKS = 3 * NodeContext.TICKS_PER_BLOCK;
 
   /**
@@ -56,8 +57,13 @@ final class OfferValidator {
   private final Set<UpdateLink> expiredLinks = new HashSet<>();
   private final Map<Hash, List<UnprovenWithdrawal>> withdrawalsByUpdate = new HashMap<>();
 
-  /** The last links of the branches that no peer ledger rules out. */
-  private final Set<UpdateLink> comparedLinks = new HashSet<>();
+  /**
+   * The last links of the branches that no peer ledger rules out, with the members whose missing
+   * answers still could.
+   */
+  private final Map<UpdateLink, List<Integer>> comparedLinks = new LinkedHashMap<>();
+
+  private boolean hasProvisionalAnswer;
 
   private @Nullable UpdateId validatedHead;
   private @Nullable UpdateLink pendingLink;
@@ -94,16 +100,28 @@ final class OfferValidator {
     }
   }
 
-  /** Returns the comparison in progress, unless the log has moved since its start. */
+  /** Returns the comparison in progress, unless it is outdated. */
   @Nullable ChannelCheck findCheck() {
-    return check != null && log.findLedger() != null && check.head.equals(log.getId())
-        ? check
-        : null;
+    return check != null && log.findLedger() != null && check.isCurrent() ? check : null;
   }
 
-  /** Makes the next validation ask for the updates that it has given up. */
+  /** Makes the next validation ask for the updates and answers that it has given up. */
   void retryExpiredLinks() {
     expiredLinks.clear();
+    comparedLinks.values().removeIf(members -> !members.isEmpty());
+  }
+
+  List<Integer> listUncomparedNodes() {
+    return comparedLinks.values().stream().flatMap(List::stream).distinct().toList();
+  }
+
+  /**
+   * Returns whether a comparison awaits a peer ledger, or has relied on one that awaits another.
+   */
+  boolean dependsOnPeer() {
+    return hasProvisionalAnswer
+        || (findCheck() != null && idleTickCount > 1)
+        || !listUncomparedNodes().isEmpty();
   }
 
   List<UpdateLink> listRejectedLinks() {
@@ -249,7 +267,7 @@ final class OfferValidator {
   /** Returns whether the peer ledgers have accepted branch, or have ruled out a part of it. */
   private boolean compareChannels(Scope scope, List<UpdateLink> branch) {
     UpdateLink last = branch.getLast();
-    if (comparedLinks.contains(last)) {
+    if (comparedLinks.containsKey(last)) {
       return true;
     }
     setPendingLink(last);
@@ -262,6 +280,7 @@ final class OfferValidator {
       current = new ChannelCheck(context, log, scope.floor().height(), last.update().height());
       check = current;
     }
+    hasProvisionalAnswer |= current.hasProvisionalAnswer();
     long conflictHeight = current.getConflictHeight();
     if (conflictHeight != ChannelCheck.NO_CONFLICT) {
       branch.stream()
@@ -281,7 +300,8 @@ final class OfferValidator {
                     ? idleTickCount >= CHECK_TIMEOUT_TICKS
                     : recovery.ignoredNodes().contains(member));
     if (awaitedNodes.isEmpty()) {
-      comparedLinks.add(last);
+      comparedLinks.put(
+          last, recovery == null ? current.listAwaitedMembers(_ -> false) : List.of());
     }
     return awaitedNodes.isEmpty();
   }

@@ -10,6 +10,8 @@ import java.util.List;
  * @param silentHolders one sentence for each ledger with possible holders that do not answer
  * @param needsChoice whether updates conflict and the request names none to keep, so that it is not
  *     applied even if forced
+ * @param unnamedNodes the nodes that do not answer and that the request does not name, although it
+ *     has risks. Then it is not applied even if forced
  * @param runningOperators those whose nodes answer, although no freeze awaits them
  * @param blocked the state after the declaration
  */
@@ -18,5 +20,6 @@ public record DeclarationResult(
     List<String> lossRisks,
     List<String> silentHolders,
     boolean needsChoice,
+    List<Integer> unnamedNodes,
     List<Integer> runningOperators,
     BlockedLedgers blocked) {}

@@ -130,6 +130,7 @@ final class FreezeAdministration {
     LossDeclaration declaration = outcome.transaction().declaration();
     boolean isApplied =
         !outcome.needsChoice()
+            && outcome.unnamedNodes().isEmpty()
             && (declaration.forced()
                 || (outcome.lossRisks().isEmpty() && runningOperators.isEmpty()));
     Runnable respond =
@@ -142,6 +143,7 @@ final class FreezeAdministration {
                     outcome.lossRisks(),
                     outcome.silentHolders(),
                     outcome.needsChoice(),
+                    outcome.unnamedNodes(),
                     runningOperators,
                     listBlockedLedgers(List.of())));
     if (!isApplied) {

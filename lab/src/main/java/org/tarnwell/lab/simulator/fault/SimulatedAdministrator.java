@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tarnwell.lab.simulator.runtime.SimulatedChain;
 import org.tarnwell.lab.simulator.runtime.SimulationObserver;
 import org.tarnwell.lab.simulator.runtime.World;
@@ -152,7 +153,10 @@ public final class SimulatedAdministrator implements SimulationObserver {
                                     epoch.ledger(),
                                     faulty,
                                     isForced || needsForce || risksOnlyForks(epoch, faulty)),
-                            needsForce ? withholders : List.of(),
+                            Stream.concat(
+                                    chain.listSilentNodes().stream(),
+                                    needsForce ? withholders.stream() : Stream.empty())
+                                .toList(),
                             List.of())));
     if (!isDeclared && !hasMajority) {
       model.recordUnsafeDeclaration(epoch.ledger());

@@ -208,7 +208,18 @@ public final class SimulatedChain implements ChainReader {
   public LossSearch.Outcome declareLost(
       boolean isWithheld, boolean isForced, Integer... operators) {
     return declareLost(
-        chain.createDeclaration(List.of(operators), isWithheld, isForced), List.of(), List.of());
+        chain.createDeclaration(List.of(operators), isWithheld, isForced),
+        listSilentNodes(),
+        List.of());
+  }
+
+  /** Returns the nodes that a run without --force would name as not answering. */
+  public List<Integer> listSilentNodes() {
+    return IntStream.iterate(
+            0, node -> chain.getReader().findOperator(node) != null, node -> node + 1)
+        .filter(node -> !isAnswering(node) || world.getNode(node).findHeldUpdate(0) == null)
+        .boxed()
+        .toList();
   }
 
   /** Completes draft as `chain declare-lost` does with --without and --keep, and queues it. */
@@ -221,6 +232,9 @@ public final class SimulatedChain implements ChainReader {
     if (!draft.declaration().forced() && !outcome.lossRisks().isEmpty()) {
       throw new IllegalArgumentException(
           "the declaration can lose completed payments: " + String.join("; ", outcome.lossRisks()));
+    }
+    if (!outcome.unnamedNodes().isEmpty()) {
+      throw new IllegalArgumentException("operators=" + outcome.unnamedNodes() + " do not answer");
     }
     submitAsAdministrator(outcome.transaction());
     return outcome;
