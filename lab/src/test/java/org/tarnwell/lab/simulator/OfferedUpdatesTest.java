@@ -58,8 +58,10 @@ class OfferedUpdatesTest {
     return scenario.getCommittedHead();
   }
 
+  /** Loses every unsynced write, of which a simulated power loss may keep some. */
   private static void crashNode(Scenario scenario, int node) {
     scenario.simulation.getModel().markImpaired(node);
+    scenario.world.getNode(node).getDisk().discardUnsyncedWrites(0);
     scenario.world.getNode(node).crashNode();
   }
 

@@ -325,6 +325,11 @@ public final class SimulatedDisk implements Store {
     if (random.nextInt(3) == 0) {
       firstLostEvent = random.nextLong(firstLostEvent, unsyncedWrites.getLast().event() + 2);
     }
+    discardUnsyncedWrites(firstLostEvent);
+  }
+
+  /** Loses the unsynced writes from firstLostEvent on. The node must crash at once. */
+  public void discardUnsyncedWrites(long firstLostEvent) {
     while (!unsyncedWrites.isEmpty() && unsyncedWrites.getLast().event() >= firstLostEvent) {
       Undo undo = unsyncedWrites.removeLast();
       rows.replaceValue(undo.key(), undo.previousValue());
