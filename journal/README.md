@@ -106,6 +106,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [promise-check](promise-check.md): The promise check
 - [promise-checker](promise-checker.md): The promise checker
 - [protocol-review](protocol-review.md): Review of replication and settlement
+- [racing-paths](racing-paths.md): Racing the two paths
 - [rations](rations.md): Rationing what costs its sender nothing
 - [read-authorization](read-authorization.md): Read authorization
 - [release-check-0-4](release-check-0-4.md): The independent check of 0.4.0

@@ -106,7 +106,7 @@ MUTANTS = (
     Mutant("serve any peer as a witness", "|| !(LedgerEpochs.isParticipant(epoch, peer) || isSelectingMember(peer, epoch))", "", "witness/Witness.java", "lab", "WitnessTest"),
     Mutant("serve any rate as a witness", "requestCount <= MAX_REQUESTS_PER_SECOND", "true", "witness/Witness.java", "lab", "WitnessTest"),
     Mutant("accept a forged acknowledgement", "&& context.verifySignature(signer, acknowledgement, message.signature())", "", "replica/AcknowledgementRelay.java", "lab", "WitnessScenariosTest"),
-    Mutant("write no overdue lock", "hold.onTimeout();", "if (true) { return; }", "replica/WitnessPolicy.java", "lab", "WitnessScenariosTest"),
+    Mutant("write no overdue lock", "isRelaying = true;", "if (true) { return; }", "replica/WitnessPolicy.java", "lab", "WitnessScenariosTest"),
     Mutant("select on a majority without the witnesses", "hasReadQuorum ?", "true ?", "takeover/BaseSelector.java", test="BaseSelectorTest"),
     Mutant("exclude a candidate that a minority omits", "child).size() < thresholds.majority()", "child).size() < thresholds.majority() - 1", "takeover/BaseSelector.java", test="BaseSelectorTest"),
     Mutant("follow one of two candidates", "candidates.size() != 1", "candidates.isEmpty()", "takeover/BaseSelector.java", test="BaseSelectorTest"),

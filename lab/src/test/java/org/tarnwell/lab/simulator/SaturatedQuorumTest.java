@@ -1,7 +1,7 @@
 package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tarnwell.testing.ExpectedFailure.expectFailure;
+import static org.tarnwell.lab.simulator.ExpectedViolation.expectViolation;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,7 +18,7 @@ class SaturatedQuorumTest {
   private static final int TRANSFERS_PER_SECOND = 10;
 
   /** Returns the events of ledger 0 in the 2 blocks after the first block of load. */
-  private static List<String> recordEventsUnderLoad(long seed, boolean killsMember) {
+  private static List<String> recordEventsUnderLoad(long seed, int slowdown, boolean killsMember) {
     Scenario scenario =
         new Scenario(
             Topology.createTopology(OPERATOR_COUNT, 5).withEncoding(false).withLinkLatency(20_000),
@@ -30,7 +30,7 @@ class SaturatedQuorumTest {
         .forEach(
             node ->
                 node.setCpuCosts(
-                    new CpuCosts(node.getId() == SLOW_MEMBER ? 3000 : 1000, 200, 500)));
+                    new CpuCosts(node.getId() == SLOW_MEMBER ? slowdown * 1000L : 1000, 200, 500)));
     List<Integer> sources = IntStream.range(0, OPERATOR_COUNT).boxed().toList();
     new OpenLoopLoad(scenario.world, scenario.wallets, sources, ledger -> ledger)
         .offerTransfers(TRANSFERS_PER_SECOND, 3);
@@ -47,19 +47,26 @@ class SaturatedQuorumTest {
 
   @Test
   void saturatedMemberAloneCausesNoFreeze() {
-    assertThat(recordEventsUnderLoad(1, false)).doesNotContain("accusation", "freeze");
+    assertThat(recordEventsUnderLoad(1, 3, false)).doesNotContain("accusation", "freeze");
   }
 
   @Test
   void noSeedFreezesBesideASaturatedMember() {
     List<Integer> frozenSeeds =
         IntStream.rangeClosed(1, 12)
-            .filter(seed -> recordEventsUnderLoad(seed, true).contains("freeze"))
+            .filter(seed -> recordEventsUnderLoad(seed, 3, true).contains("freeze"))
             .boxed()
             .toList();
 
-    // Which seeds freeze changes with any change of the messages, so this bounds their number.
-    assertThat(frozenSeeds).hasSizeLessThanOrEqualTo(3);
-    expectFailure("saturated-member-freezes-ledger", () -> assertThat(frozenSeeds).isEmpty());
+    assertThat(frozenSeeds).isEmpty();
+  }
+
+  /** Fewer updates cannot relieve this member. */
+  @Test
+  void memberThatIsFiveTimesAsSlowKeepsItsSeat() {
+    expectViolation(
+        "saturated-member-freezes-ledger",
+        "HonestMembersKeepTheirSeats",
+        () -> recordEventsUnderLoad(1, 5, true));
   }
 }

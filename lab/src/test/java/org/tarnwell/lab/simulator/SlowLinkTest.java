@@ -60,10 +60,15 @@ class SlowLinkTest {
     scenario.faults.stopNode(MEMBER, 2.6);
     sendPayments(500);
     long height = scenario.getReplica(0).certifiedHeight();
+    int[] fastPeer = {-1};
     scenario.dropMessages(
         (sender, recipient, message) -> {
-          boolean isDelayed =
-              recipient == MEMBER && sender != 3 && message instanceof PeerMessage.Updates;
+          boolean isPage = recipient == MEMBER && message instanceof PeerMessage.Updates;
+          if (isPage && fastPeer[0] < 0) {
+            // The member's first choice is a slow one.
+            fastPeer[0] = sender == 3 ? 2 : 3;
+          }
+          boolean isDelayed = isPage && sender != fastPeer[0];
           if (isDelayed) {
             delayMessage(sender, message, false);
           }

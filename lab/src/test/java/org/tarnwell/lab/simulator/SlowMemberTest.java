@@ -2,12 +2,24 @@ package org.tarnwell.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.lab.simulator.runtime.CpuCosts;
+import org.tarnwell.lab.simulator.runtime.EventLoop;
+import org.tarnwell.lab.simulator.runtime.MachineCosts;
+import org.tarnwell.lab.simulator.runtime.SimulatedNode;
+import org.tarnwell.lab.simulator.runtime.SimulationObserver;
+import org.tarnwell.replication.message.PeerMessage;
 
 /** What one slow member of the source adds to a transfer, in simulated time. */
 class SlowMemberTest {
@@ -49,19 +61,73 @@ class SlowMemberTest {
     assertThat(network.messageCounts).containsKey("RequestLock");
   }
 
-  @Test
-  void frequentPausesCauseABurstOfFallbacksAndThenOneInFourSeconds() {
-    LatencyNetwork network = createNetwork(5);
-    long startMicros = network.scenario.world.getLoop().getTimeMicros();
-    int fallbackCount = 0;
-    for (int index = 0; index < 7; index++) {
-      network.messageCounts.clear();
-      network.pauseNode(1, 100_000, 120_000);
-      network.measureWaits(RATE, 700_000);
-      fallbackCount += network.messageCounts.containsKey("RequestLock") ? 1 : 0;
+  /** A member whose messages are late also delays the prevotes that wait for its echoes. */
+  @ParameterizedTest
+  @CsvSource({"5, true", "5, false", "7, true", "7, false"})
+  void steadilySlowMemberCostsOnlyTheLockedPathUntilItIsPrompt(int quorumSize, boolean isDisk) {
+    LatencyNetwork network = createNetwork(quorumSize);
+    long usualMillis = measureMaxWait(network, 1_000_000);
+    LongConsumer addDelay =
+        isDisk
+            ? network.scenario.world.getNode(1)::addSyncDelayMicros
+            : network.scenario.world.getNetwork().getLink(0, 1)::addDelayMicros;
+    // Each step is shorter than a timeout that follows the average latency.
+    for (int step = 0; step < 3; step++) {
+      addDelay.accept(100_000);
+      network.measureWaits(RATE, 1_500_000);
     }
-    long elapsedMicros = network.scenario.world.getLoop().getTimeMicros() - startMicros;
-    assertThat(fallbackCount).isBetween(4, 3 + (int) (elapsedMicros / 4_000_000)).isLessThan(7);
+    // Two more trips, three more syncs, and the trip that direct prevotes save.
+    assertThat(measureMaxWait(network, 2_000_000)).isLessThan(usualMillis + 100);
+
+    addDelay.accept(-300_000);
+    network.measureWaits(RATE, 1_000_000);
+    assertSourceIsUnanimous(network);
+    assertThat(measureMaxWait(network, 1_000_000)).isLessThan(usualMillis + 10);
+  }
+
+  /** A witnessed lock costs busy machines more than a few entries gain. */
+  @Test
+  void smallLedgerOnBusyMachinesWaitsOutBurstsOfSteal() {
+    LatencyNetwork network = createNetwork(5);
+    for (SimulatedNode node : network.scenario.world.getNodes()) {
+      node.setCpuCosts(new CpuCosts(1200, 60, 120));
+      node.setMachineCosts(new MachineCosts(150, 300, node.getId() == 1 ? 1 : 0, 30_000));
+    }
+    network.measureWaits(RATE, 4_000_000);
+    assertThat(network.scenario.world.getNode(0).getLoadPercent()).isGreaterThan(15);
+    for (int second = 0; second < 6; second++) {
+      assertSourceIsUnanimous(network);
+    }
+  }
+
+  @Test
+  void saturatedMemberFallsBehindByLessThanTwoSeconds() {
+    LatencyNetwork network = createNetwork(5);
+    EventLoop loop = network.scenario.world.getLoop();
+    Map<Long, Long> proposedAtMicros = new HashMap<>();
+    List<Long> lagsMicros = new ArrayList<>();
+    network
+        .scenario
+        .world
+        .getObservers()
+        .add(
+            new SimulationObserver() {
+              @Override
+              public void onReceive(int sender, int recipient, PeerMessage message) {
+                if (message instanceof PeerMessage.Propose propose && propose.ledger() == 0) {
+                  long height = propose.update().header().height();
+                  proposedAtMicros.putIfAbsent(height, loop.getTimeMicros());
+                  if (recipient == 1) {
+                    lagsMicros.add(loop.getTimeMicros() - proposedAtMicros.get(height));
+                  }
+                }
+              }
+            });
+    network.scenario.world.getNode(1).setCpuCosts(new CpuCosts(2500, 0, 0));
+    long[] waits = network.measureWaits(RATE, 12_000_000);
+
+    assertThat(Collections.max(lagsMicros)).isBetween(500_000L, 2_000_000L);
+    assertThat(waits[waits.length - 1]).isLessThan(1000);
   }
 
   /**
@@ -98,8 +164,13 @@ class SlowMemberTest {
     assertThat(waits[waits.length * 9 / 10]).isLessThan(deadMillis + 20);
 
     network.measureWaits(RATE, 3_000_000);
-    network.messageCounts.clear();
+    assertSourceIsUnanimous(network);
+  }
+
+  private static void assertSourceIsUnanimous(LatencyNetwork network) {
+    List<PeerMessage.RequestLock> requests =
+        network.scenario.recordMessages(PeerMessage.RequestLock.class);
     network.measureWaits(RATE, 1_000_000);
-    assertThat(network.messageCounts).doesNotContainKey("RequestLock");
+    assertThat(requests).noneMatch(request -> request.ledger() == 0);
   }
 }

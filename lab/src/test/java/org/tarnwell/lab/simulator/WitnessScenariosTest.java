@@ -75,7 +75,7 @@ class WitnessScenariosTest {
   }
 
   @Test
-  void leaderWritesTenLocksASecondAfterABurstAndStopsWhenTheMemberReturns() {
+  void leaderWritesFortyLocksASecondAfterABurstAndStopsWhenTheMemberReturns() {
     Scenario scenario = createScenario(5);
     List<PeerMessage.WriteLock> writes = scenario.recordMessages(PeerMessage.WriteLock.class);
     scenario.faults.killNode(1, 0.1);
@@ -83,7 +83,7 @@ class WitnessScenariosTest {
       scenario.wallets.sendPayment(scenario.getWallet(0), scenario.wallets.getAddress(0, 1), 1);
       scenario.simulation.runBlocks(0.001);
     }
-    assertThat(writes.size() / getWitnessSet(scenario).witnesses().size()).isBetween(10, 14);
+    assertThat(writes.size() / getWitnessSet(scenario).witnesses().size()).isBetween(36, 44);
 
     scenario.simulation.runBlocks(1);
     writes.clear();

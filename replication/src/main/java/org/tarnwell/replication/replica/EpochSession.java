@@ -319,7 +319,7 @@ final class EpochSession {
   private void collectAttestation(SignedAttestation signed, boolean isVerified) {
     peers.recordVote(signed, log);
     long height = signed.attestation().update().height();
-    role.onAttested(signed.signer(), height);
+    role.onAttested(signed);
     if (isUncommitted(height)) {
       SignedAttestation conflicting = collector.addAttestation(signed, isVerified);
       if (conflicting != null) {

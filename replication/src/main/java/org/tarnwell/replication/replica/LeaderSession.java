@@ -63,11 +63,10 @@ final class LeaderSession implements Role {
   private final int view;
   private final Pacer pacer;
   private final PathPolicy path;
-  private final Linger linger = new Linger();
   private final CommitWindow window = new CommitWindow();
 
   /** A proposal that waits for its sync, and the members' tags for it. */
-  private record Unsent(long signedAtMicros, Map<Integer, Bytes> tags) {}
+  private record Unsent(long signedAtMicros, int itemCount, Map<Integer, Bytes> tags) {}
 
   private final NavigableMap<Long, Unsent> unsent = new TreeMap<>();
 
@@ -111,7 +110,7 @@ final class LeaderSession implements Role {
     members = rules.getRecord().listMembers();
     epoch = rules.getRecord().epoch();
     view = rules.getView().view();
-    pacer = new Pacer(context, members.size());
+    pacer = new Pacer(context, members, peers);
     path = new PathPolicy(context, log, rules, peers, witnessWriter, pacer);
     window.setExecutionCost(timers.meter.getMinNanosPerResult());
     queue.setWindowSize(window.getSize());
@@ -127,8 +126,9 @@ final class LeaderSession implements Role {
   }
 
   @Override
-  public void onAttested(int member, long height) {
-    pacer.onAttested(member, height);
+  public void onAttested(SignedAttestation signed) {
+    pacer.onAttested(signed.signer(), signed.attestation().update().height());
+    path.onAttested(signed);
   }
 
   @Override
@@ -163,9 +163,7 @@ final class LeaderSession implements Role {
 
   @Override
   public void onPoll(boolean isReady) {
-    int loadPercent = getMaxLoadPercent();
-    linger.setLoadPercent(loadPercent);
-    pacer.setLoadPercent(loadPercent);
+    path.onPoll();
     // A leader whose disk hangs must look as silent as its proposals are.
     boolean isDiskSlow =
         !unsent.isEmpty()
@@ -184,17 +182,6 @@ final class LeaderSession implements Role {
     }
     hasProposedSincePoll = false;
     scheduleProposal();
-  }
-
-  private int getMaxLoadPercent() {
-    int loadPercent = context.host().getLoadPercent();
-    for (int member : members) {
-      PeerMessage.Status status = peers.findLiveStatus(member);
-      if (status != null && !path.isBypassed(member)) {
-        loadPercent = Math.max(loadPercent, status.capacity().otherLoadPercent());
-      }
-    }
-    return loadPercent;
   }
 
   @Override
@@ -232,12 +219,13 @@ final class LeaderSession implements Role {
     }
     long now = context.getTimeMicros();
     int entryCount = queue.getRequestCount() + channels.inbound.getMessageCount();
-    boolean isFirstEntry = entryCount > 0 && !linger.hasEntry();
+    boolean isFirstEntry = entryCount > 0 && !pacer.hasEntry();
     long delayMicros =
-        Math.max(
-            pacer.getDelayMicros(
-                entryCount, queue.getRequestCount() >= window.getRequestLimit(0), path),
-            linger.updateDueMicros(now, entryCount, getLingerUnitMicros()) - now);
+        pacer.getDelayMicros(
+            entryCount,
+            queue.getRequestCount() >= window.getRequestLimit(0),
+            !isEmptyUpdateDue,
+            path);
     // A growing queue shortens the delay; the timer is replaced only when that halves it.
     if (scheduledAtMicros > now + (isFirstEntry ? 1 : 2) * delayMicros + 1000) {
       long dueMicros = now + delayMicros;
@@ -264,10 +252,6 @@ final class LeaderSession implements Role {
             context.getTimeMicros(),
             window.isCongested(heldCount),
             window.computeInflowRate(heldCount));
-  }
-
-  private long getLingerUnitMicros() {
-    return isEmptyUpdateDue || pacer.hasPeriod() ? 0 : pacer.getUnloadedLatencyMicros();
   }
 
   private boolean canPropose() {
@@ -378,9 +362,11 @@ final class LeaderSession implements Role {
     Update update = rules.signProposal(execution.header(), execution.id(), execution.body());
     unsent.put(
         height,
-        new Unsent(context.getTimeMicros(), channels.inboundTags.takeMemberTags(update, members)));
+        new Unsent(
+            context.getTimeMicros(),
+            itemCount,
+            channels.inboundTags.takeMemberTags(update, members)));
     pacer.onProposed(height);
-    linger.onProposed();
     writer.appendUpdate(
         execution,
         SignedAttestation.createProposal(execution.id(), context.self(), update.signature()),
@@ -398,7 +384,6 @@ final class LeaderSession implements Role {
       return;
     }
     hasProposedSincePoll = true;
-    path.onProposalSent(height);
     proposal
         .tags()
         .forEach(
@@ -409,6 +394,7 @@ final class LeaderSession implements Role {
     context.broadcastMessage(
         log.getEpochs().listParticipants(),
         new PeerMessage.Propose(log.getLedgerId(), update, takeCertificate(stride)));
+    path.onProposalSent(height, proposal.itemCount());
   }
 
   @Override
@@ -432,7 +418,7 @@ final class LeaderSession implements Role {
   @Override
   public void onCertified(Certificate certificate) {
     long height = certificate.header().height();
-    path.onCertified(height);
+    path.onCertified(certificate);
     pacer.onCertified(height);
     window.onCertified(height, context.getTimeMicros());
     queue.setWindowSize(window.getSize());

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 
 /**
  * Measures how long after a proposal each member's first signature of it reaches the leader. A
@@ -12,7 +11,7 @@ import java.util.function.IntPredicate;
  * Only signatures that arrive count, so a dead member has no lag.
  */
 final class MemberLags {
-  /** A signature of an earlier update counts as one of the oldest that is kept. */
+  /** A member that is further behind has had an outage, since pacing prevents such a queue. */
   private static final int MAX_PROPOSAL_COUNT = 256;
 
   private static final long SAMPLE_LIFETIME_MICROS = 2_000_000;
@@ -31,26 +30,21 @@ final class MemberLags {
   }
 
   void onAttested(int member, long height, long nowMicros) {
-    Map.Entry<Long, Long> proposal = proposedAtMicros.ceilingEntry(height);
+    Long startMicros = proposedAtMicros.get(height);
     Sample previous = samples.get(member);
-    if (proposal != null && (previous == null || height > previous.height())) {
-      long lagMicros = nowMicros - proposal.getValue();
+    if (startMicros != null && (previous == null || height > previous.height())) {
+      long lagMicros = nowMicros - startMicros;
       long previousMicros = previous == null ? 0 : previous.lastLagMicros();
       samples.put(
           member, new Sample(height, nowMicros, lagMicros, Math.min(lagMicros, previousMicros)));
     }
   }
 
-  /** Returns the longest recent lag among the members that isCounted accepts, or 0. */
-  long getMaxLagMicros(long nowMicros, IntPredicate isCounted) {
-    long maxMicros = 0;
-    for (Map.Entry<Integer, Sample> entry : samples.entrySet()) {
-      Sample sample = entry.getValue();
-      if (nowMicros - sample.timeMicros() < SAMPLE_LIFETIME_MICROS
-          && isCounted.test(entry.getKey())) {
-        maxMicros = Math.max(maxMicros, sample.lagMicros());
-      }
-    }
-    return maxMicros;
+  /** Returns the recent lag of member, or 0. */
+  long getLagMicros(int member, long nowMicros) {
+    Sample sample = samples.get(member);
+    return sample != null && nowMicros - sample.timeMicros() < SAMPLE_LIFETIME_MICROS
+        ? sample.lagMicros()
+        : 0;
   }
 }

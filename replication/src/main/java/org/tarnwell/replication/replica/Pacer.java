@@ -1,9 +1,18 @@
 package org.tarnwell.replication.replica;
 
+import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.replication.context.NodeContext;
+import org.tarnwell.replication.detection.PeerTable;
 import org.tarnwell.replication.host.CommitTuning;
+import org.tarnwell.replication.message.Capacity;
+import org.tarnwell.replication.message.PeerMessage;
+import org.tarnwell.replication.witness.WitnessWriter;
 
 /**
  * Decides when the leader proposes, and when an update is overdue. An update's fixed cost in
@@ -39,40 +48,47 @@ final class Pacer {
   /** A load that delays no commit, such as a false claim, adds no interval. */
   private static final int SATURATED_QUEUEING_FACTOR = 4;
 
-  /** A member whose signatures take longer than this has a queue, if the quorum is busy. */
-  private static final long TOLERATED_LAG_MICROS = 200_000;
+  /** A commit or a signature that takes this much longer has queued, if its machine is busy. */
+  private static final long TOLERATED_QUEUEING_MICROS = 200_000;
 
-  private static final int LAG_FACTOR = 2;
+  private static final long MAX_CONGESTED_INTERVAL_MICROS = 1_500_000;
+
+  /**
+   * From this load on, a member's lag is a queue. A saturated one-core machine reports about 45.
+   */
+  private static final int QUEUEING_LOAD_PERCENT = 35;
+
+  /** How far a member may fall behind before it slows even full updates. */
+  private static final long TOLERATED_LAG_MICROS = 1_000_000;
 
   /** The most that one member's lag can cost, which may be deliberate. */
   private static final long MAX_LAG_INTERVAL_MICROS = 600_000;
 
-  /** The same for a lag that delays the commits. */
-  private static final long MAX_CONGESTED_INTERVAL_MICROS = 1_500_000;
+  /** The interval is this multiple of the excess over a tolerated queueing or lag. */
+  private static final int EXCESS_FACTOR = 2;
 
   /** A witnessed update takes six times the packets of a unanimous one. */
-  private static final long MAX_WITNESSED_INTERVAL_MICROS = 500_000;
+  private static final long MAX_LOCK_COST_MICROS = 500_000;
 
-  /** Between these loads, the interval of witnessed updates grows to its maximum. */
-  private static final int MIN_WITNESSED_LOAD_PERCENT = 20;
+  /** The cost of a lock grows from IDLE_LOAD_PERCENT to its maximum at this load. */
+  private static final int MAX_LOCK_COST_LOAD_PERCENT = 45;
 
-  private static final int MAX_WITNESSED_LOAD_PERCENT = 55;
+  /** This many items halve the cost of a lock, which they share. */
+  private static final int HALVING_LOCK_ITEM_COUNT = 16;
 
   private static final int MIN_PERIODS_PER_TICK = 4;
   private static final long MAX_INTERVAL_MICROS = 300_000;
 
-  /** The locked path takes three times the packets, so a short pause of a member is waited out. */
   private static final long MIN_TIMEOUT_MICROS = 150_000;
-
-  /** A young collection of a small machine takes up to this long. */
-  private static final long MIN_EARLY_TIMEOUT_MICROS = 30_000;
 
   private static final long MAX_TIMEOUT_MICROS = 1_000_000;
 
   private final NodeContext context;
   private final CommitTuning tuning;
   private final long periodMicros;
-  private final int memberCount;
+  private final List<Integer> members;
+  private final PeerTable peers;
+  private final Linger linger = new Linger();
   private final NavigableMap<Long, Long> proposedAtMicros = new TreeMap<>();
   private final MemberLags lags = new MemberLags();
   private long lastProposedAtMicros;
@@ -81,11 +97,18 @@ final class Pacer {
   private long deviationMicros;
   private long minLatencyMicros = Long.MAX_VALUE;
   private long previousMinLatencyMicros = Long.MAX_VALUE;
-  private int loadPercent;
+
+  /** The load of the busiest live participant, which is only its claim. */
+  private int maxLoadPercent;
+
+  /** The same without one member, if the locked path can commit without it. */
+  private int quorumLoadPercent;
+
   private int tickCount;
 
-  Pacer(NodeContext context, int memberCount) {
-    this.memberCount = memberCount;
+  Pacer(NodeContext context, List<Integer> members, PeerTable peers) {
+    this.members = members;
+    this.peers = peers;
     this.context = context;
     this.tuning = context.settings().tuning();
     periodMicros =
@@ -95,23 +118,78 @@ final class Pacer {
     lastProposedAtMicros = context.getTimeMicros() - context.getBlockMicros();
   }
 
-  /** Sets the load of the busiest participant, which is only its claim. */
-  void setLoadPercent(int percent) {
-    loadPercent = percent;
+  /** Reads the participants' loads. spareCount is how many members a lock does not need. */
+  void updateLoads(int spareCount) {
+    List<Capacity> busiestFirst =
+        members.stream()
+            .map(this::findCapacity)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparingInt(Capacity::otherLoadPercent).reversed())
+            .toList();
+    int missingCount =
+        members.size() - busiestFirst.size() - (members.contains(context.self()) ? 1 : 0);
+    quorumLoadPercent = getLoadPercent(busiestFirst, Math.max(0, spareCount - missingCount));
+    maxLoadPercent = getLoadPercent(busiestFirst, 0);
+    linger.setLoadPercent(maxLoadPercent);
+  }
+
+  /** Returns the load at index of capacities, or this node's if that is higher. */
+  private int getLoadPercent(List<Capacity> capacities, int index) {
+    return Math.max(
+        context.host().getLoadPercent(),
+        index < capacities.size() ? capacities.get(index).otherLoadPercent() : 0);
+  }
+
+  private @Nullable Capacity findCapacity(int member) {
+    PeerMessage.Status status = peers.findLiveStatus(member);
+    return status == null ? null : status.capacity();
+  }
+
+  /** Returns whether an entry has waited since the last proposal. */
+  boolean hasEntry() {
+    return linger.hasEntry();
   }
 
   /**
    * Returns how much longer the next update, of queueLength entries so far, should wait.
    *
    * @param isFull whether the commit window allows no further request in it
+   * @param mayLinger false if the update is due even without entries
    */
-  long getDelayMicros(int queueLength, boolean isFull, PathPolicy path) {
-    if (hasPeriod()) {
-      return periodMicros - Math.floorMod(context.getTimeMicros(), periodMicros);
+  long getDelayMicros(int queueLength, boolean isFull, boolean mayLinger, PathPolicy path) {
+    long now = context.getTimeMicros();
+    long lingerDueMicros =
+        linger.updateDueMicros(now, queueLength, mayLinger ? getUnloadedLatencyMicros() : 0);
+    if (periodMicros > 0) {
+      return periodMicros - Math.floorMod(now, periodMicros);
     }
-    if (isFull || queueLength >= UNPACED_QUEUE_LENGTH) {
-      return 0;
+    // The lag of a member that has just started or paused does not last.
+    long intervalMicros =
+        Math.max(
+            convertExcess(
+                getMaxLagMicros(Capacity::isWarm) - TOLERATED_LAG_MICROS, MAX_LAG_INTERVAL_MICROS),
+            isFull || queueLength >= UNPACED_QUEUE_LENGTH
+                ? 0
+                : computeIntervalMicros(queueLength, path));
+    return Math.max(0, Math.max(lastProposedAtMicros + intervalMicros, lingerDueMicros) - now);
+  }
+
+  /**
+   * Returns the longest lag among the live members that isCounted accepts. No commit may wait for
+   * that one until another member fails (journal/cascade.md).
+   */
+  private long getMaxLagMicros(Predicate<Capacity> isCounted) {
+    long maxMicros = 0;
+    for (int member : members) {
+      Capacity capacity = findCapacity(member);
+      if (capacity != null && isCounted.test(capacity)) {
+        maxMicros = Math.max(maxMicros, lags.getLagMicros(member, context.getTimeMicros()));
+      }
     }
+    return maxMicros;
+  }
+
+  private long computeIntervalMicros(int queueLength, PathPolicy path) {
     long unloadedMicros = getUnloadedLatencyMicros();
     // Neither a pause that has ended nor a longer path is a sign of load.
     long queueingMicros =
@@ -120,57 +198,62 @@ final class Pacer {
             Math.min(latencyMicros, lastSampleMicros)
                 - unloadedMicros
                 - path.getExtraLatencyMicros());
+    if (path.isLocking()) {
+      // A busy member needs fewer updates as much as when the commits waited for it.
+      long lagMicros =
+          getMaxLagMicros(capacity -> capacity.otherLoadPercent() >= QUEUEING_LOAD_PERCENT)
+              - unloadedMicros;
+      queueingMicros =
+          Math.max(
+              queueingMicros,
+              Math.min(
+                  lagMicros, TOLERATED_QUEUEING_MICROS + MAX_LAG_INTERVAL_MICROS / EXCESS_FACTOR));
+    }
     long idleMicros = unloadedMicros * tuning.roundTripPercent() / 100;
-    long loadMicros = scaleByLoad(idleMicros, loadPercent, IDLE_LOAD_PERCENT, BUSY_LOAD_PERCENT);
+    long loadMicros = scaleByLoad(idleMicros, maxLoadPercent, IDLE_LOAD_PERCENT, BUSY_LOAD_PERCENT);
     long intervalMicros =
-        Math.max(tuning.minIntervalMicros(), idleMicros + loadMicros)
-            + queueingMicros * tuning.queueingPercent() / 100;
-    // Falling back must not triple the packets of a member that is only overloaded.
-    intervalMicros *= path.isLocking() ? 2 : 1;
-    intervalMicros =
-        Math.max(
-            Math.min(intervalMicros, MAX_INTERVAL_MICROS),
-            computeBackPressureMicros(queueingMicros, path));
+        Math.min(
+            Math.max(tuning.minIntervalMicros(), idleMicros + loadMicros)
+                + queueingMicros * tuning.queueingPercent() / 100,
+            MAX_INTERVAL_MICROS);
+    if (maxLoadPercent >= QUEUEING_LOAD_PERCENT) {
+      intervalMicros =
+          Math.max(
+              intervalMicros,
+              convertExcess(
+                  queueingMicros - TOLERATED_QUEUEING_MICROS, MAX_CONGESTED_INTERVAL_MICROS));
+    }
     intervalMicros =
         intervalMicros
             * HALVING_QUEUE_LENGTH
             / (HALVING_QUEUE_LENGTH + Math.min(queueLength, MAX_COUNTED_QUEUE_LENGTH));
     intervalMicros =
-        Math.max(intervalMicros, computeSaturatedMicros(loadPercent, memberCount, queueingMicros));
-    long delayMicros = Math.max(0, lastProposedAtMicros + intervalMicros - context.getTimeMicros());
-    // An earlier proposal would commit no sooner, and delay the entries that then miss it.
-    return queueLength < HALVING_QUEUE_LENGTH
-        ? Math.max(delayMicros, path.getWriteDelayMicros())
-        : delayMicros;
+        Math.max(
+            intervalMicros,
+            computeSaturatedMicros(quorumLoadPercent, members.size(), queueingMicros));
+    return path.isLockingOnly()
+        ? Math.max(intervalMicros, computeLockIntervalMicros(queueLength))
+        : intervalMicros;
   }
 
   /**
-   * Returns the interval that keeps busy participants' queues short, also those that no commit
-   * waits for until another member fails (journal/cascade.md).
+   * Returns for how long itemCount items should rather wait than cause one more witnessed lock.
+   * That is nothing on idle machines, and little for a large update.
    */
-  private long computeBackPressureMicros(long queueingMicros, PathPolicy path) {
-    long witnessedMicros =
-        path.isBypassLasting()
-            ? scaleByLoad(
-                MAX_WITNESSED_INTERVAL_MICROS,
-                loadPercent,
-                MIN_WITNESSED_LOAD_PERCENT,
-                MAX_WITNESSED_LOAD_PERCENT)
-            : 0;
-    if (loadPercent < HIGH_LOAD_PERCENT) {
-      return witnessedMicros;
-    }
-    long lagMicros =
-        lags.getMaxLagMicros(context.getTimeMicros(), member -> !path.isBypassed(member));
-    return Math.max(
-        witnessedMicros,
-        Math.max(
-            convertLag(lagMicros, MAX_LAG_INTERVAL_MICROS),
-            convertLag(queueingMicros, MAX_CONGESTED_INTERVAL_MICROS)));
+  long computeLockCostMicros(int itemCount) {
+    long maxMicros =
+        scaleByLoad(
+            MAX_LOCK_COST_MICROS, quorumLoadPercent, IDLE_LOAD_PERCENT, MAX_LOCK_COST_LOAD_PERCENT);
+    return maxMicros * HALVING_LOCK_ITEM_COUNT / (HALVING_LOCK_ITEM_COUNT + itemCount);
   }
 
-  private static long convertLag(long lagMicros, long maxIntervalMicros) {
-    return Math.clamp(LAG_FACTOR * (lagMicros - TOLERATED_LAG_MICROS), 0, maxIntervalMicros);
+  /** Returns the least time since the last lock request, for a request of itemCount items. */
+  long computeLockIntervalMicros(int itemCount) {
+    return WitnessWriter.INTERVAL_MICROS + computeLockCostMicros(itemCount);
+  }
+
+  private static long convertExcess(long excessMicros, long maxIntervalMicros) {
+    return Math.clamp(EXCESS_FACTOR * excessMicros, 0, maxIntervalMicros);
   }
 
   /** Returns the least interval, which no queue below UNPACED_QUEUE_LENGTH shortens. */
@@ -192,31 +275,26 @@ final class Pacer {
     return Math.min(latencyMicros, Math.min(minLatencyMicros, previousMinLatencyMicros));
   }
 
-  boolean hasPeriod() {
-    return periodMicros > 0;
-  }
-
   void onProposed(long height) {
     lastProposedAtMicros = context.getTimeMicros();
     proposedAtMicros.put(height, lastProposedAtMicros);
     lags.onProposed(height, lastProposedAtMicros);
+    linger.onProposed();
   }
 
   void onAttested(int member, long height) {
     lags.onAttested(member, height, context.getTimeMicros());
   }
 
-  /** Returns the commit latency that load added, or 0 for another leader's update. */
-  long onCertified(long height) {
+  void onCertified(long height) {
     Long startMicros = proposedAtMicros.get(height);
     proposedAtMicros.headMap(height, true).clear();
     if (startMicros == null) {
-      return 0;
+      return;
     }
     long sampleMicros = context.getTimeMicros() - startMicros;
     lastSampleMicros = sampleMicros;
     minLatencyMicros = Math.min(minLatencyMicros, sampleMicros);
-    long delayMicros = sampleMicros - Math.min(minLatencyMicros, previousMinLatencyMicros);
     if (latencyMicros == 0) {
       latencyMicros = sampleMicros;
     }
@@ -224,7 +302,6 @@ final class Pacer {
     sampleMicros = Math.min(sampleMicros, 2 * latencyMicros + 1000);
     deviationMicros += (Math.abs(sampleMicros - latencyMicros) - deviationMicros) / 4;
     latencyMicros += (sampleMicros - latencyMicros) / 8;
-    return delayMicros;
   }
 
   /** Forgets old minima, so that a longer network path is not taken for load for ever. */
@@ -235,14 +312,7 @@ final class Pacer {
     }
   }
 
-  /** Returns after how long the locked path may be faster than a wait for one slow member. */
-  long getEarlyTimeoutMicros() {
-    return hasPeriod() || latencyMicros == 0
-        ? Long.MAX_VALUE
-        : latencyMicros + Math.max(MIN_EARLY_TIMEOUT_MICROS, 4 * deviationMicros);
-  }
-
-  /** Returns how long an update may wait for unanimity before it takes the locked path. */
+  /** Returns how long a certificate may take before the leader assumes a lost message. */
   long getUnanimityTimeoutMicros() {
     // A burst queues for most of a period, and for longer when it coincides with a tick.
     long minTimeoutMicros = Math.max(MIN_TIMEOUT_MICROS, MIN_PERIODS_PER_TICK * periodMicros);

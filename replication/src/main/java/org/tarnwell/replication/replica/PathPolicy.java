@@ -1,6 +1,13 @@
 package org.tarnwell.replication.replica;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.tarnwell.protocol.update.Attestation;
+import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.replication.consensus.SigningRules;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.PeerTable;
@@ -8,45 +15,45 @@ import org.tarnwell.replication.log.LedgerHead;
 import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.witness.WitnessWriter;
 
-/** Decides which updates of one view take the locked path (journal/slow-members.md). */
+/**
+ * Decides which updates of one view take the locked path (journal/racing-paths.md). An update is
+ * overdue if a prevote is missing at its deadline, which follows the prompt members and the cost of
+ * a lock. It then races both paths, and so do the next few from their start. Only beside an
+ * unavailable member does an update take the locked path alone.
+ */
 final class PathPolicy {
-  /**
-   * A fallback costs as much as several unanimous updates, so early ones are limited to a burst,
-   * and then to one per interval.
-   */
-  private static final long EARLY_FALLBACK_INTERVAL_MICROS = 4_000_000;
+  /** A race ends after this many updates in a row that were not overdue. */
+  private static final int RACE_UPDATE_COUNT = 6;
 
-  private static final int EARLY_FALLBACK_BURST = 3;
+  /** A young collection of a small machine takes up to this long. */
+  private static final long MIN_OVERDUE_MICROS = 30_000;
 
-  /**
-   * A member that has just started or paused is bypassed until it has been prompt for this long.
-   */
-  private static final long PROBATION_MICROS = 2_000_000;
+  /** About how many locks a race takes, if only one update is overdue. */
+  private static final int LOCKS_PER_RACE = 4;
 
-  /** A fallback that outlasts this is no short pause of a member. */
-  private static final long LASTING_BYPASS_MICROS = 1_000_000;
+  /** The most that the cost of a race adds to the wait for a silent member. */
+  private static final long MAX_RACE_COST_MICROS = 1_000_000;
 
-  private static final int NO_MEMBER = -1;
+  private record Proposal(int itemCount, long sentAtMicros) {}
 
   private final NodeContext context;
   private final LedgerHead log;
   private final SigningRules rules;
-  private final PeerTable peers;
   private final Pacer pacer;
-  private final FallbackHold hold;
   private final WitnessPolicy witnessPolicy;
   private final List<Integer> members;
   private final int view;
 
-  private boolean isLocking = true;
-  private long lockRequestedHeight;
-  private long minCosignedHeight = 1;
-  private long earlyFallbackDueMicros = Long.MIN_VALUE;
-  private int probationMember = NO_MEMBER;
-  private long probationEndMicros;
+  /** The sent updates that have no deadline yet, by height. */
+  private final NavigableMap<Long, Proposal> untimed = new TreeMap<>();
 
-  /** Since when every proposed update has needed the witnesses. */
-  private long witnessingSinceMicros = Long.MAX_VALUE;
+  private final Map<Integer, Long> prevotedHeights = new HashMap<>();
+
+  private boolean isLockingOnly;
+  private int remainingRaceCount;
+  private long sentHeight;
+  private long lockRequestedHeight;
+  private long lockRequestedAtMicros;
 
   PathPolicy(
       NodeContext context,
@@ -58,22 +65,20 @@ final class PathPolicy {
     this.context = context;
     this.log = log;
     this.rules = rules;
-    this.peers = peers;
     this.pacer = pacer;
-    hold = new FallbackHold(context);
     witnessPolicy =
         new WitnessPolicy(context, rules, peers, witnessWriter, pacer::getUnanimityTimeoutMicros);
     members = rules.getRecord().listMembers();
     view = rules.getView().view();
   }
 
+  /** Returns whether new updates take the locked path, alone or in a race. */
   boolean isLocking() {
-    return isLocking;
+    return isLockingOnly || remainingRaceCount > 0;
   }
 
-  /** Returns whether the commits do not wait for member, although it is alive. */
-  boolean isBypassed(int member) {
-    return isLocking && member == probationMember && context.getTimeMicros() < probationEndMicros;
+  boolean isLockingOnly() {
+    return isLockingOnly;
   }
 
   /** Takes the locked path for the updates in flight. */
@@ -90,36 +95,86 @@ final class PathPolicy {
 
   /** Call it before the update at height is signed. */
   void choosePath(long height) {
-    boolean isBypassing = isBypassed(probationMember);
-    if (isBypassing) {
-      witnessPolicy.writeUntilAcknowledged(height);
-    }
-    isLocking = hold.isActive() || isBypassing || (isLocking && !areAllMembersCosigning());
-    if (isLocking) {
+    isLockingOnly = witnessPolicy.isAnyMemberUnavailable();
+    if (isLockingOnly) {
+      // Members do not prevote an update whose lock request precedes it.
       requestLock(height);
     }
-    witnessingSinceMicros =
-        isWitnessing() ? Math.min(witnessingSinceMicros, context.getTimeMicros()) : Long.MAX_VALUE;
   }
 
-  private boolean isWitnessing() {
-    return isLocking && witnessPolicy.getMaxWriteDelayMicros() > 0;
+  /** Call it after the update at height, of itemCount requests and credits, has been sent. */
+  void onProposalSent(long height, int itemCount) {
+    sentHeight = height;
+    if (height <= lockRequestedHeight) {
+      return;
+    }
+    long now = context.getTimeMicros();
+    untimed.put(height, new Proposal(itemCount, now));
+    if (remainingRaceCount > 0) {
+      long delayMicros = lockRequestedAtMicros + pacer.computeLockIntervalMicros(itemCount) - now;
+      if (delayMicros <= 0) {
+        racePaths(height);
+      } else {
+        context.host().scheduleTask(delayMicros, () -> racePaths(height));
+      }
+    }
   }
 
-  /** Returns whether the updates have needed the witnesses for longer than a short pause. */
-  boolean isBypassLasting() {
-    return witnessingSinceMicros < context.getTimeMicros() - LASTING_BYPASS_MICROS
-        && isWitnessing();
-  }
-
-  void onProposalSent(long height) {
-    if (height > lockRequestedHeight) {
-      long timeoutMicros = pacer.getUnanimityTimeoutMicros();
-      long earlyMicros = Math.min(timeoutMicros, pacer.getEarlyTimeoutMicros());
+  /**
+   * Sets the deadline of each update that a largest minority has prevoted. One slow member delays
+   * the prevotes of all others, which wait for its echo.
+   */
+  void onAttested(SignedAttestation signed) {
+    if (signed.attestation().kind() != Attestation.Kind.PREVOTE) {
+      return;
+    }
+    // A prevote above the log would make its signer prompt for ever.
+    prevotedHeights.merge(
+        signed.signer(),
+        Math.min(signed.attestation().update().height(), log.getHeight()),
+        Math::max);
+    int maxLateCount = getSpareCount() > 0 ? members.size() / 2 + 1 : 0;
+    while (!untimed.isEmpty() && listLateMembers(untimed.firstKey()).size() <= maxLateCount) {
+      Map.Entry<Long, Proposal> oldest = untimed.pollFirstEntry();
+      long height = oldest.getKey();
+      long promptMicros = context.getTimeMicros() - oldest.getValue().sentAtMicros();
       context
           .host()
-          .scheduleTask(earlyMicros, () -> onEarlyTimeout(height, timeoutMicros - earlyMicros));
+          .scheduleTask(
+              Math.max(MIN_OVERDUE_MICROS, promptMicros / 2)
+                  + computeRaceCostMicros(oldest.getValue()),
+              () -> onDeadline(height));
     }
+  }
+
+  /** Times out an update without a deadline: one of 3 members, or with too few prevotes. */
+  void onPoll() {
+    pacer.updateLoads(getSpareCount());
+    Map.Entry<Long, Proposal> oldest = untimed.firstEntry();
+    if (oldest != null
+        && context.getTimeMicros() - oldest.getValue().sentAtMicros()
+            >= pacer.getUnanimityTimeoutMicros() + computeRaceCostMicros(oldest.getValue())) {
+      untimed.clear();
+      onDeadline(oldest.getKey());
+    }
+  }
+
+  private long computeRaceCostMicros(Proposal proposal) {
+    return Math.min(
+        MAX_RACE_COST_MICROS, LOCKS_PER_RACE * pacer.computeLockCostMicros(proposal.itemCount()));
+  }
+
+  private void onDeadline(long height) {
+    List<Integer> lateMembers = listLateMembers(height);
+    if (lateMembers.isEmpty()) {
+      remainingRaceCount = Math.max(0, remainingRaceCount - 1);
+      return;
+    }
+    if (!isLocking() && isAwaitingUnanimity(height)) {
+      context.host().logEvent("unanimity_timeout", log.getLedgerId(), "members=" + lateMembers);
+    }
+    remainingRaceCount = RACE_UPDATE_COUNT;
+    racePaths(height);
   }
 
   private boolean isAwaitingUnanimity(long height) {
@@ -129,107 +184,55 @@ final class PathPolicy {
         && !log.isClosed();
   }
 
-  private void onEarlyTimeout(long height, long remainingMicros) {
-    if (!isAwaitingUnanimity(height)) {
-      return;
-    }
-    long now = context.getTimeMicros();
-    if (now >= earlyFallbackDueMicros && canOneMemberExplainDelay(height)) {
-      earlyFallbackDueMicros =
-          EARLY_FALLBACK_INTERVAL_MICROS
-              + Math.max(
-                  earlyFallbackDueMicros,
-                  now - (EARLY_FALLBACK_BURST - 1) * EARLY_FALLBACK_INTERVAL_MICROS);
-      startFallback(height);
-    } else {
-      context.host().scheduleTask(remainingMicros, () -> onTimeout(height));
+  /** Adds the locked path for every sent update, unless the one at height needs none. */
+  private void racePaths(long height) {
+    if (isAwaitingUnanimity(height)) {
+      // The member that sent no prevote would send no acknowledgement either.
+      witnessPolicy.writeUntilAcknowledged(sentHeight);
+      requestLock(sentHeight);
     }
   }
 
-  /** A slow member also delays the prevotes of the minority that waits for its echo. */
-  private boolean canOneMemberExplainDelay(long height) {
-    return canBypassMember() && listLateMembers(height).size() <= 1 + members.size() / 2;
-  }
-
-  private boolean canBypassMember() {
-    return rules.getRecord().getThresholds().voteThreshold() < members.size();
+  /** Returns how many members a lock does not need. */
+  private int getSpareCount() {
+    return members.size() - rules.getRecord().getThresholds().voteThreshold();
   }
 
   private List<Integer> listLateMembers(long height) {
-    return members.stream().filter(member -> peers.getVotedHeight(member) < height).toList();
+    return members.stream()
+        .filter(member -> prevotedHeights.getOrDefault(member, 0L) < height)
+        .toList();
   }
 
-  private void onTimeout(long height) {
-    if (isAwaitingUnanimity(height)) {
-      hold.onTimeout();
-      context
-          .host()
-          .logEvent("unanimity_timeout", log.getLedgerId(), "members=" + listLateMembers(height));
-      startFallback(height);
-    }
-  }
-
-  /** The member that sent no prevote would send no acknowledgement either. */
-  private void startFallback(long height) {
-    witnessPolicy.writeUntilAcknowledged(height);
-    // Otherwise the locked path waits for the slow member too, and for three of its syncs.
-    if (canBypassMember()) {
-      minCosignedHeight = Math.max(minCosignedHeight, height);
-    }
-    isLocking = true;
-    requestLock(log.getHeight());
-  }
-
-  /** A member whose connection closed may have stopped, so the timeout is not waited out. */
+  /** A member whose connection closed may have stopped, so no deadline is waited out. */
   void onPeerReset(int peer) {
     if (members.contains(peer)) {
-      minCosignedHeight = log.getHeight() + 1;
-      if (!isLocking) {
+      if (log.getHeight() > lockRequestedHeight) {
         lockUncommittedUpdates();
       }
-      isLocking = true;
+      isLockingOnly = true;
       witnessPolicy.onMemberReset();
     }
   }
 
-  /** Starts the probation of a cold member that has not even voted for the committed update. */
-  void onCertified(long height) {
-    if (!isLocking || !canBypassMember()) {
-      return;
-    }
-    List<Integer> lateMembers = listLateMembers(height);
-    PeerMessage.Status status =
-        lateMembers.size() == 1 ? peers.findLiveStatus(lateMembers.getFirst()) : null;
-    if (status != null && !status.capacity().isWarm()) {
-      probationMember = lateMembers.getFirst();
-      probationEndMicros = context.getTimeMicros() + PROBATION_MICROS;
+  void onCertified(Certificate certificate) {
+    if (certificate.signatures().size() == members.size()) {
+      witnessPolicy.onUnanimity();
     }
   }
 
   private void requestLock(long height) {
     lockRequestedHeight = Math.max(lockRequestedHeight, height);
+    lockRequestedAtMicros = context.getTimeMicros();
     rules.requestLeaderLock(height);
     context.broadcastMessage(
         members, new PeerMessage.RequestLock(log.getLedgerId(), rules.getRecord().epoch(), height));
   }
 
-  /** Returns whether the locked path shows that no member is dead or lagging. */
-  private boolean areAllMembersCosigning() {
-    return listLateMembers(Math.max(minCosignedHeight, rules.getCertifiedHeight() - 1)).isEmpty();
-  }
-
   /** Returns what the current path adds to a commit without any load: two trips, and a write. */
   long getExtraLatencyMicros() {
-    return isLocking
-        ? pacer.getUnloadedLatencyMicros() * 2 / 3 + witnessPolicy.getMaxWriteDelayMicros()
-        : 0;
-  }
-
-  /** Returns for how long the lock of an update that is proposed now would wait for its write. */
-  long getWriteDelayMicros() {
-    return isLocking
-        ? witnessPolicy.getWriteDelayMicros(
-            log.getHeight(), pacer.getUnloadedLatencyMicros() * 2 / 3)
+    return isLocking()
+        ? pacer.getUnloadedLatencyMicros() * 2 / 3 + WitnessWriter.INTERVAL_MICROS
         : 0;
   }
 }

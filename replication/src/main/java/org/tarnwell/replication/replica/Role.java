@@ -1,6 +1,7 @@
 package org.tarnwell.replication.replica;
 
 import org.tarnwell.protocol.update.QuorumProof.Certificate;
+import org.tarnwell.protocol.update.SignedAttestation;
 import org.tarnwell.protocol.update.Update;
 
 /** What a node does in one view. Only the leader reacts to these events. */
@@ -16,7 +17,7 @@ sealed interface Role permits Role.AwaitingView, Role.Follower, LeaderSession {
 
   default void sendProposal(Update update) {}
 
-  default void onAttested(int member, long height) {}
+  default void onAttested(SignedAttestation signed) {}
 
   default void onLocked() {}
 

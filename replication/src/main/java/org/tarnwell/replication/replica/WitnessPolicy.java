@@ -19,12 +19,14 @@ final class WitnessPolicy {
   private final PeerTable peers;
   private final WitnessWriter writer;
   private final LongSupplier getTimeoutMicros;
-  private final FallbackHold hold;
   private final List<Integer> members;
   private final int view;
 
   /** Writes continue until every member has acknowledged a lock of this height. */
   private long overdueHeight;
+
+  /** Whether a lock's certificate has been overdue since the last unanimous one. */
+  private boolean isRelaying;
 
   WitnessPolicy(
       NodeContext context,
@@ -37,7 +39,6 @@ final class WitnessPolicy {
     this.peers = peers;
     this.writer = writer;
     this.getTimeoutMicros = getTimeoutMicros;
-    hold = new FallbackHold(context);
     members = rules.getRecord().listMembers();
     view = rules.getView().view();
   }
@@ -45,14 +46,14 @@ final class WitnessPolicy {
   /** Handles the highest proof, which is new to this view. */
   void onProof() {
     if (rules.getState().proof() instanceof QuorumProof.Lock lock) {
-      if (members.stream().anyMatch(this::isUnavailable)) {
+      if (isAnyMemberUnavailable()) {
         // A member that returns must first catch up.
         overdueHeight = lock.header().height();
       }
-      if (isAcknowledgementMissing()) {
+      if (isRelaying || isAcknowledgementMissing(overdueHeight)) {
         writer.requestWrite();
-      } else if (hold.isActive()) {
-        writer.requestWrite();
+      }
+      if (isRelaying && !isAcknowledgementMissing(rules.getCertifiedHeight())) {
         requestAcknowledgements(lock);
       }
       scheduleTimeout(rules.getProofHeight(), getTimeoutMicros.getAsLong());
@@ -64,23 +65,20 @@ final class WitnessPolicy {
     overdueHeight = Math.max(overdueHeight, height);
   }
 
-  /** Returns for how long the lock of the next update, which forms in lockMicros, would wait. */
-  long getWriteDelayMicros(long headHeight, long lockMicros) {
-    return isAcknowledgementMissing()
-        ? writer.getDelayMicros(headHeight > rules.getProofHeight()) - lockMicros
-        : 0;
+  private boolean isAcknowledgementMissing(long height) {
+    return members.stream().anyMatch(member -> rules.getLockedHeight(member) < height);
   }
 
-  long getMaxWriteDelayMicros() {
-    return isAcknowledgementMissing() ? WitnessWriter.INTERVAL_MICROS : 0;
-  }
-
-  private boolean isAcknowledgementMissing() {
-    return members.stream().anyMatch(member -> rules.getLockedHeight(member) < overdueHeight);
+  void onUnanimity() {
+    isRelaying = false;
   }
 
   void onMemberReset() {
     writer.requestWrite();
+  }
+
+  boolean isAnyMemberUnavailable() {
+    return members.stream().anyMatch(this::isUnavailable);
   }
 
   private boolean isUnavailable(int member) {
@@ -103,7 +101,7 @@ final class WitnessPolicy {
         || !(rules.getState().proof() instanceof QuorumProof.Lock lock)) {
       return;
     }
-    hold.onTimeout();
+    isRelaying = true;
     overdueHeight = height;
     writer.requestWrite();
     requestAcknowledgements(lock);

@@ -29,7 +29,7 @@ import org.tarnwell.settlement.ReportChecks;
  */
 public final class Witness {
   /** For each participant of each epoch. Further requests are dropped. */
-  public static final int MAX_REQUESTS_PER_SECOND = 20;
+  public static final int MAX_REQUESTS_PER_SECOND = 80;
 
   private static final long SECOND_MICROS = 1_000_000;
 

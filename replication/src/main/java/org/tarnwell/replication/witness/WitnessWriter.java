@@ -13,7 +13,7 @@ import org.tarnwell.replication.message.PeerMessage;
 /** Sends a participant's newest lock to the witnesses of its epoch, at a bounded rate. */
 public final class WitnessWriter {
   /** Half the rate that a witness serves, so that delays in the network drop no write. */
-  public static final long INTERVAL_MICROS = 100_000;
+  public static final long INTERVAL_MICROS = 25_000;
 
   /** After a pause this many writes need no interval, so that sparse updates never wait for one. */
   private static final int BURST_WRITES = 4;
@@ -63,13 +63,6 @@ public final class WitnessWriter {
               isScheduled = false;
               writeLock();
             });
-  }
-
-  /** Returns the time until a further write, which follows one that is scheduled or expected. */
-  public long getDelayMicros(boolean isWriteExpected) {
-    return dueMicros
-        - context.getTimeMicros()
-        + (isScheduled || isWriteExpected ? INTERVAL_MICROS : 0);
   }
 
   /**

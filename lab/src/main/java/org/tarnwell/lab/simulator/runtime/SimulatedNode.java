@@ -49,6 +49,10 @@ public final class SimulatedNode {
   private static final long BACKGROUND_TASK_MICROS = 2000;
   private static final long MAX_OFFLOAD_MICROS = 10_000;
   private static final long MAX_SKEW_MILLIS = 2000;
+
+  /** Successive messages of one peer within this time count as one packet. */
+  private static final long SHARED_PACKET_MICROS = 2000;
+
   private static final Answer CONNECTION_CLOSED =
       Answer.Problem.createProblem(ProblemCode.UNAVAILABLE, "the connection is closed");
 
@@ -63,6 +67,7 @@ public final class SimulatedNode {
   private final Set<Consumer<Answer>> openCalls = new LinkedHashSet<>();
   private SimulatedDisk disk;
   private CpuCosts cpuCosts = CpuCosts.ZERO;
+  private MachineCosts machineCosts = MachineCosts.ZERO;
   private int coreCount = 1;
   private int minOffloadedItemCount = Integer.MAX_VALUE;
   private long offloadCount;
@@ -160,6 +165,10 @@ public final class SimulatedNode {
 
   public void setCpuCosts(CpuCosts costs) {
     cpuCosts = costs;
+  }
+
+  public void setMachineCosts(MachineCosts costs) {
+    machineCosts = costs;
   }
 
   public int getLoadPercent() {
@@ -362,6 +371,7 @@ public final class SimulatedNode {
   void receiveMessage(int sender, PeerMessage message) {
     postInput(
         node -> {
+          Objects.requireNonNull(process).chargeReceipt(sender);
           world.getObservers().forEach(observer -> observer.onReceive(sender, id, message));
           PeerMessage filtered =
               interceptor == null ? message : interceptor.filterInbound(sender, id, message);
@@ -460,6 +470,11 @@ public final class SimulatedNode {
     private final Workers workers = new ShuffledWorkers(clockOriginMicros);
     private final ByzantineNode node;
     private final ReadAuthorizer authorizer;
+    private final BitSet eventRecipients = new BitSet();
+    private int lastSender = -1;
+    private long lastReceiptMicros;
+    private long lastRunMicros;
+    private long stolenMicros;
     private long lastSyncMicros;
     private long verifierBusyUntilMicros;
     private long backgroundBusyUntilMicros;
@@ -502,6 +517,10 @@ public final class SimulatedNode {
 
     private void runEvent(Runnable task) {
       disk.beginEvent();
+      eventRecipients.clear();
+      drawSteal();
+      long eventStolenMicros = thread.getElapsedMicros();
+      stolenMicros += eventStolenMicros;
       thread.chargeTime(cpuCosts.eventMicros());
       try {
         task.run();
@@ -512,10 +531,31 @@ public final class SimulatedNode {
         world.getLoop().scheduleTask(0, corruptionListener);
         return;
       }
+      lastRunMicros = thread.getElapsedMicros() - eventStolenMicros;
       if (exitRequested) {
         crashNode();
         exitListener.run();
       }
+    }
+
+    /** A host withholds time only from a machine that has work. */
+    private void drawSteal() {
+      long burstMicros = machineCosts.stealBurstMicros();
+      double expectedMicros = lastRunMicros * machineCosts.stealRatio();
+      while (expectedMicros > 0) {
+        if (world.getRandom().nextDouble() * burstMicros < expectedMicros) {
+          thread.chargeMachineTime(Math.round(world.getRandom().nextExponential() * burstMicros));
+        }
+        expectedMicros -= burstMicros;
+      }
+    }
+
+    void chargeReceipt(int sender) {
+      if (sender != lastSender || getLoopMicros() - lastReceiptMicros > SHARED_PACKET_MICROS) {
+        thread.chargeMachineTime(machineCosts.packetMicros());
+      }
+      lastSender = sender;
+      lastReceiptMicros = getLoopMicros();
     }
 
     /** Returns the event loop's time at the running event's current instruction. */
@@ -550,7 +590,7 @@ public final class SimulatedNode {
 
     @Override
     public long getStalledMicros() {
-      return pausedMicros;
+      return pausedMicros + stolenMicros;
     }
 
     @Override
@@ -588,6 +628,10 @@ public final class SimulatedNode {
     public void sendMessage(int peer, PeerMessage message) {
       if (exitRequested) {
         return;
+      }
+      if (peer >= 0 && !eventRecipients.get(peer)) {
+        eventRecipients.set(peer);
+        thread.chargeMachineTime(machineCosts.packetMicros());
       }
       if (interceptor == null) {
         world.getNetwork().sendMessage(id, peer, message);
@@ -632,6 +676,8 @@ public final class SimulatedNode {
     @Override
     public void syncStore(Runnable callback) {
       syncCount++;
+      // Requests share a sync that has not ended.
+      thread.chargeMachineTime(lastSyncMicros > getLoopMicros() ? 0 : machineCosts.syncMicros());
       long event = disk.getCurrentEvent();
       long nowMicros = getLoopMicros();
       long latencyMicros = world.drawLatencyMicros(world.getTopology().syncLatencyMicros());

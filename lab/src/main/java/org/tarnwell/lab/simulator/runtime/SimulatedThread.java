@@ -23,6 +23,9 @@ final class SimulatedThread {
 
   private long elapsedMicros;
 
+  /** The part of elapsedMicros that went to the kernel, to other threads or to the host. */
+  private long machineMicros;
+
   SimulatedThread(EventLoop loop, BooleanSupplier isRunnable) {
     this.loop = loop;
     this.isRunnable = isRunnable;
@@ -40,6 +43,12 @@ final class SimulatedThread {
 
   void chargeTime(long micros) {
     elapsedMicros += isInEvent ? micros : 0;
+  }
+
+  /** Charges {@link MachineCosts}, of which a server's load shows about half. */
+  void chargeMachineTime(long micros) {
+    chargeTime(micros);
+    machineMicros += isInEvent ? micros : 0;
   }
 
   int getLoadPercent() {
@@ -68,7 +77,10 @@ final class SimulatedThread {
     isInEvent = false;
     if (elapsedMicros > 0) {
       double startLoad = load * computeDecay(loop.getTimeMicros() - busyUntilMicros);
-      load = 1 - (1 - startLoad) * computeDecay(elapsedMicros);
+      load =
+          (1 - (1 - startLoad) * computeDecay(elapsedMicros - machineMicros / 2))
+              * computeDecay(machineMicros / 2);
+      machineMicros = 0;
       busyUntilMicros = loop.getTimeMicros() + elapsedMicros;
       elapsedMicros = 0;
     }
