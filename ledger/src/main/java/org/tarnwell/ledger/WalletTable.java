@@ -23,6 +23,7 @@ final class WalletTable {
   private static final int BALANCE_OFFSET = PublicKey.LENGTH;
   private static final int SEQUENCE_OFFSET = BALANCE_OFFSET + Long.BYTES;
   private static final int HEAD_OFFSET = SEQUENCE_OFFSET + Long.BYTES;
+  private static final int RECOVERY_KEY_OFFSET = HEAD_OFFSET + Hash.LENGTH;
 
   /** The enrolled flags of 64 consecutive wallets. */
   @Domain(31)
@@ -32,7 +33,7 @@ final class WalletTable {
   @Domain(79)
   record HeadSaltInput(Hash secret, int index) {}
 
-  private final PagedArray rows = new PagedArray(HEAD_OFFSET + Hash.LENGTH);
+  private final PagedArray rows = new PagedArray(RECOVERY_KEY_OFFSET + PublicKey.LENGTH);
   private final PagedArray enrollmentWords = new PagedArray(Long.BYTES);
   private final KeyIndex<PublicKey> keyIndex =
       new KeyIndex<>(PublicKey::computeLongHashCode, this::getKey);
@@ -42,7 +43,12 @@ final class WalletTable {
       new IncrementalTree(
           word -> Hashing.hashRecord(new EnrollmentWord(enrollmentWords.getLong(word, 0))));
 
+  /** The wallets that have only added a recovery key, as most have. It is in their row. */
+  private final BitSet keysInRow = new BitSet(0);
+
+  /** The keys of the other wallets that have changed any. */
   private final Map<Integer, WalletKeys> changedKeys = new HashMap<>();
+
   private final BitSet unfunded = new BitSet(0);
   private int unfundedCount;
   private long historyEntryCount;
@@ -111,7 +117,7 @@ final class WalletTable {
     updateWallet(index, state.balance(), state.sequence());
     setHead(index, state.head());
     if (state.keys() != null) {
-      changedKeys.put(index, state.keys());
+      storeKeys(index, state.keys());
     }
     if (state.awaitsFunds()) {
       unfunded.set(index);
@@ -167,12 +173,13 @@ final class WalletTable {
   }
 
   WalletState getState(int index) {
+    PublicKey key = getKey(index);
     return new WalletState(
-        getKey(index),
+        key,
         getBalance(index),
         getSequence(index),
         getHead(index),
-        changedKeys.isEmpty() ? null : changedKeys.get(index),
+        findKeys(index, key),
         unfunded.get(index));
   }
 
@@ -183,8 +190,31 @@ final class WalletTable {
 
   /** Returns the default keys for a wallet that is not open. */
   WalletKeys getKeys(PublicKey wallet) {
-    WalletKeys keys = changedKeys.isEmpty() ? null : changedKeys.get(findIndex(wallet));
+    int index = keysInRow.isEmpty() && changedKeys.isEmpty() ? ABSENT : findIndex(wallet);
+    WalletKeys keys = index == ABSENT ? null : findKeys(index, wallet);
     return keys == null ? WalletKeys.createDefault(wallet) : keys;
+  }
+
+  /** wallet is the key at index. Returns null until its first key change. */
+  private @Nullable WalletKeys findKeys(int index, PublicKey wallet) {
+    if (keysInRow.get(index)) {
+      return new WalletKeys(wallet, rows.getKey(index, RECOVERY_KEY_OFFSET), List.of());
+    }
+    return changedKeys.isEmpty() ? null : changedKeys.get(index);
+  }
+
+  private void storeKeys(int index, WalletKeys keys) {
+    PublicKey recoveryKey = keys.recoveryKey();
+    if (recoveryKey != null
+        && keys.viewKeys().isEmpty()
+        && keys.signingKey().equals(getKey(index))) {
+      rows.setBytes32(index, RECOVERY_KEY_OFFSET, recoveryKey);
+      keysInRow.set(index);
+      changedKeys.remove(index);
+    } else {
+      keysInRow.clear(index);
+      changedKeys.put(index, keys);
+    }
   }
 
   List<PublicKey> listViewKeys(int index) {
@@ -194,7 +224,7 @@ final class WalletTable {
 
   void setKeys(int index, WalletKeys keys) {
     preserveRow(index);
-    changedKeys.put(index, keys);
+    storeKeys(index, keys);
     tree.markDirty(index);
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
 import org.tarnwell.protocol.update.Entry;
@@ -16,7 +17,8 @@ import org.tarnwell.protocol.wallet.Address;
 /**
  * Measures one replica's execution time and heap, without signature checks
  * (journal/ledger-state.md). Arguments: wallet count, transfers per update, threads, and optionally
- * "zipf" for wallets that follow Zipf 1.0 instead of a uniform distribution.
+ * "zipf" for wallets that follow Zipf 1.0 instead of a uniform distribution. They have a recovery
+ * key.
  */
 public final class LedgerBenchmark {
   private static final int TRANSFERS_PER_ROUND = 200_000;
@@ -87,8 +89,9 @@ public final class LedgerBenchmark {
     int batchSize = Integer.parseInt(arguments[1]);
     boolean isZipf = arguments.length > 3 && arguments[3].equals("zipf");
     TestChain chain = new TestChain();
-    TestLedger source = new TestLedger(0, chain, walletCount, 1L << 30, 0);
-    TestLedger destination = new TestLedger(1, chain, walletCount, 0, 1L << 40);
+    PublicKey recoveryKey = TestChain.createKey("recovery");
+    TestLedger source = new TestLedger(0, chain, walletCount, 1L << 30, 0, recoveryKey);
+    TestLedger destination = new TestLedger(1, chain, walletCount, 0, 1L << 40, recoveryKey);
     for (Ledger ledger :
         List.of(source.operator, source.member, destination.operator, destination.member)) {
       ledger.setWorkers(new ParallelWorkers(Integer.parseInt(arguments[2]), 128));

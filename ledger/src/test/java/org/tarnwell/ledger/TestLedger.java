@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.crypto.Hashing;
@@ -62,6 +63,16 @@ final class TestLedger {
   private long requestCount;
 
   TestLedger(int id, TestChain chain, int walletCount, long balance, long liquidity) {
+    this(id, chain, walletCount, balance, liquidity, null);
+  }
+
+  TestLedger(
+      int id,
+      TestChain chain,
+      int walletCount,
+      long balance,
+      long liquidity,
+      @Nullable PublicKey recoveryKey) {
     this.id = id;
     this.chain = chain;
     operator = Ledger.createEmpty(id);
@@ -72,7 +83,7 @@ final class TestLedger {
         IntStream.range(0, walletCount)
             .mapToObj(index -> new Entry.OpeningBalance(getAddress(index).key(), balance))
             .toList();
-    for (Update update : GenesisUpdates.createUpdates(id, wallets, null)) {
+    for (Update update : GenesisUpdates.createUpdates(id, wallets, null, recoveryKey)) {
       operator.executeUpdate(update, chain);
       member.executeUpdate(update, chain);
       updates.add(update);

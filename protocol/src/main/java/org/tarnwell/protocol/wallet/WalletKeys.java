@@ -40,9 +40,16 @@ public record WalletKeys(
       return request.action() instanceof Action.SetSigningKey
           || request.action() instanceof Action.SetRecoveryKey;
     }
-    return key.equals(signingKey)
-        && (recoveryKey == null
-            || request.listIds().stream().noneMatch(id -> id.equals(createRecoveryId(id))));
+    return key.equals(signingKey) && (recoveryKey == null || !hasRecoveryId(request));
+  }
+
+  private static boolean hasRecoveryId(Request request) {
+    for (UUID id : request.listIds()) {
+      if (id.equals(createRecoveryId(id))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean canGranteeSign(UUID grantId, Action action) {
