@@ -75,7 +75,7 @@ final class HistoryReader {
       return sender.sendRead(read, deadlineNs);
     }
     PageAssembler assembler = new PageAssembler(sender, caller.getTiming().blockNs(), deadlineNs);
-    return caller.getScheduler().runBlocking(() -> assembler.readPage(read));
+    return assembler.readPage(read, caller.getScheduler());
   }
 
   private CompletableFuture<WalletView> sendRead(

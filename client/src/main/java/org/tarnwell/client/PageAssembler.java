@@ -38,12 +38,30 @@ final class PageAssembler {
     partTimeoutNs = Math.clamp(blockNs, MIN_PART_TIMEOUT.toNanos(), MAX_PART_TIMEOUT.toNanos());
   }
 
-  /** Blocks a virtual thread. A read without a nonce must name existing entries by their cursor. */
-  WalletView readPage(Call.Read read) throws InterruptedException {
-    Optional<WalletView> whole = readUnlessSlow(read);
-    if (whole.isPresent()) {
-      return whole.get();
-    }
+  /** A read without a nonce must name existing entries by their cursor. */
+  CompletableFuture<WalletView> readPage(Call.Read read, Scheduler scheduler) {
+    CompletableFuture<WalletView> page = scheduler.createFuture();
+    var _ =
+        sendUnlessSlow(read)
+            .whenComplete(
+                (whole, failure) -> {
+                  if (failure != null) {
+                    page.completeExceptionally(Scheduler.unwrapFailure(failure));
+                  } else if (whole.isPresent()) {
+                    page.complete(whole.get());
+                  } else if (!page.isDone()) {
+                    // A thread for every page would cost more than the read itself.
+                    CompletableFuture<WalletView> parts =
+                        scheduler.runBlocking(() -> readParts(read));
+                    var _ = Scheduler.forwardResult(parts, page);
+                    var _ = page.whenComplete((_, _) -> Scheduler.abandonFuture(parts));
+                  }
+                });
+    return page;
+  }
+
+  /** Blocks a virtual thread. */
+  private WalletView readParts(Call.Read read) throws InterruptedException {
     WalletView state =
         readUnlessSlow(new Call.Read(read.wallet(), read.nonce(), Call.Read.LATEST, 0))
             .orElseThrow();
@@ -82,10 +100,13 @@ final class PageAssembler {
   }
 
   private Optional<WalletView> readUnlessSlow(Call.Read read) throws InterruptedException {
+    return Scheduler.awaitResult(sendUnlessSlow(read));
+  }
+
+  private CompletableFuture<Optional<WalletView>> sendUnlessSlow(Call.Read read) {
     long partDeadlineNs = System.nanoTime() + partTimeoutNs;
     return read.limit() <= MIN_PART_ENTRIES || deadlineNs - partDeadlineNs <= 0
-        ? Optional.of(Scheduler.awaitResult(sender.sendRead(read, deadlineNs)))
-        : Scheduler.awaitResult(
-            Scheduler.mapFailure(sender.sendRead(read, partDeadlineNs), ProblemCode.TIMEOUT));
+        ? sender.sendRead(read, deadlineNs).thenApply(Optional::of)
+        : Scheduler.mapFailure(sender.sendRead(read, partDeadlineNs), ProblemCode.TIMEOUT);
   }
 }
