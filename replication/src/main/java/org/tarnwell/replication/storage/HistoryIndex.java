@@ -271,8 +271,7 @@ public final class HistoryIndex {
     List<HistoryLoad.Item> items = new ArrayList<>();
     for (long sequence = afterSequence + 1; sequence <= throughSequence; sequence++) {
       HistoryRow cached = cache.findRow(wallet, sequence);
-      items.add(
-          cached == null ? locateRow(wallet, sequence) : new HistoryLoad.Item(cached, List.of()));
+      items.add(cached == null ? locateRow(wallet, sequence) : new HistoryLoad.Known(cached));
     }
     return new HistoryLoad(resultStore.getLedger(), wallet, afterSequence, items);
   }
@@ -281,21 +280,20 @@ public final class HistoryIndex {
   private HistoryLoad.Item locateRow(PublicKey wallet, long sequence) {
     IndexKey key = createHistoryKey(wallet, sequence);
     List<Location> candidates = new ArrayList<>(1);
-    IndexEntries.Visitor collector = (_, bits) -> candidates.add(Location.unpackBits(bits));
-    locations.visitRecentEntries(key, collector);
+    locations.visitRecentEntries(key, (_, bits) -> candidates.add(Location.unpackBits(bits)));
     if (candidates.isEmpty()) {
-      locations.visitStoredEntries(key, collector);
+      return new HistoryLoad.Indexed(key, locations.listPageKeys(key));
     }
     for (Location location : candidates) {
       if (resultStore.isCached(location.height())) {
         HistoryRow row =
             HistoryLoad.matchRow(location, resultStore.findResult(location), wallet, sequence);
         if (row != null) {
-          return new HistoryLoad.Item(row, List.of());
+          return new HistoryLoad.Known(row);
         }
       }
     }
-    return new HistoryLoad.Item(null, candidates);
+    return new HistoryLoad.Located(candidates);
   }
 
   /**

@@ -95,6 +95,15 @@ final class IndexEntries {
     visitor.visitEntry((int) (words[offset + 2] >>> 32), words[offset + 3]);
   }
 
+  /** Visits the sorted entries of key. Returns whether no entry has a greater key. */
+  boolean visitKey(IndexKey key, Visitor visitor) {
+    int index = findLowerBound(key);
+    for (; index < count && compareKey(key, index) == 0; index++) {
+      visitEntry(index, visitor);
+    }
+    return index == count;
+  }
+
   /** Returns the first index whose key is at least key. The entries must be sorted. */
   int findLowerBound(IndexKey key) {
     int from = 0;

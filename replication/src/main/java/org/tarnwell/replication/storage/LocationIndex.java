@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.tarnwell.protocol.encoding.Bytes;
 
 /**
  * A log-structured multimap from keys to locations (journal/history-index.md). Adding an entry
@@ -107,6 +108,10 @@ public final class LocationIndex {
 
   void visitStoredEntries(IndexKey key, IndexEntries.Visitor visitor) {
     runs.visitEntries(key, key.computeHash(), visitor);
+  }
+
+  List<Bytes> listPageKeys(IndexKey key) {
+    return runs.listPageKeys(key, key.computeHash());
   }
 
   boolean needsMaintenance() {

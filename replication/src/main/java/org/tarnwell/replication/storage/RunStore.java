@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.encoding.Bytes;
 import org.tarnwell.protocol.encoding.Encoding;
@@ -219,6 +220,21 @@ final class RunStore {
   }
 
   void visitEntries(IndexKey key, long keyHash, IndexEntries.Visitor visitor) {
+    visitCandidatePages(key, keyHash, (run, pageIndex) -> visitPages(run, pageIndex, key, visitor));
+  }
+
+  /** Returns the store's key of the first page of each run that may hold key. */
+  List<Bytes> listPageKeys(IndexKey key, long keyHash) {
+    List<Bytes> pageKeys = new ArrayList<>(1);
+    visitCandidatePages(
+        key,
+        keyHash,
+        (run, pageIndex) ->
+            pageKeys.add(Bytes.wrapArray(createPageKey(run.descriptor.id(), pageIndex))));
+    return pageKeys;
+  }
+
+  private void visitCandidatePages(IndexKey key, long keyHash, ObjIntConsumer<Run> visitor) {
     long mask = createMask(keyHash);
     for (Run run : runs) {
       if ((run.emptyRange != null && run.emptyRange.containsKey(key))
@@ -230,7 +246,7 @@ final class RunStore {
       ByteBuffer filter = loadFilter(run, pageIndex);
       int wordIndex = getWordIndex(keyHash, filter.capacity() / Long.BYTES);
       if ((filter.getLong(wordIndex * Long.BYTES) & mask) == mask) {
-        visitPages(run, pageIndex, key, visitor);
+        visitor.accept(run, pageIndex);
       } else {
         countMiss(run, pageIndex, key);
       }
@@ -261,12 +277,8 @@ final class RunStore {
   /** The entries of one key can span several pages. */
   private void visitPages(Run run, int firstPageIndex, IndexKey key, IndexEntries.Visitor visitor) {
     for (int pageIndex = firstPageIndex; pageIndex < run.getPageCount(); pageIndex++) {
-      IndexEntries page = loadPage(run, pageIndex);
-      for (int index = page.findLowerBound(key); index < page.getCount(); index++) {
-        if (page.compareKey(key, index) != 0) {
-          return;
-        }
-        page.visitEntry(index, visitor);
+      if (!loadPage(run, pageIndex).visitKey(key, visitor)) {
+        return;
       }
     }
   }

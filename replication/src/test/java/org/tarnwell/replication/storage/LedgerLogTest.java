@@ -171,6 +171,27 @@ final class LedgerLogTest {
   }
 
   @Test
+  void loadReadsTheIndexPagesItself() {
+    for (int step = 0; step < 30; step++) {
+      appendUpdate(createUpdate(2500));
+    }
+    while (log.needsMaintenance()) {
+      log.runMaintenance();
+    }
+    PublicKey wallet = createKey(0);
+    List<HistoryRow> rows = histories.get(wallet).subList(0, 20);
+    List<Store.Row> pages = listRows(Table.INDEX_PAGE);
+    log = new LedgerLog(store, 0);
+    pages.forEach(page -> store.deleteKey(page.key().getArray()));
+
+    HistoryLoad load = log.getIndex().locateHistory(wallet, 0, rows.size());
+
+    assertThat(load.readRows(store)).isNull();
+    pages.forEach(page -> store.putValue(page.key().getArray(), page.value().getArray()));
+    assertThat(load.readRows(store)).isEqualTo(rows);
+  }
+
+  @Test
   void historyCacheEvictsTheWalletThatWasReadLeastRecently() {
     HistoryCache cache = new HistoryCache();
     Result.WalletEntry entry = (Result.WalletEntry) createUpdate(1).results().getFirst();
