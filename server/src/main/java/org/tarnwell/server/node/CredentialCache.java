@@ -28,31 +28,38 @@ final class CredentialCache {
   private static final long CAPACITY = Math.min(1 << 20, Runtime.getRuntime().maxMemory() / 2048);
 
   /**
-   * Beyond this, checks run within the caller's slice of time, so that a flood of credentials
-   * delays its own client and not the checks that the peers' messages need.
+   * Per verifier thread. Further checks run within the caller's slice of time, so that a flood of
+   * credentials delays its own client and not the checks that the peers' messages need.
    */
-  private static final int MAX_POOLED_CHECKS = 128;
+  private static final int MAX_WAITING_CALLS_PER_THREAD = 128;
+
+  /** The calls that have waited run outside their client's share of the core loop. */
+  private static final int MAX_WAITING_CALLS = 512;
 
   /** Secret, so that nobody can search for two credentials with one fingerprint. */
   private static final byte[] SALT = createSalt();
 
-  private record PendingCheck(SignatureCheck check, Consumer<Boolean> callback) {}
+  private record PendingCheck(SignatureCheck check, List<Consumer<Boolean>> callbacks) {}
 
   private final CoreLoop loop;
   private final Verifier verifier;
   private final SignatureVerifier pool;
+  private final int maxWaitingCount;
 
   /** In order of use. */
   private final SequencedMap<UUID, Boolean> valid = new LinkedHashMap<>(16, 0.75f, true);
 
   private final Map<UUID, PendingCheck> pending = new HashMap<>();
   private List<UUID> unsubmitted = new ArrayList<>();
+  private int waitingCount;
   private long checkCount;
 
   CredentialCache(CoreLoop loop, Verifier verifier, SignatureVerifier pool) {
     this.loop = loop;
     this.verifier = verifier;
     this.pool = pool;
+    this.maxWaitingCount =
+        Math.min(MAX_WAITING_CALLS, MAX_WAITING_CALLS_PER_THREAD * pool.getThreadCount());
   }
 
   private static byte[] createSalt() {
@@ -91,19 +98,22 @@ final class CredentialCache {
       callback.accept(true);
       return;
     }
-    SignatureCheck check = reader.createCheck(ledger);
-    if (!pool.hasPool()
-        || pending.size() >= MAX_POOLED_CHECKS
-        || pending.containsKey(fingerprint)) {
-      // A repeated credential is checked now, so that the rest of its batch finds it cached.
-      callback.accept(recordResult(fingerprint, verifier.verifySignature(check)));
-    } else {
-      pending.put(fingerprint, new PendingCheck(check, callback));
+    if (waitingCount >= maxWaitingCount) {
+      callback.accept(
+          recordResult(fingerprint, verifier.verifySignature(reader.createCheck(ledger))));
+      return;
+    }
+    PendingCheck check = pending.get(fingerprint);
+    if (check == null) {
+      check = new PendingCheck(reader.createCheck(ledger), new ArrayList<>(1));
+      pending.put(fingerprint, check);
       unsubmitted.add(fingerprint);
       if (unsubmitted.size() == 1) {
         loop.deferEvent(this::submitChecks);
       }
     }
+    check.callbacks().add(callback);
+    waitingCount++;
   }
 
   private void submitChecks() {
@@ -114,10 +124,15 @@ final class CredentialCache {
         passed -> {
           for (int index = 0; index < fingerprints.size(); index++) {
             boolean isValid = recordResult(fingerprints.get(index), passed.get(index));
-            Consumer<Boolean> callback =
-                Objects.requireNonNull(pending.remove(fingerprints.get(index))).callback();
             // Each call may build a page, so each is an event of its own.
-            loop.deferEvent(() -> callback.accept(isValid));
+            for (Consumer<Boolean> callback :
+                Objects.requireNonNull(pending.remove(fingerprints.get(index))).callbacks()) {
+              loop.deferEvent(
+                  () -> {
+                    waitingCount--;
+                    callback.accept(isValid);
+                  });
+            }
           }
         });
   }

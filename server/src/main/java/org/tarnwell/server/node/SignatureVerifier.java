@@ -70,8 +70,8 @@ final class SignatureVerifier implements AutoCloseable {
     return pendingChecks >= backlogLimit;
   }
 
-  boolean hasPool() {
-    return pool != null;
+  int getThreadCount() {
+    return pool == null ? 0 : pool.getMaximumPoolSize();
   }
 
   long getCompletedChecks() {
