@@ -13,6 +13,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [batch-parts](batch-parts.md): Batches as parts
 - [block-journal](block-journal.md): A block is final once it is in a journal
 - [block-space](block-space.md): Block space
+- [busy-leader-cost](busy-leader-cost.md): The core thread of a leader with a read per transfer
 - [call-admission](call-admission.md): Admitting calls by ledger
 - [call-pipeline](call-pipeline.md): The path of a call through a node
 - [capacity-benchmarks](capacity-benchmarks.md): Comparing capacity between releases

@@ -56,7 +56,7 @@ final class CallAdmission {
   private final Mailbox fromCore;
   private final CallDispatcher dispatcher;
 
-  /** The units that a call takes, unless its size needs more. A submission takes one. */
+  /** See {@link CallSizes#countUnits}. */
   private final int unitsPerCall;
 
   private final long maxUnits;
@@ -199,10 +199,7 @@ final class CallAdmission {
       this.client = exchange.getClientAddress();
       this.encoder = encoder;
       this.index = index;
-      this.units =
-          Math.max(
-              CallSizes.countUnits(call),
-              CallClass.classifyCall(call) == CallClass.SUBMISSION ? 1 : unitsPerCall);
+      this.units = CallSizes.countUnits(call, unitsPerCall);
       this.arrivalNanos = arrivalNanos;
       this.ledgerCalls = hostedLedgers.getOrDefault(call.ledger(), otherLedgers);
       this.counters = statistics.computeIfAbsent(call.call().getClass(), _ -> new CallStatistics());

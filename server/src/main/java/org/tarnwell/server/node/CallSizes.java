@@ -22,13 +22,23 @@ final class CallSizes {
 
   private CallSizes() {}
 
-  static int countUnits(LedgerCall call) {
+  /**
+   * A call takes unitsPerCall, unless its size needs more. Those that come with every transfer take
+   * one, because their number grows with the node's capacity.
+   */
+  static int countUnits(LedgerCall call, int unitsPerCall) {
+    boolean isPerTransfer =
+        switch (call.call()) {
+          case Call.Submit _, Call.GetCredit _, Call.Read _ -> !call.escalate();
+          default -> false;
+        };
     int variableBytes =
         switch (call.call()) {
           case Call.Submit submit -> submit.request().request().listRows().size() * ROW_BYTES;
           case Call.GetAbsence absence -> absence.ids().size() * ID_BYTES;
           default -> 0;
         };
-    return Math.ceilDiv(BASE_BYTES + variableBytes, UNIT_BYTES);
+    return Math.max(
+        isPerTransfer ? 1 : unitsPerCall, Math.ceilDiv(BASE_BYTES + variableBytes, UNIT_BYTES));
   }
 }

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.LedgerCall;
+import org.tarnwell.protocol.crypto.PublicKey;
 import org.tarnwell.protocol.encoding.Bytes;
 
 final class CallSizesTest {
@@ -22,8 +24,20 @@ final class CallSizesTest {
             "MultiTransfer.rows",
             // Their constructors bound these within the base size.
             "MultiTransfer.batchId",
+            "Precondition.unusedIds",
             "Transfer.memo",
             "MerklePath.siblings");
+  }
+
+  @Test
+  void readsAndCallsForCreditsTakeOneUnitUnlessEscalated() {
+    PublicKey wallet = PublicKey.wrapArray(new byte[PublicKey.LENGTH]);
+    for (Call call : List.of(new Call.Read(wallet, null, 0, 20), new Call.GetCredit(1, 1))) {
+      assertThat(CallSizes.countUnits(new LedgerCall(0, false, call, null), 2)).isEqualTo(1);
+      assertThat(CallSizes.countUnits(new LedgerCall(0, true, call, null), 2)).isEqualTo(2);
+    }
+    assertThat(CallSizes.countUnits(new LedgerCall(0, false, new Call.Watch(wallet, 0), null), 2))
+        .isEqualTo(2);
   }
 
   private static Stream<String> listVariableComponents(Class<?> type) {
