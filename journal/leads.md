@@ -106,12 +106,13 @@ Eight of 20,000 fail on `a886046a`. We only compared their traces with the known
 
 ## Seeds that fail on 5360747e
 
-Only the first two are traced. Replay the first three with `simulate --runbook --seed N --trace`; 4,000 such seeds ran.
+The first two have scripted tests; of the others only the ends of the traces were read. Replay the first three with `simulate --runbook --seed N --trace`; 4,000 such seeds ran.
 
 | seed | check | what the trace shows |
 | --- | --- | --- |
 | 52003195 | `DeclaredLosses`: **a payment that a running node holds is void** | [Fixed](bugs/declared-holder-is-given-up-again.md) |
 | 52002825 | `Atomicity`: two debits at one position of a channel | Traced: the peer answered from restored disks, as in [lowered-base-diverges-channel](bugs/lowered-base-diverges-channel.md) |
-| 52002499 | `Atomicity`: a transfer is undebited after 3 blocks | Not read |
-| 53001655, 53002425 | `Atomicity`: a debited transfer is open after 3 blocks | Not read |
-| 53000203 | `LoadIsNoFault`: a stall accusation | Not read |
+| 52002499 | `Atomicity`: a transfer is undebited after 3 blocks | It was sent a second after 3 of its source's 7 members were restored from backups. A freeze then rolled back 6 updates |
+| 53001655 | `Atomicity`: a debited transfer is open after 3 blocks | Both ledgers share a member whose syncs take a block, and keep logging `unanimity_timeout` for it. Another node has lost its disk |
+| 53002425 | The same | Not explained. It has crashes and partitions, and no disk loss among its last faults |
+| 53000203 | `LoadIsNoFault`: a stall accusation | No fault. Many ledgers log `unanimity_timeout`, and a delivery waits for 5 s |
