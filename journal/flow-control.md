@@ -22,7 +22,7 @@ The window halved whenever commits took 150 ms longer than the fastest one, what
 ## The estimate
 
 It starts at the leader's own execution rate, and stays there unless commits are late for about a second without one exception. A member with steal is prompt now and then, and a queue never is.
-It then falls to 85% of the measured rate. If that does not lower the latency by a tenth, the size was not the cause: the estimate returns, and the budget rises.
+It then falls to 85% of the measured rate. The size is not the cause if the window had room, or if a decrease does not lower the latency by a tenth. Then the budget rises instead, up to 1 s.
 Latency counts from the arrival of an update's oldest credit, so it includes the pacer's interval and the leader's execution.
 
 ## Measurements in the simulator
@@ -50,6 +50,9 @@ At 2,000/s the longest time from a debit to its credit fell from 6.4 to 1.1 s.
 | Not pacing an update that is full of credits | Worse. The leader then executed ahead of the deliveries' signature checks, which hid a backlog from the rate |
 | Letting two more updates follow one that fills the window | 513 against 393/s of 600 beside slow syncs, and 717 against 674 of 2,000 |
 | Keeping a rate for 5 s after its sender's lead; ending it at once | The first left a new leader idle. With the second each new leader began with an update of over a second, and was replaced: 123/s of 1,000. It now lasts 1 s, and the rate falls to 0 when the next update would block the leader for 300 ms |
+| Always trying a decrease first | A sustainable load beside slow syncs or pauses was limited for 3 to 4 s, with waits of 2.8 s. Waiting 3 s before it only postponed that. Raising the budget at once if the window has room gave 0.8 s |
+| Resetting the budget at each decrease | A constant delay of 700 ms left 62% of the capacity in the unit test. It now falls by 15% each time, which leaves over 80% |
+| Refusing at a source what would wait for over half a second at the present rate | One low rate refused everything, and one client could fill the queue. The source now refuses a client whose oldest debit has waited that long, and serves the clients in turn |
 
 ## The SDK
 

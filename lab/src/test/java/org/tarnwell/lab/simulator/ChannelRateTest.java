@@ -16,6 +16,7 @@ import org.tarnwell.protocol.api.LedgerCall;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.SignedRequest;
+import org.tarnwell.replication.host.NodeEvents;
 import org.tarnwell.replication.message.PeerMessage;
 
 /** A ledger whose credits alone exceed its capacity limits its sources. A rate of 0 is a pause. */
@@ -26,26 +27,49 @@ class ChannelRateTest {
     scenario.injectMessage(2, 1, new PeerMessage.ChannelRate(1, 0, 0));
     assertThat(countRefusals(scenario, 20)).isZero();
     scenario.injectMessage(0, 1, new PeerMessage.ChannelRate(1, 0, 0));
-    assertThat(countRefusals(scenario, 20)).isEqualTo(16);
-    scenario.simulation.runBlocks(0.4);
+    // A burst of four passes, and one more in the second that the others wait.
+    assertThat(countRefusals(scenario, 20)).isEqualTo(15);
+    scenario.simulation.runBlocks(0.36);
     assertThat(countRefusals(scenario, 20)).isZero();
   }
 
   @Test
   void falsePausesRefuseNothingOnAChannelOfOneTransferASecond() {
     Scenario scenario = new Scenario(5, 1);
+    List<Answer> answers = new ArrayList<>();
     for (int round = 0; round < 20; round++) {
       scenario.injectMessage(0, 1, new PeerMessage.ChannelRate(1, 0, 0));
-      assertThat(countRefusals(scenario, 1)).isZero();
+      submitTransfer(scenario, 1, answers);
+      scenario.simulation.runBlocks(0.11);
     }
+    assertThat(answers).hasSize(20).allMatch(Answer.Outcome.class::isInstance);
   }
 
   @Test
-  void debitsAboveTheRateWaitForUpToHalfASecond() {
+  void debitsAboveTheRateWaitForAboutASecond() {
     Scenario scenario = new Scenario(5, 1);
     scenario.injectMessage(0, 1, new PeerMessage.ChannelRate(1, 0, 100));
-    // The allowance is 4 debits and those of 0.1 s, and 50 more may wait.
-    assertThat(countRefusals(scenario, 100)).isBetween(34L, 38L);
+    // The allowance is 4 debits, and those of 0.1 s before the burst and 1 to 1.25 s after it.
+    assertThat(200 - countRefusals(scenario, 200)).isBetween(112L, 140L);
+  }
+
+  @Test
+  void clientThatFloodsALimitedDestinationTakesNoOtherClientsShare() {
+    Scenario scenario = new Scenario(5, 1);
+    scenario.injectMessage(0, 1, new PeerMessage.ChannelRate(1, 0, 40));
+    List<Answer> floodAnswers = new ArrayList<>();
+    List<Answer> answers = new ArrayList<>();
+    for (int round = 0; round < 30; round++) {
+      for (int index = 0; index < 20; index++) {
+        submitTransfer(scenario, "flooding", 1, floodAnswers);
+      }
+      submitTransfer(scenario, "modest", 1, answers);
+      scenario.simulation.runBlocks(0.01);
+    }
+    scenario.simulation.runBlocks(0.04);
+
+    assertThat(answers).hasSize(30).allMatch(Answer.Outcome.class::isInstance);
+    assertThat(floodAnswers).filteredOn(Answer.Outcome.class::isInstance).hasSizeBetween(80, 120);
   }
 
   @Test
@@ -117,14 +141,14 @@ class ChannelRateTest {
     assertThat(scenario.listOutcomes()).isEmpty();
   }
 
-  /** Submits transferCount transfers at once from ledger 1, which takes 1.1 s. */
+  /** Submits transferCount transfers at once from ledger 1, which takes 1.5 s. */
   private static long countRefusals(Scenario scenario, int transferCount) {
     List<Answer> answers = new ArrayList<>();
     scenario.simulation.runBlocks(0.01);
     for (int index = 0; index < transferCount; index++) {
       submitTransfer(scenario, 1, answers);
     }
-    scenario.simulation.runBlocks(0.1);
+    scenario.simulation.runBlocks(0.14);
     assertThat(answers).hasSize(transferCount);
     return answers.stream()
         .filter(Answer.Problem.class::isInstance)
@@ -135,6 +159,11 @@ class ChannelRateTest {
 
   /** Submits a transfer to ledger 0 once, from a wallet that neither retries nor escalates. */
   private static void submitTransfer(Scenario scenario, int source, List<Answer> answers) {
+    submitTransfer(scenario, NodeEvents.LOCAL_CLIENT, source, answers);
+  }
+
+  private static void submitTransfer(
+      Scenario scenario, Object client, int source, List<Answer> answers) {
     SignedRequest request =
         scenario.wallets.signRequest(
             scenario.getWallet(source),
@@ -145,6 +174,7 @@ class ChannelRateTest {
         .getNode(source)
         .postInput(
             node ->
-                node.onCall(new LedgerCall(source, false, new Call.Submit(request)), answers::add));
+                node.onCall(
+                    client, new LedgerCall(source, false, new Call.Submit(request)), answers::add));
   }
 }

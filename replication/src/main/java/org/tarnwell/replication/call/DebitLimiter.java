@@ -1,8 +1,6 @@
 package org.tarnwell.replication.call;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,13 +13,14 @@ import org.tarnwell.replication.message.PeerMessage.ChannelRate;
 
 /**
  * Keeps a source's debits within the rates that their destinations have set. A request above its
- * rate waits briefly, apart from those to other destinations (journal/flow-control.md).
+ * rate waits briefly, apart from those to other destinations, and the clients take turns
+ * (journal/flow-control.md).
  */
 final class DebitLimiter {
   static final long MAX_WAIT_MICROS = 1_000_000;
 
-  /** A request is admitted if it would wait for less than this at the present rate. */
-  private static final double MAX_EXPECTED_WAIT_SECONDS = 0.5;
+  /** A client's request is admitted unless an earlier one has waited for this long. */
+  private static final long MAX_ADMITTING_WAIT_MICROS = MAX_WAIT_MICROS / 2;
 
   /** The allowance accumulates for one poll interval, since no timer releases a request. */
   private static final double BURST_SECONDS = 0.25;
@@ -31,15 +30,14 @@ final class DebitLimiter {
   /** A new leader inherits the backlog, and has this long to set a rate of its own. */
   static final long HANDOVER_MICROS = 1_000_000;
 
-  /** For all destinations together. */
-  static final int MAX_WAITING_WEIGHT = 4 * Limits.MAX_UPDATE_ENTRIES;
+  /** For all destinations together. One client gets half of it. */
+  static final int MAX_WAITING_WEIGHT = 8 * Limits.MAX_UPDATE_ENTRIES;
 
-  private record Waiter(SignedRequest signed, long deadlineMicros) {}
+  private record Waiter(SignedRequest signed, long arrivalMicros) {}
 
   /** A token bucket, and the requests that wait for it. */
   private static final class Bucket {
-    final Deque<Waiter> waiters = new ArrayDeque<>();
-    int waitingWeight;
+    final FairQueue<Object, Waiter> waiters = new FairQueue<>();
     int destinationLeader;
     int debitsPerSecond;
     long expiryMicros;
@@ -59,6 +57,10 @@ final class DebitLimiter {
     boolean hasToken(long nowMicros) {
       refillTokens(nowMicros);
       return tokenCount >= 1 || nowMicros >= expiryMicros;
+    }
+
+    boolean isBlocking(long nowMicros) {
+      return !waiters.isEmpty() || !hasToken(nowMicros);
     }
   }
 
@@ -94,44 +96,40 @@ final class DebitLimiter {
   }
 
   /** Returns whether {@link #addRequest} would refuse signed at once. */
-  boolean isRefusing(SignedRequest signed, long nowMicros) {
-    return !buckets.isEmpty()
-        && listBuckets(signed).stream().anyMatch(bucket -> isFull(bucket, nowMicros));
-  }
-
-  private boolean isFull(Bucket bucket, long nowMicros) {
-    if (nowMicros >= bucket.expiryMicros) {
-      return false;
+  boolean isRefusing(Object client, SignedRequest signed, long nowMicros) {
+    for (Bucket bucket : listBuckets(signed)) {
+      if (nowMicros < bucket.expiryMicros && bucket.isBlocking(nowMicros)) {
+        Waiter oldest = bucket.waiters.findFirst(client);
+        long ownWeight = (bucket.waiters.getCount(client) + 1L) * signed.request().getWeight();
+        if (ownWeight > MAX_WAITING_WEIGHT - waitingWeight
+            || (oldest != null && nowMicros - oldest.arrivalMicros() > MAX_ADMITTING_WAIT_MICROS)) {
+          return true;
+        }
+      }
     }
-    bucket.refillTokens(nowMicros);
-    double missingCount = bucket.waitingWeight + 1 - bucket.tokenCount;
-    return missingCount > MAX_EXPECTED_WAIT_SECONDS * bucket.debitsPerSecond
-        || (missingCount > 0 && waitingWeight >= MAX_WAITING_WEIGHT);
+    return false;
   }
 
-  void addRequest(SignedRequest signed, long nowMicros) {
+  void addRequest(Object client, SignedRequest signed, long nowMicros) {
+    if (isRefusing(client, signed, nowMicros)) {
+      onRefused.accept(signed);
+      return;
+    }
     List<Bucket> limits = listBuckets(signed);
-    Bucket blocking = null;
     for (Bucket bucket : limits) {
-      if (isFull(bucket, nowMicros)) {
-        onRefused.accept(signed);
+      if (bucket.isBlocking(nowMicros)) {
+        int weight = signed.request().getWeight();
+        bucket.waiters.addValue(client, new Waiter(signed, nowMicros), weight);
+        waitingWeight += weight;
         return;
       }
-      if (!bucket.waiters.isEmpty() || !bucket.hasToken(nowMicros)) {
-        blocking = bucket;
-      }
     }
-    if (blocking == null) {
-      releaseRequest(signed, limits);
-    } else {
-      blocking.waiters.add(new Waiter(signed, nowMicros + MAX_WAIT_MICROS));
-      addWaitingWeight(blocking, signed.request().getWeight());
-    }
+    releaseRequest(signed, limits);
   }
 
   /**
-   * Releases the requests that their rates now allow, and refuses the overdue ones. A request that
-   * a second destination blocks is refused too, or that one could stop the first one's queue.
+   * Releases the requests that their rates now allow. A request that a second destination blocks is
+   * refused, or that one could stop the first one's queue.
    */
   void releaseDueRequests(long nowMicros) {
     if (buckets.isEmpty()) {
@@ -142,11 +140,9 @@ final class DebitLimiter {
       if (bucket.destinationLeader != leaderOfLedger.applyAsInt(entry.getKey())) {
         bucket.expiryMicros = Math.min(bucket.expiryMicros, nowMicros + HANDOVER_MICROS);
       }
-      while (!bucket.waiters.isEmpty()
-          && (bucket.hasToken(nowMicros)
-              || bucket.waiters.getFirst().deadlineMicros() <= nowMicros)) {
-        SignedRequest signed = bucket.waiters.removeFirst().signed();
-        addWaitingWeight(bucket, -signed.request().getWeight());
+      while (!bucket.waiters.isEmpty() && bucket.hasToken(nowMicros)) {
+        SignedRequest signed = bucket.waiters.removeNext().signed();
+        waitingWeight -= signed.request().getWeight();
         List<Bucket> limits = listBuckets(signed);
         if (limits.stream().allMatch(limit -> limit.hasToken(nowMicros))) {
           releaseRequest(signed, limits);
@@ -156,6 +152,18 @@ final class DebitLimiter {
       }
     }
     buckets.values().removeIf(bucket -> nowMicros >= bucket.expiryMicros);
+  }
+
+  /** Refuses the requests that have waited for MAX_WAIT_MICROS. */
+  void expireRequests(long nowMicros) {
+    for (Bucket bucket : buckets.values()) {
+      for (Waiter overdue :
+          bucket.waiters.removeMatching(
+              waiter -> nowMicros - waiter.arrivalMicros() >= MAX_WAIT_MICROS)) {
+        waitingWeight -= overdue.signed().request().getWeight();
+        onRefused.accept(overdue.signed());
+      }
+    }
   }
 
   /** Returns the bucket of each debit of signed that has a limit. */
@@ -178,15 +186,8 @@ final class DebitLimiter {
     onReleased.accept(signed);
   }
 
-  private void addWaitingWeight(Bucket bucket, int weight) {
-    bucket.waitingWeight += weight;
-    waitingWeight += weight;
-  }
-
   void clearRequests() {
-    for (Bucket bucket : buckets.values()) {
-      bucket.waiters.clear();
-      addWaitingWeight(bucket, -bucket.waitingWeight);
-    }
+    buckets.clear();
+    waitingWeight = 0;
   }
 }

@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Self-clocked fair queueing: each key gets an equal share of the cost of the removed values, and
@@ -53,6 +54,12 @@ public final class FairQueue<K, V> {
   public int getCount(K key) {
     Flow flow = count == 0 ? null : flows.get(key);
     return flow == null ? 0 : flow.items.size();
+  }
+
+  /** Returns the oldest value of key. */
+  public @Nullable V findFirst(K key) {
+    Flow flow = flows.get(key);
+    return flow == null || flow.items.isEmpty() ? null : flow.items.element().value();
   }
 
   public boolean isEmpty() {

@@ -144,8 +144,8 @@ public final class RequestQueue {
     return nonces.size() < MAX_QUEUED_CALLS;
   }
 
-  void addRequest(SignedRequest request) {
-    limiter.addRequest(request, context.getTimeMicros());
+  void addRequest(Object client, SignedRequest request) {
+    limiter.addRequest(client, request, context.getTimeMicros());
     leadership.scheduleProposal();
   }
 
@@ -160,6 +160,10 @@ public final class RequestQueue {
       limiter.setRate(peer, rate.destination(), rate.debitsPerSecond(), context.getTimeMicros());
       leadership.scheduleProposal();
     }
+  }
+
+  public void expireWaitingDebits() {
+    limiter.expireRequests(context.getTimeMicros());
   }
 
   /** Queues the debits that have waited for the rates of their destinations. */
@@ -253,9 +257,9 @@ public final class RequestQueue {
    * Returns whether a new debit would be refused for its destination's stall or rate. Only the
    * leader obeys a rate, or a false one would make the members refuse every escalation too.
    */
-  boolean isRefusingDestination(SignedRequest signed) {
+  boolean isRefusingDestination(Object client, SignedRequest signed) {
     return hasStalledDestination(signed)
-        || (leadership.isLeading() && limiter.isRefusing(signed, context.getTimeMicros()));
+        || (leadership.isLeading() && limiter.isRefusing(client, signed, context.getTimeMicros()));
   }
 
   /** Returns false if the update has no room for the request, which then stays queued. */

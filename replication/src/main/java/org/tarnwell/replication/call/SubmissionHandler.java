@@ -86,13 +86,13 @@ final class SubmissionHandler {
     // Retries pile up while a destination is frozen, and must not cost a signature check each.
     // Anyone can ask this, so the answer must not depend on a balance, as RATIONED does.
     Request request = submission.request().request();
-    boolean isUnavailable = isDestinationUnavailable(submission.request());
+    boolean isUnavailable = isDestinationUnavailable(submission);
     if (isUnavailable && hashing.isHashing()) {
       hashing.runWhenHashed(() -> startSubmission(client, call, escalate, reply));
       return;
     }
     if (isUnavailable
-        && checkRequest(submission.request()) == Admission.DESTINATION_UNAVAILABLE
+        && checkRequest(submission) == Admission.DESTINATION_UNAVAILABLE
         && !log.mayHaveOutcome(RequestKey.createKey(request))) {
       submission
           .reply()
@@ -121,7 +121,7 @@ final class SubmissionHandler {
                 if (passed.get(index)) {
                   answerSubmission(submission, false);
                 } else {
-                  submission.reply().accept(refuseForgery(submission.request()));
+                  submission.reply().accept(refuseForgery(submission));
                 }
               }
             });
@@ -131,18 +131,20 @@ final class SubmissionHandler {
    * Answers a request with an invalid signature. While its destination is unavailable, reaching the
    * signature check shows that its id is used or its signer replaced, so the answer hides that.
    */
-  private Answer refuseForgery(SignedRequest signed) {
-    return isDestinationUnavailable(signed)
-        ? PendingCalls.createProblem(signed.request(), Admission.DESTINATION_UNAVAILABLE)
+  private Answer refuseForgery(Submission submission) {
+    return isDestinationUnavailable(submission)
+        ? PendingCalls.createProblem(
+            submission.request().request(), Admission.DESTINATION_UNAVAILABLE)
         : Answer.Problem.createProblem(
             ProblemCode.BAD_SIGNATURE,
             "the signature is not the signer's, for this request on this network");
   }
 
   /** Depends on no wallet, signer or id. */
-  private boolean isDestinationUnavailable(SignedRequest signed) {
+  private boolean isDestinationUnavailable(Submission submission) {
+    SignedRequest signed = submission.request();
     Ledger ledger = log.findUnhashedLedger();
-    return queue.isRefusingDestination(signed)
+    return queue.isRefusingDestination(submission.client(), signed)
         || (ledger != null && ledger.isDestinationUnavailable(signed.request(), context.chain()));
   }
 
@@ -195,7 +197,7 @@ final class SubmissionHandler {
           "this node is fetching the history of ledger=" + log.getLedgerId());
     }
     if (location == null && !leadership.isLeading()) {
-      Admission admission = checkRequest(signed);
+      Admission admission = checkRequest(submission);
       if (admission != Admission.APPLIED) {
         return PendingCalls.createProblem(signed.request(), admission);
       }
@@ -214,7 +216,7 @@ final class SubmissionHandler {
     }
     pendingCalls.awaitSubmission(signed.request(), submission.reply());
     if (location == null && leadership.isLeading()) {
-      queue.addRequest(signed);
+      queue.addRequest(submission.client(), signed);
     }
     return null;
   }
@@ -234,11 +236,12 @@ final class SubmissionHandler {
     return null;
   }
 
-  private Admission checkRequest(SignedRequest signed) {
+  private Admission checkRequest(Submission submission) {
+    SignedRequest signed = submission.request();
     Admission admission =
         Objects.requireNonNull(log.findLedger()).checkRequest(signed, context.chain());
     return (admission == Admission.APPLIED || admission == Admission.RATIONED)
-            && queue.isRefusingDestination(signed)
+            && queue.isRefusingDestination(submission.client(), signed)
         ? Admission.DESTINATION_UNAVAILABLE
         : admission;
   }

@@ -31,6 +31,9 @@ final class CommitWindow {
   /** A shorter run of late commits is a pause of one machine, and shows no rate. */
   private static final long MIN_LATE_RUN_MICROS = 700_000;
 
+  /** Uncommitted items below this fraction of the window show a load that the window sustains. */
+  private static final double SATURATED_FRACTION = 0.75;
+
   /** A rate below the measured one drains the queue. */
   private static final double DECREASE_FACTOR = 0.85;
 
@@ -41,8 +44,9 @@ final class CommitWindow {
   private static final double MAX_GROWTH = 0.125;
 
   /**
-   * At a latency of one second, the window keeps the items that this machine executes in this time.
-   * So few are an unlikely cause of that latency. The floor is inversely proportional to it.
+   * At a latency of one second, a window with room keeps the items that this machine executes in
+   * this time. So few are an unlikely cause of that latency. The floor is inversely proportional to
+   * it.
    */
   private static final double FLOOR_EXECUTION_SECONDS = 0.004;
 
@@ -70,7 +74,9 @@ final class CommitWindow {
 
   private double rate = maxRate;
   private long budgetMicros = TARGET_DELAY_MICROS;
-  private boolean hasLatency;
+
+  /** The budget of the fastest commit, or 0 before the first. */
+  private long minBudgetMicros;
 
   /** Both are null after a timely commit. */
   private @Nullable Progress lateRunStart;
@@ -158,9 +164,12 @@ final class CommitWindow {
     }
     progress = new Progress(nowMicros, committedCount);
     long latencyMicros = nowMicros - newest.startMicros();
-    budgetMicros =
-        Math.min(computeBudget(latencyMicros), hasLatency ? budgetMicros : Long.MAX_VALUE);
-    hasLatency = true;
+    if (minBudgetMicros == 0) {
+      minBudgetMicros = MAX_BUDGET_MICROS;
+      budgetMicros = MAX_BUDGET_MICROS;
+    }
+    budgetMicros = Math.min(budgetMicros, computeBudget(latencyMicros));
+    minBudgetMicros = Math.min(minBudgetMicros, budgetMicros);
     if (latencyMicros <= budgetMicros) {
       double grownRate = rate * (1 + MAX_GROWTH * (budgetMicros - latencyMicros) / budgetMicros);
       rate = Math.min(maxRate, Math.max(grownRate, progress.computeRateSince(newest.previous())));
@@ -169,7 +178,11 @@ final class CommitWindow {
     } else if (lateRunStart == null) {
       lateRunStart = progress;
     } else if (newest.startMicros() - lateRunStart.timeMicros() >= MIN_LATE_RUN_MICROS) {
-      onLateRun(progress.computeRateSince(lateRunStart), latencyMicros);
+      long pendingCount = committedCount - newest.previous().itemCount();
+      onLateRun(
+          progress.computeRateSince(lateRunStart),
+          latencyMicros,
+          pendingCount < SATURATED_FRACTION * getSize());
       lateRunStart = progress;
     }
   }
@@ -178,17 +191,23 @@ final class CommitWindow {
     return Math.min(MAX_BUDGET_MICROS, baseLatencyMicros + TARGET_DELAY_MICROS);
   }
 
-  /** Lowers the rate, or restores it if the last decrease has left the latency as it was. */
-  private void onLateRun(double measuredRate, long latencyMicros) {
-    if (lastDecrease != null
-        && latencyMicros > EFFECTIVE_LATENCY_RATIO * lastDecrease.latencyMicros()
-        && latencyMicros < MAX_BUDGET_MICROS) {
+  /**
+   * Lowers the rate, unless the window's size is not the cause of the latency: the window had room,
+   * or the last decrease has left the latency as it was. Then the budget rises instead.
+   */
+  private void onLateRun(double measuredRate, long latencyMicros, boolean hadRoom) {
+    boolean hasOtherCause =
+        lastDecrease == null
+            ? hadRoom
+            : latencyMicros > EFFECTIVE_LATENCY_RATIO * lastDecrease.latencyMicros();
+    if (hasOtherCause && latencyMicros < MAX_BUDGET_MICROS) {
       budgetMicros = computeBudget(latencyMicros);
-      rate = Math.min(lastDecrease.previousRate(), maxRate);
+      rate = lastDecrease == null ? rate : Math.min(lastDecrease.previousRate(), maxRate);
       lastDecrease = null;
       return;
     }
-    double floorSize = maxRate * FLOOR_EXECUTION_SECONDS * 1e6 / latencyMicros;
+    budgetMicros = Math.max(minBudgetMicros, (long) (DECREASE_FACTOR * budgetMicros));
+    double floorSize = hadRoom ? maxRate * FLOOR_EXECUTION_SECONDS * 1e6 / latencyMicros : 0;
     double floorRate = Math.max(MIN_SIZE, floorSize) * 1e6 / budgetMicros;
     double bestRate = lastDecrease == null ? floorRate : lastDecrease.previousRate();
     lastDecrease = new Decrease(Math.max(measuredRate, bestRate), latencyMicros);

@@ -182,6 +182,7 @@ final class LeaderSession implements Role {
     }
     hasProposedSincePoll = false;
     scheduleProposal();
+    queue.expireWaitingDebits();
   }
 
   @Override
