@@ -50,6 +50,12 @@ class ValidUpdateScenariosTest {
             30);
     leader.branch.requestLock();
     leader.hidesCertificates = true;
+    // The members would assemble a certificate from the co-signatures of their heartbeats.
+    scenario
+        .world
+        .getNetwork()
+        .getDropFilters()
+        .add((_, recipient, message) -> recipient != 0 && Scenario.isCosignature(message));
     Execution withdrawal = leader.branch.proposeUpdate(List.of(new Entry.Submission(signed)));
     for (int index = 0; index < updateCount; index++) {
       scenario.simulation.runBlocks(0.0005);
@@ -57,6 +63,7 @@ class ValidUpdateScenariosTest {
     }
     scenario.simulation.runBlocks(0.01);
     assertThat(leader.branch.getCertifiedHeight() - withdrawal.id().height()).isBetween(1L, 64L);
+    scenario.world.getNetwork().getDropFilters().clear();
     leader.branch.publishCertificate();
     scenario.simulation.runBlocks(0.01);
     scenario.world.getNode(0).crashNode();
