@@ -74,6 +74,21 @@ class MassRecoveryTest {
   }
 
   @Test
+  void ledgersWithADeadMinorityResumeInTwoFullBlocks() {
+    submitHandovers();
+    List<Integer> ledgers = List.of(0, 14, 28, 42, 56);
+    for (int ledger : ledgers) {
+      network.submitValid(network.createAccuse(ledger, ledger, Accusation.Kind.MISSING_VOTES));
+    }
+    network.createBlock();
+    ledgers.forEach(
+        ledger -> network.submitValid(network.createFreeze(ledger, 3, Verdict.BLAMELESS)));
+    network.createBlock();
+
+    assertThat(ledgers).allMatch(ledger -> network.getLedger(ledger).currentEpoch() > 1);
+  }
+
+  @Test
   void handoverPrecedesTheFreezeOfItsOwnLedger() {
     submitHandovers();
     Transaction handover = network.createHandover(68);

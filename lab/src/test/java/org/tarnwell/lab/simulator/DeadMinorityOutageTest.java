@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -132,10 +133,11 @@ class DeadMinorityOutageTest {
     assertThat(measureFirstCommit(scenario)).isLessThan(0.7);
   }
 
+  /** The closed connection to the operator makes every source watch the ledger. */
   @Test
   void sourceDebitsAsSoonAsTheChainResumesTheDestination() {
     Scenario scenario = startScenario(5, 0.9);
-    killNodes(scenario, 1, 2);
+    killNodes(scenario, 0, 1, 2);
     scenario.simulation.runBlocks(1.5);
     long balance = scenario.getBalance(SOURCE);
     scenario.sendPayment(SOURCE, 0, 100);
@@ -143,12 +145,12 @@ class DeadMinorityOutageTest {
     assertThat(scenario.getBalance(SOURCE)).isEqualTo(balance);
     scenario.simulation.runBlocks(0.015);
 
-    SimulatedRequest payment =
-        scenario.wallets.sendPayment(
-            scenario.wallets.getAddress(SOURCE, 1), scenario.getWallet(0), 1);
+    List<SimulatedRequest> payments =
+        IntStream.range(6, SOURCE).mapToObj(source -> scenario.sendPayment(source, 0, 1)).toList();
 
-    assertThat(measureSeconds(scenario, payment::isFinal)).isLessThan(0.8);
-    assertThat(payment.getState()).isEqualTo(SimulatedRequest.State.COMPLETED);
+    scenario.simulation.runBlocks(0.08);
+
+    assertThat(payments).allMatch(each -> each.getState() == SimulatedRequest.State.COMPLETED);
   }
 
   @ParameterizedTest

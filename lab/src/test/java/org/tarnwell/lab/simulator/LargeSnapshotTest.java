@@ -31,6 +31,7 @@ class LargeSnapshotTest {
   private final List<Integer> senders = new ArrayList<>();
 
   private long lastArrivalMicros;
+  private long maxQueuedMicros;
 
   /** All chunks share one link, on which each takes chunkMicros. */
   private void enlargeSnapshots(IntUnaryOperator getChunkCount, long chunkMicros) {
@@ -62,6 +63,7 @@ class LargeSnapshotTest {
     PeerMessage chunk = new PeerMessage.SnapshotChunk(0, manifestsByPeer.get(peer), index, data);
     lastArrivalMicros =
         Math.max(lastArrivalMicros, loop.getTimeMicros()) + (index < 0 ? 0 : chunkMicros);
+    maxQueuedMicros = Math.max(maxQueuedMicros, lastArrivalMicros - loop.getTimeMicros());
     loop.scheduleTask(
         lastArrivalMicros - loop.getTimeMicros(),
         () -> scenario.injectMessage(peer, MEMBER, chunk));
@@ -100,6 +102,17 @@ class LargeSnapshotTest {
     scenario.faults.wipeDisks(List.of(MEMBER), 0.1);
 
     awaitSnapshot(1.5);
+  }
+
+  @Test
+  void fastLinkHasTwoChunksInFlight() {
+    long chunkMicros = TICK_MICROS / 100;
+    enlargeSnapshots(_ -> 20, chunkMicros);
+    scenario.faults.wipeDisks(List.of(MEMBER), 0.1);
+
+    awaitSnapshot(0.8);
+    assertThat(maxQueuedMicros).isGreaterThan(3 * chunkMicros / 2);
+    assertThat(senders).hasSizeLessThan(23);
   }
 
   /** One transfer takes 15 blocks. */

@@ -49,6 +49,9 @@ public final class SnapshotDownload {
   private int peerIndex;
   private int idleTickCount;
 
+  /** The chunk of the last request. */
+  private int requestedIndex;
+
   /** When the transfer's first chunk arrived. */
   private long startMicros;
 
@@ -232,15 +235,27 @@ public final class SnapshotDownload {
     }
   }
 
+  /** On a fast link, one more chunk travels while this node restores the next. */
   private void requestChunk() {
     requestMicros = context.getTimeMicros();
-    sendRequest();
+    if (transfer == null || requestedIndex < getNextChunkIndex()) {
+      sendRequest();
+    }
+    if (transfer != null
+        && responseMicros < context.getTickMicros() / 4
+        && requestedIndex + 1 < transfer.manifest.chunkCount()) {
+      sendRequest(requestedIndex + 1);
+    }
   }
 
   private void sendRequest() {
+    sendRequest(getNextChunkIndex());
+  }
+
+  private void sendRequest(int chunkIndex) {
     long height = transfer == null ? 0 : transfer.manifest.header().height();
-    context.sendMessage(
-        peer, new PeerMessage.FetchSnapshot(log.getLedgerId(), height, getNextChunkIndex()));
+    requestedIndex = chunkIndex;
+    context.sendMessage(peer, new PeerMessage.FetchSnapshot(log.getLedgerId(), height, chunkIndex));
   }
 
   private int getNextChunkIndex() {
