@@ -18,9 +18,10 @@ The chain must publish a member's removal, give it a block to answer, and publis
 | It gets the state | Up to 16 | The leader's first proposal moved the head, which could then not be proven. The source served its last snapshot, often the genesis | 0.9 for 180,000 wallets | Its restore |
 | The first commit | 0.2 to 3 | Nodes that lacked the block or the snapshot had ignored the proposal and its votes | 0.2 to 0.4 | 0.1 |
 | The same, with a dead operator | 1.8 more | The new epoch timed it again | 0.2 more | 0 |
-| Sources debit again | 0 to several | Each asked one participant per tick for a newer certificate | 0, from the block | 0 |
+| Sources debit again | Up to 1 after the first commit | Each asked for a newer certificate once per tick | 0, from the block | 0 |
+| Clients repeat those transfers | Up to 5 | The backoff grew with the number of waiting calls | Up to 0.5 in Java; in TypeScript each answer resumes two | 0 |
 
-The steps that name no wallets are from the simulator, 40 ms apart, or from the code. The last row is the likeliest part of the national run's untraced 5 s; no record of that run confirms it.
+The steps that name no wallets are from the simulator, 40 ms apart, or from the code. The last two rows and the backlog itself probably make up the national run's untraced 5 s; no record of that run confirms it.
 
 ## Options for the first step
 
