@@ -343,7 +343,7 @@ public final class LeadPolicy {
             && log.getHeight() >= log.getProvenHeight()
             && !isImpaired(self)
             && !reachability.isBackingOff()
-            && load.pollReturn(takeSample()));
+            && load.canReturn(takeSample()));
   }
 
   /** Returns whether a member should support peer's request for view. */

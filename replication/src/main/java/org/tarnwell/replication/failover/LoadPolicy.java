@@ -55,10 +55,9 @@ final class LoadPolicy {
   }
 
   private final Deadline confirmation;
-  private boolean hasYielded;
 
-  /** The ledger's results per second when this node yielded; 0 if the ledger was not busy. */
-  private double transferRate;
+  /** This node asks for the lead only below this many results per second. */
+  private double maxReturnRate = Double.POSITIVE_INFINITY;
 
   LoadPolicy(RunClock clock) {
     confirmation = new Deadline(clock, CONFIRMATION_MICROS);
@@ -95,7 +94,7 @@ final class LoadPolicy {
   }
 
   void onLeadGained() {
-    hasYielded = false;
+    maxReturnRate = Double.POSITIVE_INFINITY;
     confirmation.restartTimeout(CONFIRMATION_MICROS);
   }
 
@@ -108,8 +107,8 @@ final class LoadPolicy {
     if (!confirmation.isExpired() && !(sample.isHot() && sample.isStalling())) {
       return false;
     }
-    hasYielded = true;
-    transferRate = sample.own().isBusy() ? sample.resultsPerSecond() : 0;
+    // A low rate halves by chance.
+    maxReturnRate = sample.own().isBusy() ? RETURN_RATE_RATIO * sample.resultsPerSecond() : 0;
     confirmation.restartTimeout(CONFIRMATION_MICROS);
     return true;
   }
@@ -118,8 +117,9 @@ final class LoadPolicy {
    * Returns whether this node could carry the ledger. A follower cannot tell whether it would be
    * slow again as the leader, so after a transfer the ledger's load must have fallen.
    */
-  boolean pollReturn(Sample sample) {
-    hasYielded &= sample.resultsPerSecond() >= RETURN_RATE_RATIO * transferRate;
-    return !hasYielded && !sample.own().hasQueue() && !sample.isStalling();
+  boolean canReturn(Sample sample) {
+    return sample.resultsPerSecond() < maxReturnRate
+        && !sample.own().hasQueue()
+        && !sample.isStalling();
   }
 }

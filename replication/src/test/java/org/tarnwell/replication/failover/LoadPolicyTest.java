@@ -122,6 +122,13 @@ class LoadPolicyTest {
     assertThat(pollTransfer(3_000_000, QUEUED, LARGE)).isTrue();
     LoadPolicy.Sample sample =
         new LoadPolicy.Sample(createStalling(1, stallPercent, true), rate, 0);
-    assertThat(pollFor(60_000_000, () -> policy.pollReturn(sample))).isEqualTo(expected);
+    assertThat(policy.canReturn(sample)).isEqualTo(expected);
+  }
+
+  @Test
+  void pastDipOfTheRateReturnsNoLead() {
+    assertThat(pollTransfer(3_000_000, QUEUED, LARGE)).isTrue();
+    assertThat(policy.canReturn(new LoadPolicy.Sample(DRAINED, RATE / 3, 0))).isTrue();
+    assertThat(policy.canReturn(new LoadPolicy.Sample(DRAINED, RATE, 0))).isFalse();
   }
 }

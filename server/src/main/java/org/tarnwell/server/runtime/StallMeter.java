@@ -20,11 +20,15 @@ public final class StallMeter implements AutoCloseable {
   private static final long MIN_LATENESS_NANOS = 5_000_000;
 
   private static final long SAMPLE_NANOS = 200_000_000;
+  private static final double MIN_STEAL_SHARE = 0.1;
   private static final long NANOS_PER_CLOCK_TICK = 10_000_000;
   private static final int STEAL_FIELD_INDEX = 8;
 
+  private final BitSet cores = parseAllowedCores(readLines("/proc/self/status"));
   private final Thread thread;
   private volatile long stalledNanos;
+  private long stealNanos;
+  private long stealReadAtNanos;
 
   public StallMeter() {
     thread = Thread.ofPlatform().daemon().name("stall-meter").start(this::runProbes);
@@ -36,24 +40,37 @@ public final class StallMeter implements AutoCloseable {
   }
 
   private void runProbes() {
-    BitSet cores = parseAllowedCores(readLines("/proc/self/status"));
-    long stealNanos = parseStealNanos(readLines("/proc/stat"), cores);
+    readStealShare();
+    double stealShare = 0;
     while (!Thread.currentThread().isInterrupted()) {
       long previousNanos = stalledNanos;
       long lateNanos = 0;
-      long nowNanos = System.nanoTime();
-      for (long endNanos = nowNanos + SAMPLE_NANOS; nowNanos < endNanos; ) {
+      long startNanos = System.nanoTime();
+      long nowNanos = startNanos;
+      while (nowNanos - startNanos < SAMPLE_NANOS) {
         long dueNanos = nowNanos + PROBE_NANOS;
         LockSupport.parkNanos(PROBE_NANOS);
         nowNanos = System.nanoTime();
         lateNanos += estimateStallNanos(nowNanos - dueNanos);
         stalledNanos = previousNanos + lateNanos;
       }
-      long previousStealNanos = stealNanos;
-      stealNanos = Math.max(stealNanos, parseStealNanos(readLines("/proc/stat"), cores));
+      // A read costs more than the sample's probes together, so a quiet machine makes none.
+      if (lateNanos > 0 || stealShare >= MIN_STEAL_SHARE) {
+        stealShare = readStealShare();
+      }
       // A long slice of steal shows in both.
-      stalledNanos = previousNanos + Math.max(lateNanos, stealNanos - previousStealNanos);
+      stalledNanos =
+          previousNanos + Math.max(lateNanos, (long) (stealShare * (nowNanos - startNanos)));
     }
+  }
+
+  /** Returns the share of steal since the previous call. */
+  private double readStealShare() {
+    long previousStealNanos = stealNanos;
+    long previousReadAtNanos = stealReadAtNanos;
+    stealNanos = Math.max(stealNanos, parseStealNanos(readLines("/proc/stat"), cores));
+    stealReadAtNanos = System.nanoTime();
+    return (double) (stealNanos - previousStealNanos) / (stealReadAtNanos - previousReadAtNanos);
   }
 
   /** On average, a long stall began half a period before the probe was due. */
