@@ -22,9 +22,8 @@ On 72 operators, the ledgers with the highest medians were those whose one-core 
 ## The rule
 
 - **The reference is the median member,** so a minority's claims move nothing, and machines that all stall keep their leader. On a hot ledger a node reports each change of 5 points at once; with heartbeats alone, the leader would see its own stall 2 s before its members'.
-- **Successors take turns,** and the operator comes first. A claim can make a member eligible, but not earlier.
+- **The operator comes first, and then the less occupied majority takes turns.** A claim can put a member into that majority, but not ahead in it. Plain turns gave the hot ledger to the network's busiest node in all three runs below.
 - **A busy ledger moves only to as many running cores.** Below 100 results a second, the size does not matter.
-- **One poll counts as 70% at most,** which is 14 points, so a single pause moves nothing.
 - **The operator stays away** until the rate has halved or it must lead. A follower cannot know whether a quota would throttle it again as the leader.
 - **A stalling operator's forced turn ends once every member has voted** for one of its updates. A whole block was 5% of the time, which alone would decide the p99.
   Shortening every operator's turn raised [a forwarding member's share of the lead](bugs/forwards-gain-lead.md) above a third.
@@ -43,4 +42,21 @@ The first version had one margin of 20 points. We replayed 130 s of the recorded
 | 30 | 5 s | 28 | 29 |
 
 Steal comes in episodes of 5 to 60 s, and most machines have one. A transfer costs the successor a message to every operator and a delivery on every open channel, whatever the ledger's rate, while a stall's cost grows with the rate.
-So a ledger with 1,000 results a second moves at 20 points at once, and any other at 35 points for 3 s. The rate and the 35 are judgements from this table, not tuned values.
+So a ledger with 1,000 results a second moves at 20 points, and any other at 35, after 3 s. The rate and the 35 are judgements from this table, not tuned values.
+
+**Moving a hot ledger at once at 20 points was wrong.** In a run of `21cbeb60`'s rule on 72 operators, the two hottest ledgers moved 10 times in 210 s, mostly after a single second with 24 to 32% steal.
+Most moves hardly showed, but one at the peak made that phase's worst second: a p99 of 1,114 ms among seconds of about 550.
+An average cannot tell such a peak from the onset of a lasting stall until it is over, and a higher margin would delay the real case by 0.4 s. So the wait is skipped only after three polls with 35% each.
+
+## Measurements
+
+`benchmarks/measure slow-leader` at 22,000/s on 32 cores, alternately, with 12 s of stalls. Every promise check passed. The host was contended in the first pair. The newer build is `21cbeb60` with fewer reads of steal. It has the first rule, and neither the sources' rates nor the members' bypass.
+
+| worst ledger's p99, ms | healthy | stalled | yield |
+| --- | --- | --- | --- |
+| 22cc4dc4 | 295; 220; 222 | 3,686; 1,630; 799 | Never |
+| With the rule | 295; 268; 253 | 958; 672; 930 | After 0.8 s, once |
+
+The first 3 s decide that p99. Later seconds had 290 to 440 ms, apart from two of about 720 in one run, since the process is also a member of other ledgers.
+
+The probe costs about 0.2% of a core on a virtual machine. Reading `/proc/stat` of 32 cores five times a second cost 0.3% more, so it is read only after a late probe, or while steal is above 10%.

@@ -54,10 +54,10 @@ class StallingLeaderTest {
     startLoad(1);
     stallNode(0, 0.3);
     scenario.simulation.runBlocks(0.1);
-    assertThat(getLeader()).isEqualTo(1);
+    assertThat(getLeader()).isPositive();
 
     scenario.simulation.runBlocks(0.6);
-    assertThat(getLeader()).isEqualTo(1);
+    assertThat(getLeader()).isPositive();
     scenario.simulation.runBlocks(0.5);
     assertThat(getLeader()).isZero();
     assertThat(events).containsOnlyOnce("yield").doesNotContain("accusation");
@@ -83,6 +83,30 @@ class StallingLeaderTest {
     }
 
     assertThat(events).doesNotContain("yield", "leader_change");
+  }
+
+  @Test
+  void peaksOfHalfASecondMoveNoLead() {
+    startLoad(0.8);
+    for (int round = 0; round < 2; round++) {
+      for (int pause = 0; pause < 2; pause++) {
+        scenario.faults.pauseNode(0, 0.019);
+        scenario.simulation.runBlocks(0.021);
+      }
+      scenario.simulation.runBlocks(0.2);
+    }
+
+    assertThat(events).doesNotContain("yield", "leader_change");
+  }
+
+  @Test
+  void memberWithMuchOtherWorkSucceedsLast() {
+    scenario.world.getNode(1).setCpuCosts(new CpuCosts(200, 0, 100));
+    startLoad(0.6);
+    stallNode(0, 0.3);
+    scenario.simulation.runBlocks(0.3);
+
+    assertThat(getLeader()).isGreaterThan(1);
   }
 
   @Test
@@ -114,7 +138,7 @@ class StallingLeaderTest {
     assertThat(getLeader()).isZero();
 
     scenario.simulation.runBlocks(1);
-    assertThat(getLeader()).isEqualTo(1);
+    assertThat(getLeader()).isPositive();
   }
 
   @Test

@@ -18,13 +18,13 @@ public final class CapacityMeter {
   /** Below this rate, the fixed cost of an update hides the cost of a result. */
   private static final double MIN_RESULTS_PER_SECOND = 100;
 
-  /** One poll counts as at most this share of stall, so that a single pause moves no lead. */
-  private static final double MAX_STALL_SHARE = 0.7;
-
   private static final int MIN_STALL_CHANGE_PERCENT = 5;
 
   /** The costs of the last updates with results. Their minimum ignores pauses of the process. */
   private final long[] recentNanosPerResult = new long[8];
+
+  /** The stalls of the last polls. Their minimum ignores a single pause. */
+  private final int[] recentStallPercents = new int[3];
 
   private final Timeouts timeouts;
   private final LongSupplier getStalledMicros;
@@ -41,6 +41,7 @@ public final class CapacityMeter {
   private double queueDelayMicros;
   private long sampledStalledMicros;
   private double stallShare;
+  private int stallIndex;
 
   public CapacityMeter(
       Timeouts timeouts, long startedAtMicros, long nowMicros, LongSupplier getStalledMicros) {
@@ -85,10 +86,16 @@ public final class CapacityMeter {
 
   private void updateStallShare(double elapsedMicros) {
     long stalledMicros = getStalledMicros.getAsLong();
-    double share = (stalledMicros - sampledStalledMicros) / elapsedMicros;
+    double share = Math.min(1, (stalledMicros - sampledStalledMicros) / elapsedMicros);
     double weight = timeouts.getPollMicros() / TIME_CONSTANT_MICROS;
-    stallShare += weight * (Math.min(share, MAX_STALL_SHARE) - stallShare);
+    stallShare += weight * (share - stallShare);
+    recentStallPercents[stallIndex] = (int) (100 * share);
+    stallIndex = (stallIndex + 1) % recentStallPercents.length;
     sampledStalledMicros = stalledMicros;
+  }
+
+  int getMinStallPercent() {
+    return Arrays.stream(recentStallPercents).min().orElseThrow();
   }
 
   public int getStallPercent() {

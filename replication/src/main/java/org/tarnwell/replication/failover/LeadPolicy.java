@@ -298,10 +298,13 @@ public final class LeadPolicy {
             .map(this::getCapacity)
             .toList();
     return new LoadPolicy.Sample(
-        measureCapacity(), meter.getResultsPerSecond(), LoadPolicy.computeMedianStall(members));
+        measureCapacity(), meter.getResultsPerSecond(), meter.getMinStallPercent(), members);
   }
 
-  /** A stall moves the lead to the operator or else in turn, whatever capacity a member claims. */
+  /**
+   * A stall moves the lead to the operator, or else in turn through the less occupied majority of
+   * the members, which is all that a claim can enter.
+   */
   private @Nullable Integer findFasterPeer(LoadPolicy.Sample sample) {
     Predicate<Integer> isFaster =
         id -> sample.isSlowerThan(getCapacity(id)) && !isImpaired(id) && !hasLedRecently(id);
@@ -313,6 +316,7 @@ public final class LeadPolicy {
         .filter(isFaster)
         .min(
             Comparator.<Integer, Boolean>comparing(id -> id != getOperator())
+                .thenComparing(id -> sample.isOccupied(getCapacity(id)))
                 .thenComparing(this::compareTurns))
         .orElse(null);
   }

@@ -1,6 +1,7 @@
 package org.tarnwell.replication.failover;
 
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.tarnwell.replication.context.Deadline;
 import org.tarnwell.replication.context.RunClock;
 import org.tarnwell.replication.message.Capacity;
@@ -11,7 +12,7 @@ import org.tarnwell.replication.message.Capacity;
  * (journal/lead-policy.md).
  */
 final class LoadPolicy {
-  /** A peer must be faster for this long, unless this node stalls while its ledger is hot. */
+  /** A peer must be faster for this long, unless a hot ledger's leader stalls severely. */
   static final long CONFIRMATION_MICROS = 3_000_000;
 
   /** From this rate, a stall delays more requests in a second than a transfer does. */
@@ -22,6 +23,9 @@ final class LoadPolicy {
 
   private static final int MIN_HOT_EXCESS_STALL_PERCENT = 20;
 
+  /** A stall of this share in each recent poll builds a backlog. Steal often has smaller peaks. */
+  private static final int MIN_SEVERE_STALL_PERCENT = 35;
+
   /** A successor's spare capacity must exceed this node's whole capacity by this factor. */
   private static final double MIN_CAPACITY_RATIO = 1.25;
 
@@ -30,15 +34,43 @@ final class LoadPolicy {
 
   private static final double RETURN_RATE_RATIO = 0.5;
 
-  /** This node's measurements, beside the result of {@link #computeMedianStall}. */
-  record Sample(Capacity own, double resultsPerSecond, int medianStallPercent) {
-    boolean isHot() {
+  /**
+   * This node's measurements, and those of the live members.
+   *
+   * @param minStallPercent the least stall among this node's last polls
+   */
+  record Sample(
+      Capacity own, double resultsPerSecond, int minStallPercent, List<Capacity> members) {
+    private boolean isHot() {
       return resultsPerSecond >= HOT_RESULTS_PER_SECOND;
     }
 
-    boolean isStalling() {
-      return own.stallPercent() - medianStallPercent
+    /** No minority of the members can move the median beyond an honest member's value. */
+    private int computeMedian(ToIntFunction<Capacity> getPercent) {
+      return members.stream()
+          .mapToInt(getPercent)
+          .sorted()
+          .skip(members.size() / 2)
+          .findFirst()
+          .orElse(100);
+    }
+
+    private boolean exceedsStall(int stallPercent) {
+      return own.stallPercent() - stallPercent
           >= (isHot() ? MIN_HOT_EXCESS_STALL_PERCENT : MIN_EXCESS_STALL_PERCENT);
+    }
+
+    boolean isStalling() {
+      return exceedsStall(computeMedian(LoadPolicy::getStallPercent));
+    }
+
+    boolean isUrgent() {
+      return isHot() && minStallPercent >= MIN_SEVERE_STALL_PERCENT && isStalling();
+    }
+
+    /** Returns whether peer has less free time than the median member. */
+    boolean isOccupied(Capacity peer) {
+      return getOccupiedPercent(peer) > computeMedian(LoadPolicy::getOccupiedPercent);
     }
 
     /** Returns whether peer would lead clearly faster than this node. */
@@ -47,7 +79,7 @@ final class LoadPolicy {
         return false;
       }
       if (isStalling()) {
-        return getStallPercent(peer) <= medianStallPercent
+        return exceedsStall(getStallPercent(peer))
             && (!own.isBusy() || computeRunningCores(peer) >= computeRunningCores(own));
       }
       return own.hasQueue() && computeSpareCores(peer, own) >= MIN_CAPACITY_RATIO * own.coreCount();
@@ -63,18 +95,12 @@ final class LoadPolicy {
     confirmation = new Deadline(clock, CONFIRMATION_MICROS);
   }
 
-  /** Returns the stall that no minority of members can move beyond an honest member's. */
-  static int computeMedianStall(List<Capacity> members) {
-    return members.stream()
-        .mapToInt(LoadPolicy::getStallPercent)
-        .sorted()
-        .skip(members.size() / 2)
-        .findFirst()
-        .orElse(100);
-  }
-
   private static int getStallPercent(Capacity capacity) {
     return Math.clamp(capacity.stallPercent(), 0, 100);
+  }
+
+  private static int getOccupiedPercent(Capacity capacity) {
+    return getStallPercent(capacity) + Math.clamp(capacity.otherLoadPercent(), 0, 100);
   }
 
   private static double computeRunningCores(Capacity capacity) {
@@ -104,7 +130,7 @@ final class LoadPolicy {
       confirmation.restartTimeout(CONFIRMATION_MICROS);
       return false;
     }
-    if (!confirmation.isExpired() && !(sample.isHot() && sample.isStalling())) {
+    if (!confirmation.isExpired() && !sample.isUrgent()) {
       return false;
     }
     // A low rate halves by chance.

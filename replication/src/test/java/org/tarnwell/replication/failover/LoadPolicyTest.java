@@ -3,6 +3,7 @@ package org.tarnwell.replication.failover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +26,11 @@ class LoadPolicyTest {
     return new Capacity(true, coreCount, 50, isBusy ? 20_000 : 0, false, stallPercent);
   }
 
+  private static LoadPolicy.Sample createSample(Capacity own, double rate, int memberStallPercent) {
+    return new LoadPolicy.Sample(
+        own, rate, own.stallPercent(), List.of(createStalling(1, memberStallPercent, true)));
+  }
+
   /** Polls for durationMicros, and returns whether any poll returned true. */
   private boolean pollFor(long durationMicros, BooleanSupplier poll) {
     for (long elapsedMicros = 0; elapsedMicros < durationMicros; elapsedMicros += POLL_MICROS) {
@@ -38,7 +44,7 @@ class LoadPolicyTest {
   }
 
   private boolean pollTransfer(long durationMicros, Capacity own, Capacity successor) {
-    LoadPolicy.Sample sample = new LoadPolicy.Sample(own, own.isBusy() ? RATE : 10, 0);
+    LoadPolicy.Sample sample = createSample(own, own.isBusy() ? RATE : 10, 0);
     return pollFor(
         durationMicros, () -> policy.pollTransfer(sample, sample.isSlowerThan(successor)));
   }
@@ -78,7 +84,7 @@ class LoadPolicyTest {
     "true,  30, 10, 8, 10, true",
     "true,  29, 10, 8,  0, false",
     "true,  50, 40, 8,  0, false",
-    "true,  50, 10, 8, 11, false",
+    "true,  50, 10, 8, 31, false",
     "true,  50, 10, 4, 10, false",
     "true,  60, 10, 4, 10, true",
     "false, 44, 10, 8, 10, false",
@@ -93,24 +99,26 @@ class LoadPolicyTest {
       boolean expected) {
     Capacity peer = createStalling(peerCoreCount, peerStallPercent, isBusy);
     Capacity own = createStalling(8, ownStallPercent, isBusy);
-    LoadPolicy.Sample sample = new LoadPolicy.Sample(own, isBusy ? RATE : 10, medianStallPercent);
+    LoadPolicy.Sample sample = createSample(own, isBusy ? RATE : 10, medianStallPercent);
     assertThat(sample.isSlowerThan(peer)).isEqualTo(expected);
   }
 
   @ParameterizedTest
-  @CsvSource({"-9 0 40 41 42, 40", "0 0 40 41, 40", "1 2 3 999 999, 3"})
-  void minorityCannotMoveTheMedianStall(String claims, int expected) {
-    assertThat(
-            LoadPolicy.computeMedianStall(
-                Arrays.stream(claims.split(" "))
-                    .map(claim -> createStalling(1, Integer.parseInt(claim), true))
-                    .toList()))
+  @CsvSource({"-9 0 40 41 42, false", "0 0 40 41, false", "1 2 3 999 999, true"})
+  void minorityCannotDecideWhetherTheLeaderStalls(String claims, boolean expected) {
+    List<Capacity> members =
+        Arrays.stream(claims.split(" "))
+            .map(claim -> createStalling(1, Integer.parseInt(claim), true))
+            .toList();
+    assertThat(new LoadPolicy.Sample(createStalling(1, 50, true), RATE, 50, members).isStalling())
         .isEqualTo(expected);
   }
 
   @Test
-  void onlyAHotLedgerLeavesAStallingLeaderAtOnce() {
+  void onlyAHotLedgerLeavesAStallingLeaderAtOnceAndOnlyIfItIsSevere() {
+    assertThat(pollTransfer(2_800_000, createStalling(1, 30, true), LARGE)).isFalse();
     assertThat(pollTransfer(POLL_MICROS, createStalling(1, 30, true), LARGE)).isTrue();
+    assertThat(pollTransfer(POLL_MICROS, createStalling(1, 35, true), LARGE)).isTrue();
     assertThat(pollTransfer(2_800_000, createStalling(1, 40, false), LARGE)).isFalse();
     assertThat(pollTransfer(POLL_MICROS, createStalling(1, 40, false), LARGE)).isTrue();
   }
@@ -120,15 +128,14 @@ class LoadPolicyTest {
   void leadReturnsIfTheLoadFellAndTheNodeDoesNotStall(
       int stallPercent, double rate, boolean expected) {
     assertThat(pollTransfer(3_000_000, QUEUED, LARGE)).isTrue();
-    LoadPolicy.Sample sample =
-        new LoadPolicy.Sample(createStalling(1, stallPercent, true), rate, 0);
+    LoadPolicy.Sample sample = createSample(createStalling(1, stallPercent, true), rate, 0);
     assertThat(policy.canReturn(sample)).isEqualTo(expected);
   }
 
   @Test
   void pastDipOfTheRateReturnsNoLead() {
     assertThat(pollTransfer(3_000_000, QUEUED, LARGE)).isTrue();
-    assertThat(policy.canReturn(new LoadPolicy.Sample(DRAINED, RATE / 3, 0))).isTrue();
-    assertThat(policy.canReturn(new LoadPolicy.Sample(DRAINED, RATE, 0))).isFalse();
+    assertThat(policy.canReturn(createSample(DRAINED, RATE / 3, 0))).isTrue();
+    assertThat(policy.canReturn(createSample(DRAINED, RATE, 0))).isFalse();
   }
 }
