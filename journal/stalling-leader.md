@@ -48,6 +48,23 @@ So a ledger with 1,000 results a second moves at 20 points, and any other at 35,
 Most moves hardly showed, but one at the peak made that phase's worst second: a p99 of 1,114 ms among seconds of about 550.
 An average cannot tell such a peak from the onset of a lasting stall until it is over, and a higher margin would delay the real case by 0.4 s. So the wait is skipped only after three polls with 35% each.
 
+## What a transfer costs
+
+From the traces of that move at the peak, with 15,000 debits a second and 40 ms between machines. It is a single case.
+
+| step | ms |
+| --- | --- |
+| From the yield until all participants are in the view | 74 |
+| The redirect and the repeated call, beyond the usual trips | 100 to 450 |
+| The new leader's checks and queue, instead of about 70 | 200 to 350 |
+| A transfer that began in the next 0.8 s, instead of about 430 | 550 to 1,120 |
+
+After 0.9 s the backlog had drained. The other moves of a hot ledger before the faults, all but one at lower rates, raised their second's p99 by about 100 ms or less.
+The cost is the pause of about 170 ms, which the quorum must work off with its spare capacity. Clients and sources follow the redirect at once.
+
+**Not built:** redirecting at the yield instead of at the new view would save 20 to 60 ms, and the successor would have to hold calls for a view that may not come.
+**Not changed:** the leader changes of a [cold start](cold-start.md#at-national-size), which precede the traffic. A restarted operator's return raised the median from 344 to 492 ms for one second on 72 operators; the 3.8 s of the national run did not recur, and is not explained.
+
 ## Measurements
 
 `benchmarks/measure slow-leader` at 22,000/s on 32 cores, alternately, with 12 s of stalls. Every promise check passed. The host was contended in the first pair. The newer build is `21cbeb60` with fewer reads of steal. It has the first rule, and neither the sources' rates nor the members' bypass.
