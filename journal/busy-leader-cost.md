@@ -38,11 +38,13 @@ These figures are computed, not measured:
 | --- | --- | --- |
 | 15,000 debits and 15,000 reads, below 16 cores | 32,768 | 360 ms |
 | 20,000 debits, 20,000 reads and 12,000 calls for credits, as `hot-destination.json` does at 60,000/s | 65,536 | 260 ms |
-| The same, now that reads and calls for credits take one unit from 16 cores on, as submissions do | 65,536 | 420 ms |
+| The same, now that short reads and calls for credits take one unit from 16 cores on, as submissions do | 65,536 | 420 ms |
 
 A transfer of 400 ms is two calls of about 200 ms.
 
 ## What remains
 
 - The rest of that profile is flat. Hashing takes 15%, and no other part over 9%. In `LedgerBenchmark`, hashing is two thirds of an execution.
+- Ledger 0's leader on its own machine, in `national-busy.json` and before these changes, had its core thread at 59%. Locating history entries took 7.7% of it, and request ids 7.6%.
+  Jobs of under four signatures took 9.2%; they run on that thread, and become rarer as batches grow.
 - The longest event is a [rollback's reload](bugs/j33-reload-blocks-node.md). In a run of the two busy ledgers on 40 machines, no 8-core node had an event over 100 ms or a collection over 60 ms before the faults.

@@ -52,8 +52,8 @@ public record ResourceLimits(
   }
 
   /**
-   * Returns how many submissions, calls for a credit, or reads count as one pending call. With 2,
-   * one gateway's share allows 100,000 a second at 200 ms each.
+   * Returns how many submissions, calls for a credit, or short reads count as one pending call.
+   * With 2, one gateway's share allows 100,000 a second at 200 ms each.
    */
   public int getSubmissionsPerCall() {
     return maxPendingCalls == null && Runtime.getRuntime().availableProcessors() >= 16 ? 2 : 1;

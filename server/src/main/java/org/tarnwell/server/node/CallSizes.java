@@ -20,6 +20,8 @@ final class CallSizes {
 
   private static final int ID_BYTES = 32;
 
+  private static final int MAX_SHORT_READ_ENTRIES = 32;
+
   private CallSizes() {}
 
   /**
@@ -29,7 +31,8 @@ final class CallSizes {
   static int countUnits(LedgerCall call, int unitsPerCall) {
     boolean isPerTransfer =
         switch (call.call()) {
-          case Call.Submit _, Call.GetCredit _, Call.Read _ -> !call.escalate();
+          case Call.Submit _, Call.GetCredit _ -> !call.escalate();
+          case Call.Read read -> !call.escalate() && read.limit() <= MAX_SHORT_READ_ENTRIES;
           default -> false;
         };
     int variableBytes =

@@ -30,14 +30,15 @@ final class CallSizesTest {
   }
 
   @Test
-  void readsAndCallsForCreditsTakeOneUnitUnlessEscalated() {
+  void shortReadsAndCallsForCreditsTakeOneUnitUnlessEscalated() {
     PublicKey wallet = PublicKey.wrapArray(new byte[PublicKey.LENGTH]);
     for (Call call : List.of(new Call.Read(wallet, null, 0, 20), new Call.GetCredit(1, 1))) {
       assertThat(CallSizes.countUnits(new LedgerCall(0, false, call, null), 2)).isEqualTo(1);
       assertThat(CallSizes.countUnits(new LedgerCall(0, true, call, null), 2)).isEqualTo(2);
     }
-    assertThat(CallSizes.countUnits(new LedgerCall(0, false, new Call.Watch(wallet, 0), null), 2))
-        .isEqualTo(2);
+    for (Call call : List.of(new Call.Read(wallet, null, 0, 33), new Call.Watch(wallet, 0))) {
+      assertThat(CallSizes.countUnits(new LedgerCall(0, false, call, null), 2)).isEqualTo(2);
+    }
   }
 
   private static Stream<String> listVariableComponents(Class<?> type) {
