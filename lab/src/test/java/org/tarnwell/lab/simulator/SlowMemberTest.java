@@ -101,6 +101,18 @@ class SlowMemberTest {
   }
 
   @Test
+  void raceEndsWhenItsMachinesBecomeBusy() {
+    LatencyNetwork network = createNetwork(5);
+    network.scenario.world.getNode(1).addSyncDelayMicros(150_000);
+    network.measureWaits(RATE, 1_000_000);
+    assertThat(network.messageCounts).containsKey("WriteLock");
+
+    network.scenario.world.getNodes().forEach(node -> node.setCpuCosts(new CpuCosts(1200, 0, 0)));
+    network.scenario.simulation.runBlocks(0.04);
+    assertSourceIsUnanimous(network);
+  }
+
+  @Test
   void saturatedMemberFallsBehindByLessThanTwoSeconds() {
     LatencyNetwork network = createNetwork(5);
     EventLoop loop = network.scenario.world.getLoop();

@@ -51,6 +51,10 @@ final class PathPolicy {
 
   private boolean isLockingOnly;
   private int remainingRaceCount;
+
+  /** For how long after the prompt members the last overdue update was waited for. */
+  private long exceededMarginMicros;
+
   private long sentHeight;
   private long lockRequestedHeight;
   private long lockRequestedAtMicros;
@@ -109,8 +113,10 @@ final class PathPolicy {
       return;
     }
     long now = context.getTimeMicros();
-    untimed.put(height, new Proposal(itemCount, now));
-    if (remainingRaceCount > 0) {
+    Proposal proposal = new Proposal(itemCount, now);
+    untimed.put(height, proposal);
+    // A race that began on idle machines must not add to a sudden load.
+    if (remainingRaceCount > 0 && computeRaceCostMicros(proposal) <= 2 * exceededMarginMicros) {
       long delayMicros = lockRequestedAtMicros + pacer.computeLockIntervalMicros(itemCount) - now;
       if (delayMicros <= 0) {
         racePaths(height);
@@ -138,12 +144,9 @@ final class PathPolicy {
       Map.Entry<Long, Proposal> oldest = untimed.pollFirstEntry();
       long height = oldest.getKey();
       long promptMicros = context.getTimeMicros() - oldest.getValue().sentAtMicros();
-      context
-          .host()
-          .scheduleTask(
-              Math.max(MIN_OVERDUE_MICROS, promptMicros / 2)
-                  + computeRaceCostMicros(oldest.getValue()),
-              () -> onDeadline(height));
+      long marginMicros =
+          Math.max(MIN_OVERDUE_MICROS, promptMicros / 2) + computeRaceCostMicros(oldest.getValue());
+      context.host().scheduleTask(marginMicros, () -> onDeadline(height, marginMicros));
     }
   }
 
@@ -155,7 +158,7 @@ final class PathPolicy {
         && context.getTimeMicros() - oldest.getValue().sentAtMicros()
             >= pacer.getUnanimityTimeoutMicros() + computeRaceCostMicros(oldest.getValue())) {
       untimed.clear();
-      onDeadline(oldest.getKey());
+      onDeadline(oldest.getKey(), MAX_RACE_COST_MICROS);
     }
   }
 
@@ -164,7 +167,7 @@ final class PathPolicy {
         MAX_RACE_COST_MICROS, LOCKS_PER_RACE * pacer.computeLockCostMicros(proposal.itemCount()));
   }
 
-  private void onDeadline(long height) {
+  private void onDeadline(long height, long marginMicros) {
     List<Integer> lateMembers = listLateMembers(height);
     if (lateMembers.isEmpty()) {
       remainingRaceCount = Math.max(0, remainingRaceCount - 1);
@@ -174,6 +177,7 @@ final class PathPolicy {
       context.host().logEvent("unanimity_timeout", log.getLedgerId(), "members=" + lateMembers);
     }
     remainingRaceCount = RACE_UPDATE_COUNT;
+    exceededMarginMicros = marginMicros;
     racePaths(height);
   }
 
