@@ -1,5 +1,7 @@
 # One slow, cold or dead member
 
+The early fallback, its budget and the probation were later [replaced](racing-paths.md).
+
 ## Problem
 
 Unanimity waits for every member. On 400 machines leaders logged 946 timeouts in 90 clean seconds, and when six killed nodes restarted, the network's median rose from 0.25 to 0.52 s.

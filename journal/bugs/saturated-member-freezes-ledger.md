@@ -39,11 +39,13 @@ The leader [paces by its slowest busy member](../cascade.md), so that member's q
 We first called it fixed, on the test's one seed. An unrelated change of the direct prevotes then made that seed fail, so we ran twelve: seeds 5 and 6 still freeze.
 In both, three members accuse within 2.6 s of each other. Which timer expires was not traced.
 
+With [flow control by rates](../flow-control.md) and [the lag in the pacer](../racing-paths.md), none of the seeds 1 to 24 freezes. Flow control alone had already passed the first 12.
+A member with 5 ms per event is still removed as absent, in the first seed tried. It is saturated even at the longest interval, so pacing cannot help; the ledger would have to move before another member dies.
+
 ## Test
 
-`SaturatedQuorumTest.noSeedFreezesBesideASaturatedMember` is marked as expected to fail, and also fails if over 3 of its 12 seeds freeze.
-A separate test required that seed 1 does not freeze. It failed again in format 5, where seeds 1, 5 and 6 freeze. A bisection led to the commit that zeroes 32 bits of each salt, and with only that line reverted the seed passes.
-So the values of hashes decide which seeds freeze, and no single seed can guard the partial fix.
+`SaturatedQuorumTest.memberThatIsFiveTimesAsSlowKeepsItsSeat` is marked as expected to fail. `noSeedFreezesBesideASaturatedMember` runs 12 seeds with 3 ms.
+The values of hashes decided which seeds froze, so no single seed can guard the partial fix.
 
 ## Busy cores without a dead member
 
