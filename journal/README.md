@@ -640,6 +640,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [tiny-chunks-freeze-ledgers](bugs/tiny-chunks-freeze-ledgers.md): Bodies of 1-byte chunks from one address froze a small node's ledgers
 - [token-ignores-ledger-lag](bugs/token-ignores-ledger-lag.md): Nodes without the chain refuse the tokens of `wallet token`
 - [token-needs-chain](bugs/token-needs-chain.md): `wallet token` failed while the chain was down
+- [trimmed-fetch-loses-evidence](bugs/trimmed-fetch-loses-evidence.md): A member that caught up first lost the evidence of an equivocation
 - [trimmed-proposal-convicts-nobody](bugs/trimmed-proposal-convicts-nobody.md): An equivocation convicts nobody once the committed proposal is trimmed
 - [truncation-keeps-backfill-floor](bugs/truncation-keeps-backfill-floor.md): A rollback below a snapshot leaves a hole in the history
 - [two-addresses-take-all-connections](bugs/two-addresses-take-all-connections.md): Two addresses could take all client connections, or all call slots of a ledger

@@ -125,7 +125,7 @@ final class LogUpdater implements LogWriter {
             || log.getEpochs().findFinalUpdate(epoch) != null
             || session.rules.abandonFork(conflictHeight))) {
       if (session != null) {
-        session.fraud.retainProposal(Math.min(conflictHeight, log.getHeight()));
+        session.fraud.shareProposal(Math.min(conflictHeight, log.getHeight()));
       }
       UpdateId start = epoch.start();
       boolean keepsStart =

@@ -76,6 +76,20 @@ public final class FraudReporter {
     abandonedProposal = log.findProposal(height);
   }
 
+  /**
+   * As {@link #retainProposal}, and has the members compare it. They serve an old committed update
+   * without its proposer's signature.
+   */
+  public void shareProposal(long height) {
+    retainProposal(height);
+    if (abandonedProposal != null && rules.isMember()) {
+      PeerMessage message = new PeerMessage.Attest(record.ledger(), abandonedProposal);
+      record.listMembers().stream()
+          .filter(member -> member != context.self())
+          .forEach(member -> context.sendAfterSync(member, message));
+    }
+  }
+
   /** Compares an unverified proposal with the log's, and with those that the log has dropped. */
   public void inspectProposal(SignedAttestation proposal) {
     UpdateId update = proposal.attestation().update();
