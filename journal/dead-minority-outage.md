@@ -15,13 +15,31 @@ The chain must publish a member's removal, give it a block to answer, and publis
 | The block for presences | 10 | | 10, with the freeze inside it | 10 |
 | The survivors reload their state at the base | 0.4 to 2.8 for 180,000 wallets | They rolled back on that block | 0 | 0 |
 | A newcomer finds a source | 0, or 2 for each dead or empty one | It asked the members by id, the other newcomer too | 0 | 0 |
-| It gets the state | Up to 16 | The leader's first proposal moved the head, which could then not be proven. The source served its last snapshot, often the genesis | 0.9 for 180,000 wallets | Its restore |
+| It gets the state | Up to 16; 33 on a starved host | The leader's first proposal moved the head, which could then not be proven. The source served its last snapshot, often the genesis | 0.4 to 2.2, for 13,000 to 180,000 wallets | Its restore |
 | The first commit | 0.2 to 3 | Nodes that lacked the block or the snapshot had ignored the proposal and its votes | 0.2 to 0.4 | 0.1 |
 | The same, with a dead operator | 1.8 more | The new epoch timed it again | 0.2 more | 0 |
 | Sources debit again | Up to 1 after the first commit | Each asked for a newer certificate once per tick | 0, from the block | 0 |
 | Clients repeat those transfers | Up to 5 | The backoff grew with the number of waiting calls | Up to 0.5 in Java; in TypeScript each answer resumes two | 0 |
 
 The steps that name no wallets are from the simulator, 40 ms apart, or from the code. The last two rows and the backlog itself probably make up the national run's untraced 5 s; no record of that run confirms it.
+
+## Measurements
+
+All are single runs, 40 ms apart. The phase of the fault within a block was not controlled, so the worst case is the sum of 20 s, the first step, and the last column.
+
+| run | fault | accused, s | resuming block, s | snapshots after it, s | longest wait, s | its end after that block, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 72 operators on 40 machines, `national-busy.json`, before | 7 killed | | | | 34 | |
+| The same on other machines, with new flow control and one chunk in flight | 7 killed; 7 ledgers froze | 0.3 to 0.9 | 12.5 | 0.4 to 2.2 | 15.8 | 2.6 to 3.7 |
+| 16 operators on a shared host, 1,500 transfers/s, half of them with ledger 0 and its 180,000 wallets | 2 members killed | 0.5 | 16.1 | 2.0 | 19.7 | 3.6 |
+| The same, with two chunks in flight and more contention | 2 members cut off | About 2 | About 16 | 2.2 | 21.5, of a transfer from before the fault | About 3.5 |
+
+That gives about 24.5 s after a kill and **25.5 s with open connections**, at the worst phase. The simulator's first commit comes after at most 20.8 and 22.4 s. No run had 700 operators.
+Two more runs of the 16 operators fell into periods in which the host stopped the processes for seconds. The former code waited 84 s there, the new one 110 s, and both missed P2 on many ledgers. They compare nothing.
+On the 40 machines, no member accused anyone of missing votes before the first fault.
+
+**What stands in the way** is the time after the block: the download, and then about 1.8 s for the first commit and the backlog, while the newcomers also backfill. The second chunk in flight has no measurement of its own.
+A ledger of a million wallets misses the target by its restore alone, since no newcomer is known sooner.
 
 ## Options for the first step
 
@@ -57,4 +75,4 @@ Without a freeze the removal takes 6 blocks, as an absence does. The cooldown af
 ## After fraud
 
 A freeze follows evidence within a second, so nothing precedes it. It ends in the next block if a vote threshold reports, and otherwise one later: 20.6 s at worst, which is the bound above.
-The other 3 s of the national run's 23.7 s are the size of a reload of its ledger, which now overlaps the wait for the block. It still [blocks the node](bugs/j33-reload-blocks-node.md).
+The national run's other 3 s match a reload of its ledger, by inference only. That now overlaps the wait for the block. It still [blocks the node](bugs/j33-reload-blocks-node.md).
