@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.tarnwell.lab.simulator.runtime.EventLoop;
 import org.tarnwell.lab.simulator.runtime.Topology;
 import org.tarnwell.lab.simulator.traffic.SimulatedRequest;
+import org.tarnwell.protocol.chain.Vacancy;
 
 /** A node whose syncs never return still runs, and reaches its peers and the chain. */
 class HungDiskTest {
@@ -32,10 +33,17 @@ class HungDiskTest {
     int winner = scenario.world.getChain().getLedger(0).vacancy().ranking().getFirst();
     hangDisk(scenario, winner);
 
-    scenario.simulation.runUntil(
-        "a successor", 6, () -> scenario.world.getChain().getLedger(0).vacancy().hasSuccessor());
+    scenario.simulation.runUntil("a successor", 6, () -> getNextOperator(scenario) != 0);
 
-    assertThat(scenario.world.getChain().getLedger(0).vacancy().successor()).isNotEqualTo(winner);
+    assertThat(getNextOperator(scenario)).isNotEqualTo(winner);
+  }
+
+  /** A freeze can end the vacancy in the block of the succession. */
+  private static int getNextOperator(Scenario scenario) {
+    Vacancy vacancy = scenario.world.getChain().getLedger(0).vacancy();
+    return vacancy != null && vacancy.hasSuccessor()
+        ? vacancy.successor()
+        : scenario.getEpoch().operator();
   }
 
   private static void hangDisk(Scenario scenario, int node) {
