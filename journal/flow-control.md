@@ -28,19 +28,20 @@ Latency counts from the arrival of an update's oldest credit, so it includes the
 ## Measurements in the simulator
 
 `DestinationLoad`: a round trip of 40 ms, six sources, and a quorum of 3 that executes 1,000 entries/s. The pacer's interval leaves about 720/s of that, also for requests.
-Mean credits or debits per second after the first 2 s, in one deterministic run of 10 or 12 s each.
+Mean credits or debits per second after the first 2 s, in one deterministic run of 10 s each. The last column includes the changes to the pacer and the path of the same release; the first version, without them, had 712, 703, 352, 79 and 715 in the overloaded rows.
 
 | case | offered/s | before | after |
 | --- | --- | --- | --- |
-| Credits | 800 | 315 | 712 |
-| Credits | 2,000 | 447 | 703 |
-| Credits, one member at half speed | 1,000 | 191 | 352 |
-| Credits, one member at a tenth | 200 | 55 | 79 |
+| Credits | 800 | 315 | 709 |
+| Credits | 2,000 | 447 | 676 |
+| Credits, one member at half speed | 1,000 | 191 | 446 |
+| Credits, one member at a tenth | 200 | 55 | 85 |
 | Credits, one member paused half of the time, for 20 to 250 ms | 350 | 284, with 18,000 refusals | All, with none |
 | Debits, one member's syncs take 200 ms | 300 | 68 | All |
-| Debits | 1,000 | 725 | 715 |
+| Debits | 1,000 | 725 | 720 |
 
-At 2,000/s the longest time from a debit to its credit fell from 6.4 to 1.1 s.
+At 2,000/s the longest time from a debit to its credit fell from 6.4 to 1.1 s. With a member at a tenth of the leader's speed, the first burst still takes 5.2 s, because the estimate starts at the leader's rate.
+The cost is a longer queue when requests alone exceed the capacity: an admitted one waited up to 1.2 s, against 0.6 s.
 
 | step | result |
 | --- | --- |

@@ -13,6 +13,8 @@ A pause and a refusal need no proof, because none exists: members cannot observe
 a debit a second and every escalation. A higher floor is also the load that 400 sources may put on an honest destination. Replacing every leader that refuses calls would move the lead
 among equal machines in each real overload, which [made overload worse](../lead-policy.md) when it was measured.
 
+A [rate](../flow-control.md) has since replaced the pause. It has the same floor, and a rate of 0 acts as a pause.
+
 ## Test
 
 `ThrottlingScenariosTest.burstOfTransfersIsDecidedDespiteFalsePauses` is marked as expected to fail. False refusals leave the same path, escalation, and have no script of their own.
