@@ -74,7 +74,7 @@ Ten operators without a delay, at 6,000 transfers/s, of which 40% go to one ledg
 That is why its lag now feeds the pacer in a race. A race pays beside a slow disk, a slow link or a long pause: with 300 ms of either, `SlowMemberTest`'s longest wait falls from 668 ms to under 100 ms above a healthy quorum's.
 
 The probation had also exempted a cold member from the pacing. A saturated member's late timers make it cold, and with that exemption 9 of `SaturatedQuorumTest`'s 12 seeds froze. Now only the delay of full updates exempts it.
-None freezes, but the new flow control arrived at the same time, and we did not separate the two.
+The new flow control arrived at the same time, and we did not separate the two. [The last freezes](bugs/saturated-member-freezes-ledger.md#partial-fix) had another cause.
 
 ## What the locked path loses
 

@@ -39,7 +39,10 @@ The leader [paces by its slowest busy member](../cascade.md), so that member's q
 We first called it fixed, on the test's one seed. An unrelated change of the direct prevotes then made that seed fail, so we ran twelve: seeds 5 and 6 still freeze.
 In both, three members accuse within 2.6 s of each other. Which timer expires was not traced.
 
-With [flow control by rates](../flow-control.md) and [the lag in the pacer](../racing-paths.md), none of the seeds 1 to 24 freezes. Flow control alone had already passed the first 12.
+With [flow control by rates](../flow-control.md) and [the lag in the pacer](../racing-paths.md), none of the seeds 1 to 24 froze, and a few commits later 2 or 3 of 12 did again. So we traced one.
+After the kill the commits took 3 to 11 s, and the leader still proposed every 0.55 s: its average latency moves by an eighth per certificate, and few arrived. The stall timeout then expired.
+The pacer now also reads the age of its oldest uncommitted update, and none of the seeds 1 to 33 freezes.
+
 A member with 5 ms per event is still removed as absent, in the first seed tried. It is saturated even at the longest interval, so pacing cannot help; the ledger would have to move before another member dies.
 
 ## Test

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.replication.context.NodeContext;
 import org.tarnwell.replication.detection.PeerTable;
@@ -15,9 +14,9 @@ import org.tarnwell.replication.message.PeerMessage;
 import org.tarnwell.replication.witness.WitnessWriter;
 
 /**
- * Decides when the leader proposes, and when an update is overdue. An update's fixed cost in
- * packets and syncs exceeds that of dozens of entries, so updates are spaced further apart as the
- * commit latency shows that the quorum's machines are queueing.
+ * Decides when the leader proposes, and what a lock costs. An update's fixed cost in packets and
+ * syncs exceeds that of dozens of entries, so updates are spaced further apart as the commit
+ * latency shows that the quorum's machines are queueing.
  */
 final class Pacer {
   /** A queue of this many entries halves the interval, since it amortizes the fixed cost. */
@@ -104,6 +103,15 @@ final class Pacer {
   /** The same without one member, if the locked path can commit without it. */
   private int quorumLoadPercent;
 
+  /**
+   * The longest lag of a member, for which no commit may wait until another one fails
+   * (journal/cascade.md). That of one that has just started or paused does not last.
+   */
+  private long warmLagMicros;
+
+  /** The longest lag of a member whose load shows that it has a queue. */
+  private long busyLagMicros;
+
   private int tickCount;
 
   Pacer(NodeContext context, List<Integer> members, PeerTable peers) {
@@ -131,6 +139,7 @@ final class Pacer {
     quorumLoadPercent = getLoadPercent(busiestFirst, Math.max(0, spareCount - missingCount));
     maxLoadPercent = getLoadPercent(busiestFirst, 0);
     linger.setLoadPercent(maxLoadPercent);
+    updateLags();
   }
 
   /** Returns the load at index of capacities, or this node's if that is higher. */
@@ -163,30 +172,36 @@ final class Pacer {
     if (periodMicros > 0) {
       return periodMicros - Math.floorMod(now, periodMicros);
     }
-    // The lag of a member that has just started or paused does not last.
     long intervalMicros =
         Math.max(
-            convertExcess(
-                getMaxLagMicros(Capacity::isWarm) - TOLERATED_LAG_MICROS, MAX_LAG_INTERVAL_MICROS),
+            convertExcess(warmLagMicros - TOLERATED_LAG_MICROS, MAX_LAG_INTERVAL_MICROS),
             isFull || queueLength >= UNPACED_QUEUE_LENGTH
                 ? 0
                 : computeIntervalMicros(queueLength, path));
     return Math.max(0, Math.max(lastProposedAtMicros + intervalMicros, lingerDueMicros) - now);
   }
 
-  /**
-   * Returns the longest lag among the live members that isCounted accepts. No commit may wait for
-   * that one until another member fails (journal/cascade.md).
-   */
-  private long getMaxLagMicros(Predicate<Capacity> isCounted) {
-    long maxMicros = 0;
+  private void updateLags() {
+    long now = context.getTimeMicros();
+    warmLagMicros = 0;
+    busyLagMicros = 0;
     for (int member : members) {
       Capacity capacity = findCapacity(member);
-      if (capacity != null && isCounted.test(capacity)) {
-        maxMicros = Math.max(maxMicros, lags.getLagMicros(member, context.getTimeMicros()));
+      long lagMicros = lags.getLagMicros(member, now);
+      if (capacity != null && capacity.isWarm()) {
+        warmLagMicros = Math.max(warmLagMicros, lagMicros);
+      }
+      if (capacity != null && capacity.otherLoadPercent() >= QUEUEING_LOAD_PERCENT) {
+        busyLagMicros = Math.max(busyLagMicros, lagMicros);
       }
     }
-    return maxMicros;
+  }
+
+  /** Returns the age of the oldest uncommitted proposal, or 0. */
+  private long getUncommittedMicros() {
+    return proposedAtMicros.isEmpty()
+        ? 0
+        : context.getTimeMicros() - proposedAtMicros.firstEntry().getValue();
   }
 
   private long computeIntervalMicros(int queueLength, PathPolicy path) {
@@ -200,9 +215,7 @@ final class Pacer {
                 - path.getExtraLatencyMicros());
     if (path.isLocking()) {
       // A busy member needs fewer updates as much as when the commits waited for it.
-      long lagMicros =
-          getMaxLagMicros(capacity -> capacity.otherLoadPercent() >= QUEUEING_LOAD_PERCENT)
-              - unloadedMicros;
+      long lagMicros = busyLagMicros - unloadedMicros;
       queueingMicros =
           Math.max(
               queueingMicros,
@@ -217,11 +230,13 @@ final class Pacer {
                 + queueingMicros * tuning.queueingPercent() / 100,
             MAX_INTERVAL_MICROS);
     if (maxLoadPercent >= QUEUEING_LOAD_PERCENT) {
-      intervalMicros =
+      // The average follows a growing queue too slowly, since few updates then commit.
+      long excessMicros =
           Math.max(
-              intervalMicros,
-              convertExcess(
-                  queueingMicros - TOLERATED_QUEUEING_MICROS, MAX_CONGESTED_INTERVAL_MICROS));
+              queueingMicros - TOLERATED_QUEUEING_MICROS,
+              getUncommittedMicros() - TOLERATED_LAG_MICROS);
+      intervalMicros =
+          Math.max(intervalMicros, convertExcess(excessMicros, MAX_CONGESTED_INTERVAL_MICROS));
     }
     intervalMicros =
         intervalMicros
@@ -287,6 +302,7 @@ final class Pacer {
   }
 
   void onCertified(long height) {
+    updateLags();
     Long startMicros = proposedAtMicros.get(height);
     proposedAtMicros.headMap(height, true).clear();
     if (startMicros == null) {
