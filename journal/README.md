@@ -333,6 +333,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [etcd-page-never-shrinks](bugs/etcd-page-never-shrinks.md): A page of the etcd journal did not shrink after a timeout
 - [expired-batch-row-signed-again-unchecked](bugs/expired-batch-row-signed-again-unchecked.md): TypeScript signed an expired batch row again without reading the history
 - [expired-copy-fails-fresh-request](bugs/expired-copy-fails-fresh-request.md): A valid request got 410 `expired`, and was paid
+- [expired-delegation-reads-outcomes](bugs/expired-delegation-reads-outcomes.md): An expired delegation read a wallet's outcomes
 - [expired-holds-block-grants](bugs/expired-holds-block-grants.md): Expired holds counted towards the limits on grants
 - [expiry-chosen-without-header](bugs/expiry-chosen-without-header.md): A request or token that is prepared while a lagging ledger is unreachable is refused
 - [explorer-shows-stale-totals-as-current](bugs/explorer-shows-stale-totals-as-current.md): The explorer showed a cut-off operator's old totals as current

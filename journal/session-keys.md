@@ -43,11 +43,19 @@ The host withheld 63 to 143 CPU seconds from each round of the first three cases
 Single runs on 16 cores that other programs starved showed nothing: 9,860/s with tags and 9,046 with sessions while a member was down, and 7,747 against 1,764 without a fault.
 In that last run the generator itself was 2 s late, and 26 transfers missed P2's deadline.
 
+A network of 0.4.0 with 125,000 tagged transfers was upgraded, then served this release's Java client and that of 0.4.0 at about 4,000 transfers/s each, and passed the audit.
+
+## What a tester found
+
+- [An expired delegation read outcomes](bugs/expired-delegation-reads-outcomes.md).
+- The first version signed the verdict against the voters at once. A member that lost its disk across the upgrade had also lost its confirmations, and could help to convict one that had voted by tags.
+  That verdict waits for the member's report again (`upgradedMemberThatHasConfirmedSignsNoVerdictAgainstTheVoters`).
+
 ## Costs
 
 - **Bytes.** A delegated transfer has up to 274 more than a plain one, on the wire and in the log. A tagged one stored 42 more.
 - **A leaked session key** needed a dishonest leader. Now its thief needs the delegations, from the client's memory, a participant or an auditor.
-  In exchange it can only transfer, from one ledger's wallets, for at most 180 blocks. A tag could stand for any action but a key change, for 420.
+  In exchange it can only submit transfers, which also return the outcome of a used id, from one ledger's wallets, for at most 180 blocks. A tag could stand for any action but a key change, for 420.
 - **Wallets that pay once** gain nothing and cost nothing more. A majority must check one signature of each, whatever the design. The gain starts at the third transfer in 120 blocks.
 - **A client with one wallet per process** gains nothing, and had little from tags.
 - **A forged request** can cost a node two checks in place of one.

@@ -663,8 +663,8 @@ final class RequestTracker {
           || finalCodes.contains(code)) {
         return Disposition.FAIL;
       }
-      if (code == ProblemCode.MALFORMED) {
-        delegated = null; // The ledger may not have format 5 yet.
+      if (code == ProblemCode.MALFORMED || code == ProblemCode.EXPIRED) {
+        delegated = null; // The ledger may lack format 5, or the delegation may have expired.
       }
       Request request = signed.request();
       boolean mayBeExpired =

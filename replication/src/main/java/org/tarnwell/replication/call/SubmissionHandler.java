@@ -15,6 +15,7 @@ import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.update.Result;
 import org.tarnwell.protocol.verification.OutcomeChecks;
 import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Delegation;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.SignedRequest;
 import org.tarnwell.protocol.wallet.WalletKeys;
@@ -81,6 +82,12 @@ final class SubmissionHandler {
               Answer.Problem.createProblem(
                   ProblemCode.MALFORMED,
                   "the request's wallet is not on ledger=" + log.getLedgerId()));
+      return;
+    }
+    // A submission returns its id's outcome, which an expired session key must not read.
+    Delegation delegation = call.request().delegation();
+    if (delegation != null && delegation.expiry() < context.chain().getHeight()) {
+      reply.accept(PendingCalls.createProblem(call.request().request(), Admission.EXPIRED));
       return;
     }
     // Retries pile up while a destination is frozen, and must not cost a signature check each.

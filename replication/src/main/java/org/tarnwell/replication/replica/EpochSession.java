@@ -250,6 +250,7 @@ final class EpochSession {
     }
     if (ready.report() != null) {
       takeover.onOwnReport(ready.report());
+      fraud.onOwnReport();
     }
   }
 

@@ -55,6 +55,9 @@ public final class FraudReporter {
   private @Nullable SignedAttestation invalidProposal;
   private @Nullable SignedAttestation abandonedProposal;
 
+  /** Whether this process has signed a report, and synced it. */
+  private boolean hasReported;
+
   public FraudReporter(
       NodeContext context,
       LedgerHead log,
@@ -219,9 +222,7 @@ public final class FraudReporter {
     if (invalidProposal == null) {
       invalidProposal = proposal;
       publishVerdict(update, isProposerOnly);
-      if (isProposerOnly) {
-        inspectRequests(update, id);
-      }
+      inspectRequests();
     }
     inspectProposal(proposal);
     freezeForFraud(proposal.signer(), id);
@@ -243,11 +244,26 @@ public final class FraudReporter {
     submitInvalidUpdate();
   }
 
-  /** No honest member votes for a request with an invalid signature, except by format 4's tags. */
-  private void inspectRequests(Update update, UpdateId id) {
-    if (!log.getConfirmedUpdates().containsUpdate(id)) {
+  /** Call it once the report that this process has signed is durable. */
+  public void onOwnReport() {
+    hasReported = true;
+    inspectRequests();
+  }
+
+  /**
+   * Signs a verdict against the voters too if a request's signature is invalid, unless they may
+   * have accepted it by format 4's tags. That needed this member's confirmation, which a lost disk
+   * hides. The report shows that the peers have found no such loss.
+   */
+  private void inspectRequests() {
+    PeerMessage.Invalid own = proposerVerdicts.get(context.self());
+    if (own != null
+        && hasReported
+        && !rules.getState().hasLostState()
+        && !log.getConfirmedUpdates().containsUpdate(own.update().header().computeId())) {
       runIfAnyInvalid(
-          UncheckedSignatures.listRequests(update), () -> publishVerdict(update, false));
+          UncheckedSignatures.listRequests(own.update()),
+          () -> publishVerdict(own.update(), false));
     }
   }
 
