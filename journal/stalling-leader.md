@@ -23,6 +23,7 @@ On 72 operators, the ledgers with the highest medians were those whose one-core 
 
 - **The reference is the median member,** so a minority's claims move nothing, and machines that all stall keep their leader. On a hot ledger a node reports each change of 5 points at once; with heartbeats alone, the leader would see its own stall 2 s before its members'.
 - **The operator comes first, and then the less occupied majority takes turns.** A claim can put a member into that majority, but not ahead in it. Plain turns gave the hot ledger to the network's busiest node in all three runs below.
+  The first turn depends on the ledger's id: with the lowest id first, one of 72 operators took seven ledgers.
 - **A busy ledger moves only to as many running cores.** Below 100 results a second, the size does not matter.
 - **The operator stays away** until the rate has halved or it must lead. A follower cannot know whether a quota would throttle it again as the leader.
 - **A stalling operator's forced turn ends once every member has voted** for one of its updates. A whole block was 5% of the time, which alone would decide the p99.
@@ -47,6 +48,7 @@ So a ledger with 1,000 results a second moves at 20 points, and any other at 35,
 **Moving a hot ledger at once at 20 points was wrong.** In a run of `21cbeb60`'s rule on 72 operators, the two hottest ledgers moved 10 times in 210 s, mostly after a single second with 24 to 32% steal.
 Most moves hardly showed, but one at the peak made that phase's worst second: a p99 of 1,114 ms among seconds of about 550.
 An average cannot tell such a peak from the onset of a lasting stall until it is over, and a higher margin would delay the real case by 0.4 s. So the wait is skipped only after three polls with 35% each.
+In the next run, all 27 yields came beside at least 38% steal, and the hottest source's leader kept its lead.
 
 ## What a transfer costs
 

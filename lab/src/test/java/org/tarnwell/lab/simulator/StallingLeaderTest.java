@@ -129,6 +129,19 @@ class StallingLeaderTest {
     assertThat(getLeader()).isEqualTo(2);
   }
 
+  /** Operator 0 has the lowest id among the members of both ledgers. */
+  @Test
+  void ledgersWithCommonMembersChooseDifferentSuccessors() {
+    List<Integer> ledgers = List.of(3, 4);
+    ledgers.forEach(ledger -> stallNode(ledger, 1));
+    scenario.simulation.runBlocks(0.8);
+
+    assertThat(ledgers)
+        .map(scenario.simulation::findLeader)
+        .doesNotHaveDuplicates()
+        .doesNotContainAnyElementsOf(ledgers);
+  }
+
   @Test
   void onlyAQuietLedgerMovesToASmallerMachine() {
     scenario.world.getNode(0).setCoreCount(8);

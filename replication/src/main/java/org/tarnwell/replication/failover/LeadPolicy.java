@@ -284,10 +284,15 @@ public final class LeadPolicy {
     return successor;
   }
 
-  /** Orders participants by their turns, which no claim of theirs can advance. */
+  /**
+   * Orders participants by their turns, which no claim of theirs can advance. The first turn
+   * depends on the ledger, or ledgers with common members would all choose the same one.
+   */
   private int compareTurns(int first, int second) {
+    List<Integer> participants = rules.listParticipants();
     return Comparator.<Integer>comparingLong(id -> ledUntilMicros.getOrDefault(id, Long.MIN_VALUE))
-        .thenComparingInt(this::getNextViewOf)
+        .thenComparingInt(
+            id -> Math.floorMod(participants.indexOf(id) - log.getLedgerId(), participants.size()))
         .compare(first, second);
   }
 
