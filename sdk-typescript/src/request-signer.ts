@@ -1,6 +1,6 @@
 import { parseAddress } from "./address.js";
 import { buildMerkleTree, computeRoot, hashRecord } from "./hashing.js";
-import type { Request, SignedRequest } from "./schema.generated.js";
+import type { Delegation, Request, SignedRequest } from "./schema.generated.js";
 import { createHashSigner, derivePublicKey, isValidSignature } from "./signatures.js";
 
 /** Each doubling adds 32 bytes to every request of the batch. */
@@ -14,11 +14,31 @@ interface QueuedRequest {
 /** Whether the signature is by the key that the request names. The ledger checks that key's rights. */
 export async function isSigned(signed: SignedRequest, networkId: string): Promise<boolean> {
   const { request, signature, signer = parseAddress(request.wallet).key, batchPath } = signed;
-  const requestHash = hashRecord("Request", request);
-  const root = batchPath && computeRoot(requestHash, batchPath);
+  const { delegation } = signed;
+  if (delegation && !(batchPath && (await isDelegated(request, signer, delegation, networkId)))) {
+    return false;
+  }
+  const leaf = delegation
+    ? hashRecord("Delegation.Leaf", { signer, request })
+    : hashRecord("Request", request);
+  const root = batchPath && computeRoot(leaf, batchPath);
   if (batchPath && !root) return false;
-  const signedHash = root ? hashRecord("RequestBatch", { root }) : requestHash;
-  return isValidSignature(signer, networkId, signedHash, signature);
+  const signedHash = root ? hashRecord("RequestBatch", { root }) : leaf;
+  return isValidSignature(delegation?.sessionKey ?? signer, networkId, signedHash, signature);
+}
+
+async function isDelegated(
+  request: Request,
+  signer: string,
+  { sessionKey, expiry, signature }: Delegation,
+  networkId: string,
+): Promise<boolean> {
+  const termsHash = hashRecord("Delegation.Terms", { wallet: request.wallet, sessionKey, expiry });
+  return (
+    request.action.kind === "transfer" &&
+    request.expiry <= expiry &&
+    isValidSignature(signer, networkId, termsHash, signature)
+  );
 }
 
 /** Signs concurrent requests with one signature over their Merkle root. */

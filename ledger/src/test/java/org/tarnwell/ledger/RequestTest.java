@@ -20,8 +20,11 @@ import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.Delegation;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.GrantUse;
+import org.tarnwell.protocol.wallet.Precondition;
 import org.tarnwell.protocol.wallet.Reason;
 import org.tarnwell.protocol.wallet.Request;
+import org.tarnwell.protocol.wallet.RequestTerms;
 import org.tarnwell.protocol.wallet.SignedRequest;
 
 final class RequestTest {
@@ -140,13 +143,18 @@ final class RequestTest {
 
   @Test
   void sizeEstimateBoundsTheLargestRequest() {
-    SignedRequest single =
-        ledger
-            .createRequest(
-                first,
-                second.key(),
-                new Action.Transfer(second, 1, 3, "x".repeat(Limits.MAX_MEMO_BYTES)))
-            .request();
+    UUID id = new UUID(1, 1);
+    Request largest =
+        new Request(
+            first,
+            id,
+            1,
+            new Action.Transfer(
+                second, 1, 3, "x".repeat(Limits.MAX_MEMO_BYTES), new RequestTerms(1, id)),
+            new GrantUse(id, true, first.key()),
+            id,
+            new Precondition(1, Collections.nCopies(Precondition.MAX_UNUSED_IDS, id)));
+    SignedRequest single = new SignedRequest(largest, TestLedger.NO_SIGNATURE, second.key(), null);
     MerklePath path =
         new MerklePath(0, Collections.nCopies(SignedRequest.MAX_PATH_LENGTH, Hash.ZERO));
     for (SignedRequest signed :

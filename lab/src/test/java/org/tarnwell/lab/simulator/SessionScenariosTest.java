@@ -94,12 +94,16 @@ final class SessionScenariosTest {
 
     assertThat(isCommitted(forged)).isFalse();
     assertThat(outcome.base().height()).isLessThan(forged.height());
+    assertOnlyOperatorIsConvicted(outcome);
+    scenario.finishScenario();
+  }
+
+  private void assertOnlyOperatorIsConvicted(TakeoverOutcome outcome) {
     assertThat(outcome.verdict()).isEqualTo(Verdict.FRAUD);
     assertThat(scenario.world.getNodes())
         .map(SimulatedNode::getId)
         .filteredOn(scenario::isConvicted)
         .containsExactly(0);
-    scenario.finishScenario();
   }
 
   @ParameterizedTest
@@ -172,9 +176,10 @@ final class SessionScenariosTest {
 
   /**
    * Restarts the members on stores in which format 4 has confirmed update by its tags. The
-   * signature of its payment fails their checks from then on. The operator stays down.
+   * signature of its payment fails their checks from then on. The dishonest operator stays down.
    */
   private void upgradeAfterConfirmation(SimulatedRequest payment, UpdateId update) {
+    scenario.corruptNodes(List.of(0));
     scenario.faults.crashNode(0, Scenario.UNTIL_HEALED);
     for (int member : scenario.listMembers()) {
       restartWithConfirmation(member, update);
@@ -219,6 +224,57 @@ final class SessionScenariosTest {
     scenario.world.getNetwork().getDropFilters().remove(filter);
 
     assertThat(scenario.awaitOutcome().base()).isEqualTo(tagged);
+    scenario.finishScenario();
+  }
+
+  /**
+   * Upgrades after the members 1 and 3 have prevoted an update by its tags. Member 2 has only
+   * confirmed it, and checks its signature when the dishonest operator repeats the proposal.
+   */
+  private UpdateId upgradeBeforeMemberTwoAppends() {
+    scenario.corruptNodes(List.of(0));
+    SimulatedNetwork.MessageFilter filter =
+        scenario.dropMessages((_, recipient, _) -> recipient == 2);
+    SimulatedRequest payment = scenario.payLocally();
+    UpdateId tagged = awaitProposal(payment::getSignedRequest);
+    List.of(1, 3)
+        .forEach(member -> scenario.injectMessage(2, member, new PeerMessage.Echo(0, tagged)));
+    scenario.simulation.runBlocks(0.005);
+    for (int member : scenario.listMembers()) {
+      restartWithConfirmation(member, tagged);
+      scenario.world.getNode(member).rejectSignature(payment.getSignedRequest().signature());
+    }
+    scenario.simulation.runBlocks(0.2);
+    scenario.world.getNetwork().getDropFilters().remove(filter);
+    return tagged;
+  }
+
+  /** Member 1 reports the update, and member 3 sends no report that would exclude it. */
+  @Test
+  void upgradedMemberEndorsesAConfirmedUpdateThatItHasFoundInvalid() {
+    List<String> events = scenario.recordEvents(ledger -> ledger == 0);
+    UpdateId tagged = upgradeBeforeMemberTwoAppends();
+    scenario.dropMessages(
+        (sender, _, message) -> sender == 3 && message instanceof PeerMessage.Reports);
+    scenario.simulation.runUntil("member 2's check", 2, () -> events.contains("invalid_update"));
+    scenario.faults.crashNode(3, Scenario.UNTIL_HEALED);
+
+    TakeoverOutcome outcome = scenario.awaitOutcome();
+
+    assertThat(outcome.base().height()).isGreaterThanOrEqualTo(tagged.height());
+    assertOnlyOperatorIsConvicted(outcome);
+    scenario.finishScenario();
+  }
+
+  @Test
+  void upgradeConvictsNoMemberThatVotedByItsTags() {
+    List<PeerMessage.Attest> attests = scenario.recordMessages(PeerMessage.Attest.class);
+    UpdateId tagged = upgradeBeforeMemberTwoAppends();
+
+    assertOnlyOperatorIsConvicted(scenario.awaitOutcome());
+    assertThat(attests)
+        .map(message -> message.attestation().attestation())
+        .contains(new Attestation(Attestation.Kind.VOTE, tagged));
     scenario.finishScenario();
   }
 

@@ -298,16 +298,16 @@ public final class FraudReporter {
                 verdict.isProposerOnly(),
                 verdict.verdictSignature()));
     if (verdict.isProposerOnly() && invalidProposal == null && inspectedPeers.add(member)) {
-      inspectDeliveries(verdict.update());
+      inspectTaggedEntries(verdict.update());
     }
     submitInvalidUpdate();
   }
 
   /**
-   * Checks the deliveries of an update in the log, whose tags this node may have accepted. It stays
+   * Checks the entries of an update in the log whose tags this node may have accepted. It stays
    * there.
    */
-  private void inspectDeliveries(Update update) {
+  private void inspectTaggedEntries(Update update) {
     Header header = update.header();
     SignedAttestation proposal =
         header.equals(log.findHeader(header.height())) && update.hasMatchingBody()
@@ -318,8 +318,12 @@ public final class FraudReporter {
     if (proposal == null || deliveryChecks == null) {
       return;
     }
+    List<Signed> checks = new ArrayList<>(deliveryChecks);
+    if (log.getConfirmedUpdates().containsUpdate(proposal.attestation().update())) {
+      checks.addAll(UncheckedSignatures.listRequests(update));
+    }
     runIfAnyInvalid(
-        deliveryChecks,
+        checks,
         () ->
             onInvalidUpdate(
                 new Update(header, proposal.signature(), update.body()), proposal, true));
