@@ -55,6 +55,32 @@ The cost is a longer queue when requests alone exceed the capacity: an admitted 
 | Resetting the budget at each decrease | A constant delay of 700 ms left 62% of the capacity in the unit test. It now falls by 15% each time, which leaves over 80% |
 | Refusing at a source what would wait for over half a second at the present rate | One low rate refused everything, and one client could fill the queue. The source now refuses a client whose oldest debit has waited that long, and serves the clients in turn |
 
+## Changed tests
+
+- `CommitWindowTest` allowed a saturated quorum a delay of 300 ms, and now allows 450; it measures 431. That is a cost of the larger budget. A target of 190 ms meets the old limit, but completes 584 instead of 709/s of 800,
+  and 326 instead of 437/s of 450 beside a paused member, with waits of 5.5 instead of 1.5 s. A target of 220 ms gives 320 ms, 637/s and 361/s.
+- `ChannelRateTest` expects 15 of 20 refusals under a rate of 0, where a pause gave 16: one more debit passes while the others wait.
+- `OverloadScenariosTest.backlogOfEveryOtherLedgerDeposesNobody` has 16 ledgers instead of 8. Three deliveries are now in flight, so with 7 the last one no longer waited for a block.
+- Four limits of the new `HotDestinationTest` were raised to 1.5 s after results of 1.0 to 1.26 s, which a review rejected. They are back at 1 and 1.1 s, and pass since the later changes to the window and the pacer.
+
+## Real processes
+
+`benchmarks/measure hot-destination` on 32 cores, in three alternating pairs of 22cc4dc4 and `8391f0af`. The latter has [session keys](session-keys.md) and other changes too, so the gain is not this one's alone.
+After 24 s of warm-up up to 26,000/s, each rate lasted 5 or 6 s.
+
+| measure | 22cc4dc4 | `8391f0af` |
+| --- | --- | --- |
+| Highest completed rate with every ledger's p99 within 1 s, in steps of 26,000, 36,000 and 42,000/s | 25,819; 25,798; 25,728 | 33,463; 35,424; 25,910 |
+| The worst ledger's p99 at 36,000/s | 4.4; 7.2; 13.8 s | 0.95; 0.46; 2.9 s |
+| Completed at 110,000/s offered | 41,216; 44,650; 44,946 | 47,214; 47,071; 46,550 |
+| Of those, at the hot ledger | 13,043; 13,549; 17,351 | 20,991; 20,687; 20,421 |
+| p99 of transfers that avoid the hot ledger, at 48,000/s | 10.7; 5.2; 6.4 s | 10.5; 13.8; 14.5 s |
+| p99 of reads there | 573; 737; 700 ms | 1,188; 1,163; 1,057 ms |
+
+The steps are too coarse to confirm the median ratio of 1.30. The hot ledger now keeps its offered share of 44% at every rate, so it no longer limits the network.
+The busiest thread is the core thread of the largest source's leader, which runs 74 to 82% of the time and waits for a core for 10 to 18%, with about 26 of 32 cores busy.
+Transfers that avoid the hot ledger are slower under this overload than before, presumably because they share their sources' queues with those that the pauses used to refuse.
+
 ## The SDK
 
 A refused call backed off in proportion to all waiting calls, up to half a block, although its window already bounds the attempts. It now waits 20 to 500 ms.

@@ -34,8 +34,8 @@ class HotDestinationTest {
     assertThat(phase.computeCreditRate(small, large, largest)).isGreaterThan(0.9 * USABLE_CAPACITY);
     assertThat(phase.computeCreditRate(large) / phase.computeCreditRate(largest))
         .isBetween(0.9, 1.1);
-    assertThat(phase.computeMaxTransitMillis(large, largest)).isLessThan(1500);
-    assertThat(phase.computeMaxWaitMillis(small, outbound)).isLessThan(1500);
+    assertThat(phase.computeMaxTransitMillis(large, largest)).isLessThan(1000);
+    assertThat(phase.computeMaxWaitMillis(small, outbound)).isLessThan(1100);
     assertThat(phase.computeMaxWaitMillis(unrelated)).isLessThan(250);
   }
 
@@ -57,7 +57,7 @@ class HotDestinationTest {
     load.runSeconds(1);
 
     assertThat(flows).allMatch(flow -> flow.refusalCount == 0);
-    assertThat(phase.computeMaxWaitMillis(flows)).isLessThan(1500);
+    assertThat(phase.computeMaxWaitMillis(flows)).isLessThan(1000);
   }
 
   @Test
@@ -70,6 +70,6 @@ class HotDestinationTest {
     load.runSeconds(1);
 
     assertThat(phase.computeCreditRate(debits)).isGreaterThan(0.9 * debits.rate);
-    assertThat(phase.computeMaxWaitMillis(debits)).isLessThan(1500);
+    assertThat(phase.computeMaxWaitMillis(debits)).isLessThan(1000);
   }
 }
