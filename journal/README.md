@@ -194,6 +194,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [j44-timing-shows-used-id](bugs/j44-timing-shows-used-id.md): The response time shows whether a wallet has used an id
 - [late-repair-needs-approval](bugs/late-repair-needs-approval.md): A repair needs the administrator's approval if the peer answers late, or no node holds its proof
 - [late-transfer-in-random-seeds](bugs/late-transfer-in-random-seeds.md): Late signatures keep a transfer open while an honest member is down
+- [later-part-pays-beside-shortened-repeat](bugs/later-part-pays-beside-shortened-repeat.md): A run's later part can pay beside a repeat that lacks the void rows
 - [liquidity-pays-for-void-payment](bugs/liquidity-pays-for-void-payment.md): A liquidity provider pays for a void local payment
 - [lost-id-applies-second-payment](bugs/lost-id-applies-second-payment.md): One id applies two different payments during a repair
 - [lowered-base-diverges-channel](bugs/lowered-base-diverges-channel.md): A base that is lowered beside a frozen peer diverges their channel
@@ -586,6 +587,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [restored-node-ready-without-ledgers](bugs/restored-node-ready-without-ledgers.md): A restored node is ready before it runs any ledger
 - [restored-operator-chain-outage](bugs/restored-operator-chain-outage.md): A restored operator loses its ledger during a chain outage
 - [result-file-keeps-paid-failure](bugs/result-file-keeps-paid-failure.md): An interrupted repeat left a paid row as failed in the result file
+- [retried-row-in-flight-across-repair](bugs/retried-row-in-flight-across-repair.md): A batch that retries a refunded row can pay it beside its repeat
 - [retried-row-refused-as-edited](bugs/retried-row-refused-as-edited.md): A row that was refunded and then paid counted as edited while its recipient's ledger was down
 - [retrying-key-change-undoes-later-one](bugs/retrying-key-change-undoes-later-one.md): A key change that was still retrying undid a later one
 - [retrying-revocation-undoes-later-addition](bugs/retrying-revocation-undoes-later-addition.md): A revocation that was still retrying undid a later addition

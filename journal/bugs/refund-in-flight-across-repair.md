@@ -15,7 +15,7 @@ A ledger could refuse all signatures from before its declared base, but it canno
 **Fix.** A refund signs the epoch of its reads as a [precondition](../../docs/ledger.md#preconditions). A later epoch saves a cancellation under its id, and the client reads the slots again.
 Any new epoch does so, since a ledger's state does not record its declared bases. Slots that were read before the client knew that epoch are read again, or a signature of the new epoch could rely on a void outcome.
 
-The same mistake elsewhere: a batch's part that retries a rejected row. Such a run now names its epoch too. Other parts keep their slots after a repair, and name none. A second attempt of a payment request is refunded by its recipient's ledger.
+The same mistake elsewhere: a batch's part that retries a rejected row. Such a run now names its epoch too. That was [too narrow](retried-row-in-flight-across-repair.md). A second attempt of a payment request is refunded by its recipient's ledger.
 
 **Cost.** A refund in flight at a handover uses one more of its 256 slots. One that follows slots of an earlier epoch reads them twice. A batch run that retries a rejected row ends as `unknown` at a new epoch. Clients of 0.4.0 sign no precondition.
 

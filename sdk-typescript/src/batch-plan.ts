@@ -101,6 +101,13 @@ export class BatchPlan {
     return this.#openGroups.size > 0;
   }
 
+  /** Returns whether an open row's path starts at a used slot. */
+  skipsUsedSlot(): boolean {
+    return [...this.#openGroups].some(({ payment }) =>
+      this.isUsed(this.getSlotId(payment.recipient, 0n)),
+    );
+  }
+
   isOpen(payment: RowFields): boolean {
     return this.#openGroups.has(this.#groups.get(getRowKey(payment)) as Group);
   }

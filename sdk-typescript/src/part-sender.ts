@@ -39,8 +39,8 @@ export class PartSender {
   #isConflictRefuted = false;
   #hasSubmittedPart = false;
   /**
-   * The last epoch that may execute this run's parts. A declared base can void a row's rejection, and
-   * a repeat then pays that row in another slot than this run does.
+   * The last epoch that may execute this run's parts. A declared base can void a used slot, and a
+   * repeat then pays a row there that this run pays in a later slot.
    */
   #lastEpoch?: number;
 
@@ -61,8 +61,7 @@ export class PartSender {
   async sendParts(): Promise<void> {
     const { plan, reader } = this;
     reader.isSending = true;
-    if (reader.earlierFailures.some(({ result }) => result.status === "rejected"))
-      this.#lastEpoch = reader.firstPage.epoch;
+    if (plan.skipsUsedSlot()) this.#lastEpoch = reader.firstPage.epoch;
     try {
       while (plan.hasOpenRows) {
         await this.reviewNewDebits?.();

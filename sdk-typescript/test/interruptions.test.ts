@@ -17,6 +17,7 @@ import { getAttemptId } from "../src/payment-request.js";
 import { RefundSlots } from "../src/refunds.js";
 import { computeSplitRowId, summarizeRows } from "../src/row-status.js";
 import type { Posting } from "../src/verification.js";
+import { expectFailure } from "./expected-failure.js";
 import { MemoryLedger, PAYER } from "./memory-ledger.js";
 
 interface Step {
@@ -156,6 +157,49 @@ test("a part that retries a void rejection pays nothing beside the repeat", asyn
     .sendUnreviewedRows();
   ledger.applyDelayedRequests();
   assert.equal(ledger.countPaidRows(), 1);
+});
+
+for (const status of ["refunded", "completed"] as const) {
+  test(`a part that follows a void debit with status=${status} pays nothing beside the repeat`, async () => {
+    const ledger = new MemoryLedger();
+    const row = { to: REMOTE, amount: 5n };
+    // The repeat lacks a row that was paid.
+    const paidRows = status === "completed" ? [{ to: REMOTE, amount: 7n }] : [];
+    ledger.decideStatus = () => status;
+    await ledger.createPayer({ id: ID, rows: [paidRows[0] ?? row] }).sendRows();
+    Object.assign(ledger, { decideStatus: () => "completed", isDelaying: true });
+    await ledger.createPayer({ id: ID, rows: [...paidRows, row] }).sendRows();
+    ledger.isDelaying = false;
+    ledger.debits.clear();
+    ledger.repairChannels();
+    await ledger.createPayer({ id: ID, rows: [row] }).sendRows();
+    assert.equal(ledger.delayedRequests.length, 1);
+    ledger.applyDelayedRequests();
+    assert.equal(ledger.countPaidRows(), 1);
+  });
+}
+
+test("a run's second part pays nothing beside a repeat without its void first part", async () => {
+  const ledger = new MemoryLedger();
+  const rows = Array.from({ length: 256 }, (_, index) => ({
+    to: REMOTE,
+    amount: 1n,
+    memo: `${index}`,
+  }));
+  ledger.interceptCall = () => {
+    ledger.isDelaying = ledger.debits.size > 0;
+  };
+  await ledger.createPayer({ id: ID, rows }).sendRows();
+  assert.equal(ledger.delayedRequests.length, 1);
+  Object.assign(ledger, { interceptCall: () => {}, isDelaying: false });
+  ledger.debits.clear();
+  ledger.repairChannels();
+  await ledger.createPayer({ id: ID, rows: rows.slice(-1) }).sendRows();
+  assert.equal(ledger.countPaidRows(), 1);
+  ledger.applyDelayedRequests();
+  await expectFailure("later-part-pays-beside-shortened-repeat", () =>
+    assert.equal(ledger.countPaidRows(), 1),
+  );
 });
 
 test("a refund that a new epoch cancels is sent again", async () => {

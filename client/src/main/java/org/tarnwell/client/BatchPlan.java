@@ -121,6 +121,15 @@ final class BatchPlan {
     return !openGroups.isEmpty();
   }
 
+  /** Returns whether an open row's path starts at a used slot. */
+  boolean skipsUsedSlot() {
+    return !slots.isEmpty()
+        && openGroups.stream()
+            .map(group -> group.payment.recipient())
+            .anyMatch(
+                recipient -> isUsed(RequestIds.deriveRowId(batchUuid, recipient, BigInteger.ZERO)));
+  }
+
   boolean isOpen(Payment payment) {
     return openGroups.contains(groups.get(payment));
   }

@@ -74,7 +74,7 @@ final class BatchReader {
 
   private long historyCursor;
   private boolean hasReadHistory;
-  private boolean hasEarlierRejection;
+  private int lastEpoch;
   private long startTimeMillis;
   private int partCount;
   private volatile boolean isSending;
@@ -129,10 +129,10 @@ final class BatchReader {
 
   /**
    * Returns the last epoch that may execute this run's parts, or 0 for any. A declared base can
-   * void a row's rejection, and a repeat then pays that row in another slot than this run does.
+   * void a used slot, and a repeat then pays a row there that this run pays in a later slot.
    */
   int getLastEpoch() {
-    return hasEarlierRejection ? firstView.header().epoch() : 0;
+    return lastEpoch;
   }
 
   /** Returns the earliest ledger time of this run and of the batch's outcomes. */
@@ -286,7 +286,6 @@ final class BatchReader {
   private void recordFailure(Payment payment, RequestResult result) {
     plan.markFailed(result.id());
     if (!isSending) {
-      hasEarlierRejection |= result.status() == Status.REJECTED;
       listener.onEarlierFailure(payment, result);
     }
   }
@@ -498,6 +497,7 @@ final class BatchReader {
   /** From now on each new slot ends an equal row at once, whatever its result turns out to be. */
   void startSending() {
     isSending = true;
+    lastEpoch = plan.skipsUsedSlot() ? firstView.header().epoch() : 0;
   }
 
   /** Returns a payment that another run has made since {@link #startSending} and no row has. */

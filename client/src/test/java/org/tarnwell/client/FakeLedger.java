@@ -313,6 +313,12 @@ final class FakeLedger {
     repairChannels();
   }
 
+  /** As {@link #repairInNewEpoch}, if the other ledgers have lost their credits too. */
+  synchronized void voidAllInNewEpoch() {
+    histories.clear();
+    repairInNewEpoch();
+  }
+
   synchronized void declareBase() {
     hasDeclaredBase = true;
     chainHeight++;

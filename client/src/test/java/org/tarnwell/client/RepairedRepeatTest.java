@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
@@ -204,6 +206,34 @@ class RepairedRepeatTest extends NetworkFixture {
 
     assertThat(first.join()).extracting(RequestResult::status).containsExactly(Status.UNKNOWN);
     assertThat(listPayments()).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void partThatFollowsAVoidDebitPaysNothingBesideTheRepeat(boolean isRefunded) {
+    Payment row = new Payment(RECIPIENT, 5, "salary");
+    // The repeat lacks a row that was paid.
+    Payment earlierRow = isRefunded ? row : new Payment(RECIPIENT, 7, "bonus");
+    network.ledgers.get(1).isRefusing = isRefunded;
+    wallet.sendBatch(ID, List.of(earlierRow), (_, _) -> {}).join();
+    network.ledgers.get(1).isRefusing = false;
+    network.receivedCalls.clear();
+    overrideAnswers(
+        call -> findPart(call) != null, FakeNetwork.createProblem(ProblemCode.UNAVAILABLE));
+    CompletableFuture<List<RequestResult>> first =
+        wallet.sendBatch(ID, Stream.of(earlierRow, row).distinct().toList(), (_, _) -> {});
+    UUID delayedId = RequestIds.derivePartId(ID, 1);
+    waitUntil(() -> listParts().anyMatch(part -> part.id().equals(delayedId)));
+    overrideAnswers(
+        call -> findPart(call) instanceof Request part && part.id().equals(delayedId),
+        FakeNetwork.createProblem(ProblemCode.UNAVAILABLE));
+    source.voidAllInNewEpoch();
+    wallet.sendSplit(ID, List.of(row)).join();
+    network.behaviors.clear();
+
+    RequestResult delayedResult = first.join().getLast();
+    assertThat(listPayments()).containsExactly(row);
+    assertThat(delayedResult.status()).isEqualTo(Status.UNKNOWN);
   }
 
   private Optional<Request> findRefund(int slot) {
