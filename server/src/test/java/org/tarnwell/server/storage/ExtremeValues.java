@@ -1,11 +1,14 @@
 package org.tarnwell.server.storage;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.Limits;
@@ -62,12 +65,24 @@ final class ExtremeValues {
         values[index] =
             field.nullable() && random.nextInt(8) == 0 ? null : createValue(field.shape(), depth);
       }
-      try {
-        return record.createInstance(values);
-      } catch (IllegalArgumentException | ArithmeticException exception) {
-        if (attempt == MAX_ATTEMPTS) {
-          throw exception;
+      // Drawing all fields again would make a variant rare if it excludes an optional field.
+      List<Integer> optionalIndexes =
+          IntStream.range(0, values.length)
+              .filter(index -> record.getFields().get(index).nullable())
+              .boxed()
+              .collect(Collectors.toCollection(ArrayList::new));
+      while (true) {
+        try {
+          return record.createInstance(values);
+        } catch (IllegalArgumentException | ArithmeticException exception) {
+          if (attempt == MAX_ATTEMPTS) {
+            throw exception;
+          }
         }
+        if (optionalIndexes.isEmpty()) {
+          break;
+        }
+        values[optionalIndexes.remove(random.nextInt(optionalIndexes.size()))] = null;
       }
     }
   }
