@@ -301,6 +301,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [declaration-voids-readable-updates](bugs/declaration-voids-readable-updates.md): A forced declaration voided updates that a salvage had read
 - [declare-base-ignores-replaced-store](bugs/declare-base-ignores-replaced-store.md): `declare-base` voided payments that a running node's replaced store held
 - [declared-holder-is-given-up-again](bugs/declared-holder-is-given-up-again.md): `declare-base` gives up a holder that only an earlier declaration named
+- [declared-id-gives-up-its-copy](bugs/declared-id-gives-up-its-copy.md): `declare-lost --force` gives up the copy of a running node among its ids
 - [delayed-recovery-reinstalls-rotated-key](bugs/delayed-recovery-reinstalls-rotated-key.md): A delayed recovery reinstalls a key that the signing key has installed and replaced
 - [deleted-lock-file](bugs/deleted-lock-file.md): Deleting `lock` admitted a second process
 - [deleted-store-stalls-ledger](bugs/deleted-store-stalls-ledger.md): A ledger still waited after an unreadable store was deleted

@@ -6,7 +6,7 @@ A tester saw it on real processes: the run without `--force` named one silent ho
 
 **Cause.** Each run searches anew, and `--force` accepted whatever that search found. Such a node's updates are kept only if it answers within half a block of the recovery's start.
 
-**Fix.** A declaration with a risk applies only if its ids or `--without` name every node that does not answer. [`declare-base`](declared-holder-is-given-up-again.md) has the same rule.
+**Fix.** A declaration with a risk applies only if `--without` names every node that does not answer. At first [the ids counted too](declared-id-gives-up-its-copy.md). [`declare-base`](declared-holder-is-given-up-again.md) has the same rule.
 
 | Rejected | Why |
 | --- | --- |

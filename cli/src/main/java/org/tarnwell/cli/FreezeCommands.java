@@ -141,7 +141,7 @@ final class FreezeCommands {
       }
       if (!result.unnamedNodes().isEmpty()) {
         printDiagnostic(
-            "tarnwell: the nodes of operators=%s do not answer, and may hold a copy. Start them, or name them with --without; --force gives up no other node"
+            "tarnwell: the nodes of operators=%s do not answer, and may hold a copy. Start them, or name them with --without, even if they are among the ids"
                 .formatted(result.unnamedNodes()));
       }
       if (result.needsChoice()) {

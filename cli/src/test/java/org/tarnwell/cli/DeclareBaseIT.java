@@ -107,9 +107,9 @@ class DeclareBaseIT {
       waitForStatus(cluster, 6, "members=[1] lost their data");
       waitForStatus(cluster, 7, "members=[1, 2] lost their data");
       cluster
-          .runChain("declare-lost", "1,2,3", "--force")
+          .runChain("declare-lost", "0,1,2,3", "--force")
           .requireFailure("operators=[0] do not answer, and may hold a copy");
-      cluster.runChain("declare-lost", "0,1,2,3", "--force").requireSuccess();
+      cluster.runChain("declare-lost", "0,1,2,3", "--without", 0, "--force").requireSuccess();
       waitForStatus(cluster, 0, "chain declare-base 0");
       cluster.runChain("declare-base", 0, "--force").requireFailure("operator=0 does not answer");
       TestCluster.waitUntil(

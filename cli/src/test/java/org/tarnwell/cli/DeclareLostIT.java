@@ -65,7 +65,12 @@ class DeclareLostIT {
       cluster
           .runChain("declare-lost", lostOperators)
           .requireFailure("can lose completed payments: ledger=0 ");
-      cluster.runChain("declare-lost", lostOperators, "--force").requireSuccess();
+      cluster
+          .runChain("declare-lost", lostOperators, "--force")
+          .requireFailure("do not answer, and may hold a copy");
+      cluster
+          .runChain("declare-lost", lostOperators, "--without", lostOperators, "--force")
+          .requireSuccess();
 
       cluster
           .runWallet("withdraw", customer, "--amount", 500_000, "--timeout", "60s")
@@ -114,9 +119,11 @@ class DeclareLostIT {
         cluster.runChain("declare-lost", 1, 5, "--ledger", 0).requireFailure("must be among");
         cluster.runChain("declare-lost", 1, "--ledger", 0, "--withheld").requireFailure("excludes");
         cluster.runChain("declare-lost", 1, 2, "--ledger", 0).requireFailure("--force");
-        cluster.runChain("declare-lost", 1, 2, "--ledger", 0, "--force").requireSuccess();
+        cluster
+            .runChain("declare-lost", 1, 2, "--ledger", 0, "--without", 1, "--force")
+            .requireSuccess();
       } else {
-        cluster.runChain("declare-lost", 1, 2, "--force").requireSuccess();
+        cluster.runChain("declare-lost", 1, 2, "--without", 1, "--force").requireSuccess();
       }
 
       assertThat(waitForBalance(cluster, payee)).isIn("100", "110");
@@ -182,7 +189,7 @@ class DeclareLostIT {
         node.startProcess();
       }
       waitForStatus(cluster, "members=[1, 2, 3] lost their data");
-      cluster.runChain("declare-lost", 1, 2, 3).requireFailure("--force");
+      cluster.previewUntilNodesAnswer("1,2,3").requireFailure("--force");
       assertThat(cluster.runChain("declare-lost", 1, 2, 3, "--force").requireSuccess().errors())
           .contains("can lose completed payments: ledger=0 ");
 

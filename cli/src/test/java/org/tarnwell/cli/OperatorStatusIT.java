@@ -129,6 +129,7 @@ class OperatorStatusIT {
         process.startProcess();
       }
       waitUntilEveryMemberReportsALoss(cluster);
+      cluster.previewUntilNodesAnswer("0,1,2,3").requireFailure("--force");
       cluster.runChain("declare-lost", "0,1,2,3", "--force").requireSuccess();
       TestCluster.waitUntil(() -> runOperator(node, "status"), run -> run.exitCode() == 0);
       if (!areStoresRemoved) {

@@ -130,6 +130,12 @@ final class TestCluster implements AutoCloseable {
     return run;
   }
 
+  /** Repeats `chain declare-lost` without --force until the nodes that are starting answer. */
+  CommandRun previewUntilNodesAnswer(String operators) throws Exception {
+    return waitUntil(
+        () -> runChain("declare-lost", operators), run -> !run.errors().contains("do not answer"));
+  }
+
   void requireCleanAudit() throws Exception {
     CommandRun audit =
         runJoined(List.of("audit", "--json", "--network", processes.getNetworkFile()));

@@ -38,8 +38,9 @@ public final class LossSearch implements HolderSearch {
    * @param silentHolders one sentence for each ledger with holders that do not answer
    * @param needsChoice whether updates conflict, and neither keptUpdates nor an earlier declaration
    *     orders them
-   * @param unnamedNodes if there is a risk, the nodes that do not answer and that the administrator
-   *     has not named. Any node may hold a copy, so they rule out the declaration
+   * @param unnamedNodes if there is a risk, the nodes that do not answer and that excludedNodes
+   *     omits, even if they are declared. Any node may hold a copy, so they rule out the
+   *     declaration
    */
   public record Outcome(
       Transaction.DeclareLost transaction,
@@ -173,7 +174,7 @@ public final class LossSearch implements HolderSearch {
                 .filter(
                     query ->
                         !excludedNodes.contains(query.node())
-                            && (!participants.contains(query) || hasReturned(query.node())))
+                            && (!participants.contains(query) || isDeclaredHolder(query.node())))
                 .sorted(Comparator.comparingInt(Query::ledger).thenComparingInt(Query::node))
                 .map(query -> new LedgerHolder(query.ledger(), query.node()))
                 .toList());
@@ -189,18 +190,19 @@ public final class LossSearch implements HolderSearch {
             .toList(),
         needsChoice,
         ignoredNodes.stream()
-            .filter(node -> !risks.isEmpty() && !excludedNodes.contains(node) && !isNamed(node))
+            .filter(node -> !risks.isEmpty() && !excludedNodes.contains(node))
             .toList());
   }
 
-  private boolean isNamed(int node) {
-    return declaration.operators().contains(node)
-        || declaration.recoveredOperators().contains(node);
-  }
-
-  /** Returns whether only an earlier declaration has given up node, which has answered. */
-  private boolean hasReturned(int node) {
-    return state.lostOperators.contains(node) && !state.isConvicted(node) && !isNamed(node);
+  /**
+   * Returns whether a recovery must await node, which has answered, although it is declared lost. A
+   * declaration that needs no force leaves a majority that holds every commit.
+   */
+  private boolean isDeclaredHolder(int node) {
+    return !state.isConvicted(node)
+        && (declaration.operators().contains(node)
+            ? declaration.forced() && !declaration.withheld()
+            : state.lostOperators.contains(node));
   }
 
   /**

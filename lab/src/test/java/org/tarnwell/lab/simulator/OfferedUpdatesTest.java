@@ -8,6 +8,7 @@ import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -622,16 +623,51 @@ class OfferedUpdatesTest {
         .containsExactly(holder);
   }
 
+  /** Holder 0 is declared as gone, and holder 1 as a member that has lost its data. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void forceGivesUpNoDeclaredHolderThatAnsweredThePreview(int holder) {
+    Scenario scenario = createScenario(3);
+    List<Integer> participants = List.of(0, 1, 2, 3);
+    DiskImage backup = scenario.faults.captureDisk(1);
+    UpdateId committed = completePayment(scenario, scenario.payLocally());
+    crashNode(scenario, holder);
+    scenario.faults.wipeDisks(participants.stream().filter(node -> node != holder).toList(), 0.1);
+    if (holder == 1) {
+      replaceStore(scenario, holder, backup.disk().createCopy());
+    }
+    startNodes(scenario, List.of(holder));
+    scenario.simulation.runBlocks(5);
+    SimulatedChain chain = scenario.world.getChain();
+    Supplier<LossSearch.Outcome> forceDeclaration =
+        () ->
+            chain.declareLost(
+                chain.getState().createDeclaration(participants, false, true),
+                List.of(),
+                List.of());
+    crashNode(scenario, holder);
+
+    assertThatThrownBy(forceDeclaration::get).hasMessage("operators=[%d] do not answer", holder);
+
+    startNodes(scenario, List.of(holder));
+    scenario.simulation.runBlocks(1);
+    assertThat(forceDeclaration.get().lossRisks()).isNotEmpty();
+    assertResumesAfter(scenario, committed);
+  }
+
   /** The operator's presence does not reach the chain, and its messages are late. */
-  @Test
-  void recoveryAwaitsAnAnsweringHolderThatAnEarlierDeclarationGaveUp() {
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, true"})
+  void recoveryAwaitsADeclaredHolderThatAnswers(boolean isDeclaredEarlier, boolean isNamed) {
     Scenario scenario = createScenario(3);
     List<Integer> members = scenario.listMembers();
     UpdateId committed = completePayment(scenario, scenario.payLocally());
     crashNode(scenario, 0);
     scenario.faults.wipeDisks(members, 0.1);
     SimulatedChain chain = scenario.world.getChain();
-    chain.declareLost(false, true, 0);
+    if (isDeclaredEarlier) {
+      chain.declareLost(false, true, 0);
+    }
     chain
         .getDropFilters()
         .add(
@@ -644,7 +680,11 @@ class OfferedUpdatesTest {
     startNodes(scenario, List.of(0));
     scenario.simulation.runBlocks(1);
 
-    declareLost(scenario, members, true, List.of());
+    if (isNamed) {
+      chain.declareLost(false, true, 0, 1, 2, 3);
+    } else {
+      declareLost(scenario, members, true, List.of());
+    }
     scenario.simulation.runBlocks(8);
 
     assertThat(readStatus(scenario).listAwaitedNodes()).contains(0);
