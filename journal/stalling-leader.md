@@ -79,3 +79,6 @@ The cost is the pause of about 170 ms, which the quorum must work off with its s
 The first 3 s decide that p99. Later seconds had 290 to 440 ms, apart from two of about 720 in one run, since the process is also a member of other ledgers.
 
 The probe costs about 0.2% of a core on a virtual machine. Reading `/proc/stat` of 32 cores five times a second cost 0.3% more, so it is read only after a late probe, or while steal is above 10%.
+
+One national run of `f3e1b253`, with little steal, had 29 leader changes before its faults. At 30,000/s the worst ledger's p99 was 557 ms, so it does not test the rule beside heavy steal.
+Ledger 0 moved during the warm-up, and a member led it through the peak on 69% of its cores, while the operator had recovered. Its p99 was 1.8 s there, beside another member with 47% steal. Whether an earlier return would have helped is not measured.
