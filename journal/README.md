@@ -208,6 +208,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [restarts-beside-dead-member-pause-ledger](bugs/restarts-beside-dead-member-pause-ledger.md): With one member down, a restart of all other participants pauses the ledger for up to 3 blocks
 - [revoked-key-at-partitioned-member](bugs/revoked-key-at-partitioned-member.md): A member that is cut off still accepts a revoked key
 - [saturated-member-freezes-ledger](bugs/saturated-member-freezes-ledger.md): One dead member and one saturated member freeze a ledger
+- [shortened-split-completes-after-repair](bugs/shortened-split-completes-after-repair.md): A split without its void rows is reported as completed
 - [silence-count-lost](bugs/silence-count-lost.md): Newcomers that miss the former members' counts time an operator's silence from zero
 - [underscore-name-loses-host-header](bugs/underscore-name-loses-host-header.md): For a name with an underscore, Java sends the IP address as `Host`
 - [undetected-member-rollback](bugs/undetected-member-rollback.md): An honest member on an old disk signs twice if no answering peer shows it what it signed
@@ -254,6 +255,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [batch-retries-refund-after-review](bugs/batch-retries-refund-after-review.md): A batch retried a row whose refund arrived after the review
 - [batch-review-miscounts-captured-hold](bugs/batch-review-miscounts-captured-hold.md): A capture during the review let an uncovered batch pay in part
 - [blocked-log-pipe](bugs/blocked-log-pipe.md): A log that nobody read stopped the process
+- [cancelled-alias-reported-as-expired](bugs/cancelled-alias-reported-as-expired.md): The id that loses the race for a key is reported as expired
 - [captured-hold-keeps-slot](bugs/captured-hold-keeps-slot.md): A fully captured hold kept one of its wallet's 256 slots
 - [catch-up-needs-two-states](bugs/catch-up-needs-two-states.md): A node whose heap held its ledger ran out of memory when it caught up, or imported its genesis
 - [chain-clock-ahead-no-leader](bugs/chain-clock-ahead-no-leader.md): A rolling restart without the chain stalls every ledger if the chain's clock was ahead
@@ -463,6 +465,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [long-history-blocks-refund-and-deposit](bugs/long-history-blocks-refund-and-deposit.md): In a long history, a refund or deposit timed out at every repeat
 - [longer-discarded-branch-forfeits-stake](bugs/longer-discarded-branch-forfeits-stake.md): After the repair of a chain fork, a running operator forfeited its ledger and stake
 - [longer-live-store-hides-later-branch](bugs/longer-live-store-hides-later-branch.md): A longer live store hid a later branch in a node's replaced store
+- [lost-capture-race-reports-conflict](bugs/lost-capture-race-reports-conflict.md): A final capture that loses the race for its key reports a conflict
 - [lost-debit-stalls-ledger](bugs/lost-debit-stalls-ledger.md): The loss of every copy of an update that others processed stalled the ledger, or broke its channel
 - [lost-operators-has-no-effect](bugs/lost-operators-has-no-effect.md): `lost_operators` does nothing
 - [lost-recent-update-stalls-ledger](bugs/lost-recent-update-stalls-ledger.md): The loss of every copy of an update after the newest snapshot stalls the ledger
@@ -661,6 +664,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [typescript-suspended-clock](bugs/typescript-suspended-clock.md): After a suspend, the TypeScript SDK signed expired payments
 - [typescript-unredacted-receipt](bugs/typescript-unredacted-receipt.md): A TypeScript receipt could show a balance
 - [unannounced-fork-convicts-operator](bugs/unannounced-fork-convicts-operator.md): A fork of the chain that members have not seen convicts an honest operator
+- [unconfirmed-rotation-prints-completed](bugs/unconfirmed-rotation-prints-completed.md): An unconfirmed rotation prints `completed` and exits with 4
 - [undetected-rollback](bugs/undetected-rollback.md): An honest operator on an old disk is convicted if no answering peer knows what it proposed
 - [unfinished-batch-under-another-id-not-refused](bugs/unfinished-batch-under-another-id-not-refused.md): A partly paid batch was not refused under another id
 - [unreadable-store-forks-chain](bugs/unreadable-store-forks-chain.md): An unreadable store counted as empty, and the chain forked

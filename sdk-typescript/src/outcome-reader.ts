@@ -99,6 +99,20 @@ export async function lookUpResult(
   }
 }
 
+/** Returns id and its outcome, or the alias that its cancellation names and that one's. */
+export async function resolveOutcome(
+  outcomes: Pick<OutcomeReader, "fetchOutcome">,
+  id: string,
+  outcome: Answer_Outcome,
+  signal: AbortSignal,
+): Promise<[string, Answer_Outcome]> {
+  const { result } = outcome.proof;
+  const alias = result.kind === "rejection" && result.request.precondition?.unusedIds[0];
+  return alias
+    ? resolveOutcome(outcomes, alias, await outcomes.fetchOutcome(alias, signal), signal)
+    : [id, outcome];
+}
+
 export class OutcomeReader {
   readonly #ledger: number;
   readonly #walletKey: string;
@@ -366,6 +380,7 @@ export class OutcomeReader {
     outcome: Answer_Outcome,
     signal: AbortSignal,
   ): Promise<RequestResult> {
+    [id, outcome] = await resolveOutcome(this, id, outcome, signal);
     const { proof } = outcome;
     const { result } = proof;
     if (result.kind === "rejection") {

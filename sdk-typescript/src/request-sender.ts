@@ -5,7 +5,7 @@ import { ConflictError, hasProblemCode } from "./errors.js";
 import { normalizeRecord } from "./json.js";
 import { getKeyAddress, getPublicKey, type WalletKey } from "./keys.js";
 import type { NetworkClient } from "./network-client.js";
-import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
+import { type OutcomeReader, type RequestResult, resolveOutcome } from "./outcome-reader.js";
 import { computePaidRequestId } from "./payment-request.js";
 import { RequestSigner } from "./request-signer.js";
 import type {
@@ -202,12 +202,23 @@ export class RequestSender {
     outcome: Answer_Outcome,
     signal: AbortSignal,
   ): Promise<RequestResult> {
-    checkContent(this.#createContent(id, action), outcome);
     try {
-      return { ...(await this.outcomes.completeOutcome(id, outcome, signal)), isRepeat: true };
+      const content = this.#createContent(id, action);
+      return { ...(await this.#completeRequest(content, outcome, signal)), isRepeat: true };
     } catch (cause) {
+      if (cause instanceof ConflictError) throw cause;
       return { id, status: "unknown", cause };
     }
+  }
+
+  async #completeRequest(
+    request: Omit<Request, "expiry">,
+    own: Answer_Outcome,
+    signal: AbortSignal,
+  ) {
+    const [id, outcome] = await resolveOutcome(this.outcomes, request.id, own, signal);
+    checkContent(request, outcome);
+    return this.outcomes.completeOutcome(id, outcome, signal);
   }
 
   /** A transfer with terms is completed only if it has paid its payment request. */
@@ -239,8 +250,7 @@ export class RequestSender {
       if (!outcome) await this.#refuseUsedRows(action, signal);
       // A saved cancellation makes expired final, also for a repeat from another machine.
       outcome ??= await this.commitAction(id, { kind: "cancel" }, [], signal);
-      checkContent(signed.request, outcome);
-      return await this.outcomes.completeOutcome(id, outcome, signal);
+      return await this.#completeRequest(signed.request, outcome, signal);
     } catch (cause) {
       if (cause instanceof ConflictError) throw cause;
       return { id, status: "unknown", request: signed, cause };

@@ -4,7 +4,7 @@ import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { stringify } from "uuid";
 import { ProblemError } from "./errors.js";
 import { isClaim } from "./legacy-claims.js";
-import type { OutcomeReader, RequestResult } from "./outcome-reader.js";
+import { type OutcomeReader, type RequestResult, resolveOutcome } from "./outcome-reader.js";
 import type { Answer_Outcome } from "./schema.generated.js";
 import { getProvenHeader } from "./verification.js";
 
@@ -53,6 +53,7 @@ export async function summarizeRows(
   outcome: Answer_Outcome,
   signal: AbortSignal,
 ): Promise<RequestResult> {
+  [id, outcome] = await resolveOutcome(outcomes, id, outcome, signal);
   const request = await outcomes.completeOutcome(id, outcome, signal);
   const rows = await Promise.all(
     (await listRowIds(outcomes, outcome, signal)).map(async (rowId) => {

@@ -91,6 +91,7 @@ class OutageIT {
         cluster.runWallet("recover", recoveryKey, "--output", directory.resolve("new.key"));
 
     assertThat(recovery.requireFailure("have not confirmed the new key").exitCode()).isEqualTo(4);
+    assertThat(recovery.getString("status")).isEqualTo("unknown");
     TestCluster.waitUntil(captureTooMuch, run -> !run.output().contains("limit_exceeded"));
   }
 

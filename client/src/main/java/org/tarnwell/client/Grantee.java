@@ -173,13 +173,13 @@ public final class Grantee {
         .exceptionally(failure -> RequestTracker.createUnknown(deriveId(id), null, failure));
   }
 
-  /** Returns the verified result of id on the payer's ledger, or nothing if it has none yet. */
+  /** Returns the verified result of id or an alias on the payer's ledger, or nothing. */
   public CompletableFuture<Optional<Result>> findOutcome(UUID id) {
     long deadlineNs = client.computeDeadlineNs();
     return runInGrantScope(
         id,
         deadlineNs,
-        grantee -> grantee.findOwnOutcome(id, deadlineNs),
+        grantee -> grantee.findOwnOutcome(id, payer.getAliases(), deadlineNs),
         outcome ->
             outcome.isEmpty()
                 || (outcome.get() instanceof Result.Rejection rejection
@@ -280,7 +280,8 @@ public final class Grantee {
       return true;
     }
     for (UUID id : ids) {
-      Result outcome = Scheduler.awaitResult(findOwnOutcome(id, deadlineNs)).orElse(null);
+      Result outcome =
+          Scheduler.awaitResult(findOwnOutcome(id, List.of(), deadlineNs)).orElse(null);
       if (outcome != null && !(outcome instanceof Result.Rejection)) {
         return true;
       }
@@ -288,10 +289,13 @@ public final class Grantee {
     return false;
   }
 
-  private CompletableFuture<Optional<Result>> findOwnOutcome(UUID id, long deadlineNs) {
-    return client
-        .runBlocking(
-            () -> client.getRequestTracker().findConfirmedOutcome(reader, deriveId(id), deadlineNs))
+  private CompletableFuture<Optional<Result>> findOwnOutcome(
+      UUID id, List<UUID> aliases, long deadlineNs) {
+    RequestTracker tracker = client.getRequestTracker();
+    return resolveId(id, aliases)
+        .thenCompose(
+            usedId ->
+                client.runBlocking(() -> tracker.findConfirmedOutcome(reader, usedId, deadlineNs)))
         .thenApply(outcome -> outcome.map(found -> found.proof().result()));
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ import org.tarnwell.protocol.verification.VerificationException;
 import org.tarnwell.protocol.wallet.Action;
 import org.tarnwell.protocol.wallet.Address;
 import org.tarnwell.protocol.wallet.EntryType;
+import org.tarnwell.protocol.wallet.Precondition;
 import org.tarnwell.protocol.wallet.Request;
 import org.tarnwell.protocol.wallet.RequestTerms;
 import org.tarnwell.protocol.wallet.SignedRequest;
@@ -397,12 +399,46 @@ final class RequestTracker {
   /** As {@link #finishOutcome}; throws {@link ConflictException} if request has other content. */
   CompletableFuture<RequestResult> finishRequest(
       WalletReader wallet, Request request, Answer.Outcome outcome, long deadlineNs) {
-    requireSameContent(request, outcome.proof());
-    return finishOutcome(wallet, request.id(), outcome, deadlineNs);
+    return resolveOutcome(
+        wallet,
+        request.id(),
+        outcome,
+        deadlineNs,
+        (id, resolved) -> {
+          requireSameContent(request, resolved.proof());
+          return followOutcome(wallet, id, resolved, deadlineNs);
+        });
   }
 
   /** Follows a verified outcome to its credit, refund or payout. */
   CompletableFuture<RequestResult> finishOutcome(
+      WalletReader wallet, UUID id, Answer.Outcome outcome, long deadlineNs) {
+    return resolveOutcome(
+        wallet,
+        id,
+        outcome,
+        deadlineNs,
+        (usedId, resolved) -> followOutcome(wallet, usedId, resolved, deadlineNs));
+  }
+
+  /** Passes finish id and its outcome, or the alias that its cancellation names and that one's. */
+  private CompletableFuture<RequestResult> resolveOutcome(
+      WalletReader wallet,
+      UUID id,
+      Answer.Outcome outcome,
+      long deadlineNs,
+      BiFunction<UUID, Answer.Outcome, CompletableFuture<RequestResult>> finish) {
+    Request saved = outcome.proof().result().findRequest();
+    Precondition violated = saved == null ? null : saved.precondition();
+    if (violated != null && !violated.unusedIds().isEmpty()) {
+      UUID alias = violated.unusedIds().getFirst();
+      return fetchOutcome(wallet, alias, deadlineNs)
+          .thenCompose(used -> resolveOutcome(wallet, alias, used, deadlineNs, finish));
+    }
+    return finish.apply(id, outcome);
+  }
+
+  private CompletableFuture<RequestResult> followOutcome(
       WalletReader wallet, UUID id, Answer.Outcome outcome, long deadlineNs) {
     ResultProof proof = outcome.proof();
     if (proof.result() instanceof Result.GrantOutcome

@@ -226,9 +226,7 @@ final class FakeLedger {
   }
 
   Answer.Outcome saveCancellation(Request request) {
-    Request cancel =
-        new Request(
-            request.wallet(), request.id(), request.expiry(), new Action.Cancel(), request.grant());
+    Request cancel = request.createCancellation(outcomes::containsKey);
     return saveOutcome(request.id(), new Result.Rejection(cancel, Reason.EXPIRED));
   }
 

@@ -12,6 +12,8 @@ import org.tarnwell.client.RequestResult.Status;
 import org.tarnwell.protocol.api.Call;
 import org.tarnwell.protocol.api.ProblemCode;
 import org.tarnwell.protocol.update.Result;
+import org.tarnwell.protocol.wallet.Action;
+import org.tarnwell.protocol.wallet.Request;
 
 /** An Idempotency-Key, and the id that a gateway derives from it. */
 class GatewayIdTest extends NetworkFixture {
@@ -36,6 +38,14 @@ class GatewayIdTest extends NetworkFixture {
     assertThat(List.of(delayed.join(), sendPayment(delayedId, paidId).join()))
         .allMatch(result -> result.status() == Status.COMPLETED && result.id().equals(paidId));
     assertThat(wallet.resolveId(delayedId, List.of(paidId)).join()).isEqualTo(paidId);
+
+    // These callers do not know the other id.
+    assertThat(
+            List.of(
+                wallet.getStatus(delayedId).join(),
+                wallet.sendPayment(delayedId, RECIPIENT, 5, "").join()))
+        .allMatch(result -> result.status() == Status.COMPLETED && result.id().equals(paidId));
+    assertFailsWith(wallet.sendPayment(delayedId, RECIPIENT, 6, ""), ProblemCode.CONFLICT);
     assertThat(listPayments()).hasSize(1);
   }
 
@@ -45,6 +55,15 @@ class GatewayIdTest extends NetworkFixture {
     assertThat(listSubmissions())
         .isNotEmpty()
         .allMatch(signed -> signed.request().precondition() == null);
+  }
+
+  @Test
+  void granteeFindsTheOutcomeOfAnAlias() {
+    Grantee grantee = client.getGrantee(wallet.getAddress(), ID, RECIPIENT_KEY);
+    Action capture = new Action.Transfer(RECIPIENT, 5, 1, "");
+    Request request = new Request(wallet.getAddress(), grantee.deriveId(GATEWAY_ID), 130, capture);
+    Result debit = source.applyTransfer(request, network.ledgers.get(1)).proof().result();
+    assertThat(grantee.withAliases(List.of(GATEWAY_ID)).findOutcome(KEY).join()).contains(debit);
   }
 
   private CompletableFuture<RequestResult> sendPayment(UUID id, UUID alias) {

@@ -1,6 +1,8 @@
 package org.tarnwell.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.tarnwell.testing.ExpectedFailure.expectFailure;
 
 import java.util.List;
 import java.util.UUID;
@@ -88,6 +90,17 @@ class SplitTest extends NetworkFixture {
     source.repairChannels();
     assertFailsWith(wallet.submitSplit(ID, List.of(SELLER, COURIER)), ProblemCode.CONFLICT);
     assertThat(listPayments()).containsExactly(SELLER);
+  }
+
+  @Test
+  void splitWithoutItsVoidRowsConflictsAfterARepair() {
+    submitSplit(SELLER, LOCAL);
+    source.repairChannels();
+    Throwable failure = catchThrowable(() -> submitSplit(SELLER));
+    assertThat(listPayments()).containsExactly(SELLER);
+    expectFailure(
+        "shortened-split-completes-after-repair",
+        () -> assertThat(failure).hasCauseInstanceOf(ConflictException.class));
   }
 
   @Test

@@ -49,13 +49,13 @@ final class RequestExecutor {
     log.appendNonce(nonce);
     recordProvenKey(signed);
     if (reason != null) {
-      // A cancellation has no content, so every client takes the id for used up without effect.
-      Action action = reason == Reason.EXPIRED ? new Action.Cancel() : request.action();
-      log.appendResult(
-          new Result.Rejection(
-              new Request(
-                  request.wallet(), request.id(), request.expiry(), action, request.grant()),
-              reason));
+      Request saved =
+          reason == Reason.EXPIRED
+              ? signed
+                  .request()
+                  .createCancellation(id -> context.rules.isIdUsed(request.wallet(), id))
+              : request;
+      log.appendResult(new Result.Rejection(saved, reason));
       return;
     }
     int walletIndex = wallets.findIndex(request.wallet().key());

@@ -184,9 +184,12 @@ final class RequestRules {
     Precondition precondition = request.precondition();
     return precondition != null
         && ((precondition.epoch() != 0 && precondition.epoch() < epoch.epoch())
-            || precondition.unusedIds().stream()
-                .map(id -> new RequestKey(request.wallet().key(), id).computeFingerprint())
-                .anyMatch(state.replayWindow::containsFingerprint));
+            || precondition.unusedIds().stream().anyMatch(id -> isIdUsed(request.wallet(), id)));
+  }
+
+  boolean isIdUsed(Address wallet, UUID id) {
+    return state.replayWindow.containsFingerprint(
+        new RequestKey(wallet.key(), id).computeFingerprint());
   }
 
   /** Checks a transfer or an EndGrant. Without a grant, the reason shows nothing of the wallet. */

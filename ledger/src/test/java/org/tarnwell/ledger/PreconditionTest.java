@@ -31,10 +31,18 @@ final class PreconditionTest {
         new Request(payer, id, chain.getHeight() + 30, transfer, null, null, precondition));
   }
 
-  private Result createCancellation(Entry.Submission entry) {
+  private Result createCancellation(Entry.Submission entry, UUID... usedIds) {
     Request request = entry.request().request();
     return new Result.Rejection(
-        new Request(payer, request.id(), request.expiry(), new Action.Cancel()), Reason.EXPIRED);
+        new Request(
+            payer,
+            request.id(),
+            request.expiry(),
+            new Action.Cancel(),
+            null,
+            null,
+            usedIds.length == 0 ? null : new Precondition(0, List.of(usedIds))),
+        Reason.EXPIRED);
   }
 
   @Test
@@ -54,10 +62,10 @@ final class PreconditionTest {
 
   @Test
   void onlyTheFirstOfTwoRequestsThatNameEachOtherApplies() {
-    Entry.Submission second = createTransfer(SECOND_ID, 5, 0, FIRST_ID);
+    Entry.Submission second = createTransfer(SECOND_ID, 5, 0, new UUID(3, 3), FIRST_ID);
 
     assertThat(ledger.applyEntries(createTransfer(FIRST_ID, 5, 0, SECOND_ID), second))
-        .contains(createCancellation(second));
+        .contains(createCancellation(second, FIRST_ID));
     assertThat(ledger.getBalance(payer)).isEqualTo(1000 - 5 - TestChain.FEE);
     ChannelHistoryAssertions.assertLogYieldsMessages(ledger, peer.id);
   }

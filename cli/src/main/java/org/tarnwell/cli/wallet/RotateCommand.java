@@ -96,20 +96,28 @@ final class RotateCommand extends KeyCommands.NewKeyCommand {
       if (!result.detail().isEmpty()) {
         printDiagnostic(result.detail() + ".");
       }
+      // A replaced key still has its grants on the ledgers that have not confirmed.
+      boolean isConfirmed = result.detail().isEmpty();
       int exitCode =
           printChanged(
               wallet,
               newKey,
-              result,
+              isConfirmed
+                  ? result
+                  : new RequestResult(
+                      result.id(),
+                      RequestResult.Status.UNKNOWN,
+                      null,
+                      null,
+                      result.detail(),
+                      false,
+                      result.isRepeat()),
               result.isRepeat()
                   ? "Nothing was changed now: an earlier run made %s the only signing key, and revoked the view keys. If that file may have been copied since, give a new file as --output."
                       .formatted(output)
                   : "Wrote %s. It is the wallet's only signing key, and earlier view keys are revoked."
                       .formatted(output));
-      // A replaced key still has its grants on the ledgers that have not confirmed.
-      return result.detail().isEmpty()
-          ? exitCode
-          : RequestReport.getExitCode(RequestResult.Status.UNKNOWN);
+      return isConfirmed ? exitCode : RequestReport.getExitCode(RequestResult.Status.UNKNOWN);
     }
     return printUnfinished(result);
   }

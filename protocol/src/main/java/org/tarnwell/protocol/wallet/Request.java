@@ -2,6 +2,7 @@ package org.tarnwell.protocol.wallet;
 
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tarnwell.protocol.crypto.Domain;
@@ -15,7 +16,7 @@ import org.tarnwell.protocol.encoding.Since;
  * @param grant null unless the key of a grant signs the request
  * @param nonce optional and random; the ledger saves it beside the outcome, which then proves
  *     whether this request or another one with its id has applied
- * @param precondition optional; no result holds it
+ * @param precondition optional; no result holds it, except as in {@link #createCancellation}
  */
 @Domain(1)
 public record Request(
@@ -67,6 +68,22 @@ public record Request(
     return nonce == null && precondition == null
         ? this
         : new Request(wallet, id, expiry, action, grant);
+  }
+
+  /**
+   * Returns the cancellation that a result holds in place of this request. Its precondition names
+   * the first of unusedIds that isUsed, whose outcome is then that of the instruction.
+   */
+  public Request createCancellation(Predicate<UUID> isUsed) {
+    List<UUID> usedIds =
+        precondition == null
+            ? List.of()
+            : precondition.unusedIds().stream()
+                .filter(alias -> !alias.equals(id) && isUsed.test(alias))
+                .limit(1)
+                .toList();
+    Precondition violated = usedIds.isEmpty() ? null : new Precondition(0, usedIds);
+    return new Request(wallet, id, expiry, new Action.Cancel(), grant, null, violated);
   }
 
   /**
