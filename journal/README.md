@@ -50,6 +50,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [dense-clusters](dense-clusters.md): Hundreds of nodes on one machine
 - [dishonest-majority](dishonest-majority.md): What one captured quorum can do
 - [disk-space](disk-space.md): No seat can halt a node
+- [earlier-national-runs](earlier-national-runs.md): The national runs of release 0.4 and before
 - [echo-latency](echo-latency.md): The echoes' latency, and unanimity timeouts
 - [echoes-and-witnesses](echoes-and-witnesses.md): Echoes, acknowledged locks and witnesses
 - [efficiency](efficiency.md): Throughput of eight nodes on 16 cores

@@ -2,7 +2,7 @@
 
 ## Problem
 
-When 50 of 700 operators vanished, 35 ledgers froze, and [the longest wait was 38 s](where-the-time-goes.md#phases-of-the-run). The target is 25 s, at any phase of the fault within a block of 10 s, and also if the connections stay open.
+When 50 of 700 operators vanished, 35 ledgers froze, and [the longest wait was 38 s](earlier-national-runs.md#phases-of-the-run). The target is 25 s, at any phase of the fault within a block of 10 s, and also if the connections stay open.
 
 ## The timeline and its bound
 

@@ -6,7 +6,7 @@ A rate per source replaces the pause of all sources, and one estimate of the quo
 
 A leader paused all sources for twice the execution time of its waiting credits. It derived that time from the largest window, 12,288 items in 300 ms, so a pause took at least 49 µs per credit on any machine.
 While each burst caused a pause, a ledger took at most 20,500 credits/s. The sources refused meanwhile, the SDK backed off for up to half a block, and the next burst caused the next pause.
-[In the national run](where-the-time-goes.md#the-late-transfers) ledger 5 completed 18,168/s of 24,478 with idle cores.
+[In the national run](earlier-national-runs.md#the-late-transfers) ledger 5 completed 18,168/s of 24,478 with idle cores.
 
 The window halved whenever commits took 150 ms longer than the fastest one, whatever the cause. Ledger 0 fell from 15,000 to 2,400 debits/s beside two members with steal.
 

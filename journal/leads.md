@@ -116,3 +116,15 @@ The first two have scripted tests; of the others only the ends of the traces wer
 | 53001655 | `Atomicity`: a debited transfer is open after 3 blocks | Both ledgers share a member whose syncs take a block, and keep logging `unanimity_timeout` for it. Another node has lost its disk |
 | 53002425 | The same | Not explained. It has crashes and partitions, and no disk loss among its last faults |
 | 53000203 | `LoadIsNoFault`: a stall accusation | No fault. Many ledgers log `unanimity_timeout`, and a delivery waits for 5 s |
+
+## From the runs on many machines, and the tests of the speed changes
+
+None has a test.
+
+| lead | what was seen |
+| --- | --- |
+| The lab's equivocation fails on a large ledger | `ForkAttack` copies the state on the core thread, and [loses the lead first](where-the-time-goes.md#why-the-last-were-last). The wait after fraud is therefore unmeasured at full size |
+| A second lab network in a recreated `--dir` halts its chain | The first one's marker in `/dev/shm` has the same path and network id |
+| Two dead nodes of 12 froze ledgers with 7 members that had lost only one | Probably too few witnesses; not confirmed. The manual warns only below 12 operators |
+| An operator that yielded for a stall stays away for up to 200 s | A member led ledger 0 through the national peak. Its cost was not measured |
+| A snapshot takes a fifth longer to restore since recovery keys are in the wallets' rows | 744 to 856 ms against 625 to 737; untraced |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-In the [run on 487 machines](where-the-time-goes.md#the-283-violations), wallets could not reach four leaders. Their members heard them, and escalated requests committed in time, so nobody suspected them.
+In the [run on 487 machines](earlier-national-runs.md#the-283-violations), wallets could not reach four leaders. Their members heard them, and escalated requests committed in time, so nobody suspected them.
 Escalation is a defence against censorship, with 64 slots per member. At 240 transfers/s it took 3 s, and at the peak 150 to 220 s.
 
 ## Options

@@ -4,7 +4,7 @@
 
 ## How it shows
 
-In the [national run](../where-the-time-goes.md#the-late-transfers), one of ledger 5's five members lost half of its CPU at the peak, and 76,168 transfers to that ledger ended over 3 blocks after their submission.
+In the [national run](../earlier-national-runs.md#the-late-transfers), one of ledger 5's five members lost half of its CPU at the peak, and 76,168 transfers to that ledger ended over 3 blocks after their submission.
 They waited undebited while their sources were paused, and so answered `DESTINATION_UNAVAILABLE`. No record shows one that was late from its debit.
 
 ## Cause
