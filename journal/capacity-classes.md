@@ -64,7 +64,7 @@ The figures assume that the coalition has overloaded only honest operators, and 
 Ledgers of class 0 skip nobody. A ledger may take a quarter of a class, which leaves room for the seats that no rule sees, and the status commands name a node that exceeds its class.
 
 ## What a core carries
-The first default was 4,000 entries a second per core, so one core got ledgers of up to 1,000. In the [run on 487 machines](where-the-time-goes.md), ledger 13 had 860 and six one-core members,
+The first default was 4,000 entries a second per core, so one core got ledgers of up to 1,000. In the [run on 487 machines](earlier-national-runs.md), ledger 13 had 860 and six one-core members,
 and its median rose to 2.9 s. These are the machines without failed links at 55,000 transfers/s, by the entries of all their ledgers:
 
 | cores | entries/s | machines | busy, in percent of a core, with the tunnel | steal |

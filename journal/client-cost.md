@@ -11,7 +11,7 @@ node's process, and with 400 nodes a client sends most of them only a few calls 
 
 ## Unreachable nodes delayed the batches to all others
 
-In [the national run](where-the-time-goes.md), the SDK's batching took 27 ms of a typical transfer. We suspected connection setup, but the traces show a spacing:
+In [the national run](earlier-national-runs.md), the SDK's batching took 27 ms of a typical transfer. We suspected connection setup, but the traces show a spacing:
 for ledgers 0 to 9 the delay was about uniform between 5 and 60 ms, for ledgers above 150 its median was 3 ms, and in the warm-up all medians were 1 to 6 ms.
 The spacing grew with the fifth power of the batches in flight to *all* nodes, and 60 ms means about 2,800. Healthy traffic explains half of that.
 A batch to one of the 34 machines without links stayed in flight for its timeout of 15 s. The run did not record the count, so that part rests on the model below.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-At [the national peak](where-the-time-goes.md), ledger 0's leader was paused for 20% of the time. Every machine of over two cores had a young generation of 96 MiB, and an initial heap of 1 GiB.
+At [the national peak](earlier-national-runs.md), ledger 0's leader was paused for 20% of the time. Every machine of over two cores had a young generation of 96 MiB, and an initial heap of 1 GiB.
 
 | That node | Paused, ms/s | Collector's user time, ms/s | Its system time, ms/s | Heap in use |
 | --- | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # What grows with 700 operators
 
 ## Problem
-`workloads/national.json` has 700 operators, and no run has had more than 400. These figures say where to look first. None is from a network of that size; [where-the-time-goes.md](where-the-time-goes.md) has a later run with 487.
+`workloads/national.json` has 700 operators, and no run has had more than 400. These figures say where to look first. None is from a network of that size; [earlier-national-runs.md](earlier-national-runs.md) has a later run with 487.
 "Measured" is one run of the chain's state machine on three shared cores, with quorums of 5 and hashes in place of signatures. "Read" comes from the code.
 
 ## The chain

@@ -4,7 +4,7 @@
 
 ## Problem
 
-In [the national run](where-the-time-goes.md) a one-core machine spent 37% of its core on sending. Its records give, as medians of 379 such machines:
+In [the national run](earlier-national-runs.md) a one-core machine spent 37% of its core on sending. Its records give, as medians of 379 such machines:
 
 | per second | idle | 27,500 transfers/s |
 | --- | --- | --- |

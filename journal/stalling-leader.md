@@ -2,7 +2,7 @@
 
 ## Problem
 
-In [the national run](where-the-time-goes.md), ledger 0's leader lost 36 to 53% to steal with idle cores. It kept the lead, and transfers waited 19 s. In another run it yielded after 6 s of backlog.
+In [the national run](earlier-national-runs.md), ledger 0's leader lost 36 to 53% to steal with idle cores. It kept the lead, and transfers waited 19 s. In another run it yielded after 6 s of backlog.
 On 72 operators, the ledgers with the highest medians were those whose one-core leader lost over half, and none yielded.
 [The old rule](lead-policy.md) needed a queue for 3 s, and a successor with 1.25 times the leader's cores to spare. It could not tell a stolen machine from a saturated one, so equal machines never traded.
 

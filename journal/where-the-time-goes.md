@@ -143,9 +143,10 @@ The fourth fork came 9 s after the traffic; two members saw it within 0.1 s, and
 | Steal of the idlest 90% of the one-core nodes; of the least idle eight-core machine | 16%; 36% | 9%; 34% | 8%; 45% |
 | 30,000/s: p50, p99, the worst ledger's p99, ms | 298, 517, 852 | 298, 458, 524 | 288, 521, 721 |
 | 60,000/s: the same | 376, 1,396, 2,359 | 350, 698, 819 | 350, 723, 1,016 |
-| The SDK's window, for the slowest 1% there, ms | 747 | 2 | about 35 |
+| The SDK's window, for the slowest 1% there, ms | 747 | 2 | 87 |
 | Longest wait after 7 operators vanish, s | 34.2 | 15.8 | 22.8 |
 
 - **At 30,000/s beside real steal, the p99 has not clearly moved.** The slow transfers wait for a sync on a machine that loses half of its time: 13 to 27 ms on average there, against 1.3, since every hand-off between threads waits for a core. The locked path rarely wins such a race.
-- The old code did not collapse on these machines, so its limits on input were not the suspected cause of a threefold loss on a contended host. Release 0.4.0 [collapses there too](busy-leader-cost.md).
+- The old code did not collapse on these machines, so its limits on input were not the suspected cause of a threefold loss on a contended host. Release 0.4.0 collapses on such a host too:
+  it completed 43,354, 28,481 and 16,778 transfers a second while its cores waited 6, 180 and 251 s for the host, and `8e37c3fd` 23,291, 34,568 and 12,741 at 131, 244 and 895 s.
 - The second run moved the two busy ledgers ten times on short peaks of steal, which [changed the rule](stalling-leader.md).

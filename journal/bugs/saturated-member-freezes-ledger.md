@@ -4,7 +4,7 @@
 
 ## How it shows
 
-In the [run on 487 machines](../where-the-time-goes.md), 35 operators vanished at 218 s. 23 ledgers had lost a minority, but 59 froze. The members' logs show `STALL` accusations in two groups:
+In the [run on 487 machines](../earlier-national-runs.md), 35 operators vanished at 218 s. 23 ledgers had lost a minority, but 59 froze. The members' logs show `STALL` accusations in two groups:
 at 224 to 227 s, one activity timeout after the fault, and scattered from 245 s on. A few machines, such as 183, 237, 304, 341 and 461, accused alone on several ledgers each, which freezes nothing.
 The event does not name its timer, so the cause below is the simulator's. Failed links may explain some of the run's freezes.
 
