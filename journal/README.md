@@ -196,6 +196,7 @@ One file per design decision: the problem, the options with their numbers, the f
 - [late-repair-needs-approval](bugs/late-repair-needs-approval.md): A repair needs the administrator's approval if the peer answers late, or no node holds its proof
 - [late-transfer-in-random-seeds](bugs/late-transfer-in-random-seeds.md): Late signatures keep a transfer open while an honest member is down
 - [later-part-pays-beside-shortened-repeat](bugs/later-part-pays-beside-shortened-repeat.md): A run's later part can pay beside a repeat that lacks the void rows
+- [ledger-without-a-copy-stalls-peers](bugs/ledger-without-a-copy-stalls-peers.md): A genesis ledger without any copy never resumes, and stalls a peer's recovery
 - [liquidity-pays-for-void-payment](bugs/liquidity-pays-for-void-payment.md): A liquidity provider pays for a void local payment
 - [lost-id-applies-second-payment](bugs/lost-id-applies-second-payment.md): One id applies two different payments during a repair
 - [lowered-base-diverges-channel](bugs/lowered-base-diverges-channel.md): A base that is lowered beside a frozen peer diverges their channel

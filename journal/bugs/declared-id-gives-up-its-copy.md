@@ -17,4 +17,7 @@ The same mistake had a second form, which the simulator showed. A node among the
 
 **Cost.** Forcing a declaration of dead nodes names them twice: `declare-lost 1 2 3 --without 1,2,3 --force`. A forced declaration of a node that answers the chain but not its peers needs a repeat with `--without`, as `chain status` says.
 
+**Why no seed found it.** The runbook's administrator ran no preview, no node stopped before its forced run, and `DeclaredLosses` excused the copy of every stopped node. It now names only the absent nodes that a preview lists, and restarts a random node during a fifth of the forced runs with a risk. A command with a risk must have every stopped node in `--without`. With the old rule, 22 of the first 28 seeds then fail, and none of 30 did before; with the fix, 120 seeds pass.
+`SimulatedAdministrator` and the scripted `SimulatedChain.declareLost` also name what a preview lists. They run it in the same instant, so they still give up every silent node and cannot show this bug. `promise-check --runbook` restarts no node between the two runs either.
+
 **Tests.** `OfferedUpdatesTest.forceGivesUpNoDeclaredHolderThatAnsweredThePreview` and `recoveryAwaitsADeclaredHolderThatAnswers`; `DeclareLostIT` and `DeclareBaseIT` on real processes.

@@ -11,4 +11,5 @@ A payment can then complete only if all its honest voters are members that the a
 
 **Rejected.** If the chain required the threshold, that minority could block the command for good. A freeze before the declaration fences no more: its reports are a majority too, and the other honest members may not see the block.
 
-**Tests.** `DeclaredBaseTest.selectionsFenceAnHonestMemberOfEveryVoteThreshold` checks the command's search, and `tools/check_freeze_rule.py` the counts. No test runs the whole attack.
+**Tests.** `DeclaredBaseTest.selectionsFenceAnHonestMemberOfEveryVoteThreshold` checks the command's search and the declaration that the chain applies, and `tools/check_freeze_rule.py` the counts. No test runs the whole attack.
+Its first version required that the chain itself accept no majority of selections, and that remains unchecked because it is false. `BaseDeclaration` does not carry `--without`, so the chain cannot tell the permitted majority from another. Only the command, which runs in the chain's process, signs a declaration.

@@ -28,3 +28,4 @@ Two ledgers must not wait for each other. So a selection that waits for a peer a
 | A repair that renumbers the kept branch's messages | It ends both, and is the real fix. It must also undo that branch's decisions about credits, and there was no time for it |
 
 **Tests.** In `OfferedUpdatesTest`: `selectionAwaitsAPeerLedgerThatHasLostItsDisksToo`, `selectionAwaitsThePeersRecoveryIfItsOnlyRunningMemberShowsAConflict` and `selectionsThatAwaitEachOtherBothEnd`. `peerLedgerThatTheAdministratorGivesUpReturnsToAConsistentChannel` shows the first remaining case, and is marked as expected to fail.
+`RunbookSeedsTest` runs seed 51001511, which must pass. Later changes have altered its schedule, so only the scripted tests are sure to reach the bug.

@@ -525,6 +525,16 @@ class DeclaredBaseTest {
         .containsExactly("operator=4 has not selected the base, and may still vote");
     assertThat(searchBase(answers, 0, 4, 5).listObstacles()).as("a minority withholds").isEmpty();
     answers.put(4, createAnswer(4, lower));
-    assertThat(searchBase(answers, 0).listObstacles()).isEmpty();
+    BaseSearch search = searchBase(answers, 0);
+    assertThat(search.listObstacles()).isEmpty();
+
+    Transaction.DeclareBase declaration =
+        network.chain.createBaseDeclaration(
+            search.getAwaitedBase(), readPayouts(lower), null, search.listSelections());
+    assertThat(declaration.selections())
+        .hasSizeGreaterThanOrEqualTo(
+            network.getCurrentEpoch(0).getThresholds().agreementThreshold());
+    network.commitTransactions(declaration);
+    assertThat(network.getCurrentEpoch(0).start()).isEqualTo(lower.computeId());
   }
 }

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tarnwell.lab.simulator.invariant.DeclaredLosses;
 import org.tarnwell.lab.simulator.runtime.InvariantViolation;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
@@ -21,6 +22,7 @@ import org.tarnwell.protocol.chain.VoidHead;
 import org.tarnwell.protocol.crypto.Hash;
 import org.tarnwell.protocol.update.UpdateId;
 import org.tarnwell.settlement.FreezeStatus;
+import org.tarnwell.settlement.LossSearch;
 
 /**
  * Takes the steps of the runbook TarnwellLedgerStalled in a random order, until no ledger waits.
@@ -88,6 +90,7 @@ final class RandomAdministrator implements SimulationObserver {
     for (Approval approval : awaitedApprovals) {
       runCommand(
           "approve-repair " + approval,
+          List.of(),
           () -> {
             world.getChain().approveRepair(approval.ledger(), approval.head());
             return new RunbookCommands.Output(List.of(), false);
@@ -152,8 +155,7 @@ final class RandomAdministrator implements SimulationObserver {
 
   /** Salvages the replaced stores of a running node into itself, or into any running node. */
   private void salvageStore() {
-    List<SimulatedNode> running =
-        world.getNodes().stream().filter(SimulatedNode::isRunning).toList();
+    List<SimulatedNode> running = listRunningNodes();
     List<SimulatedNode> sources =
         running.stream().filter(node -> !node.getDisk().listQuarantinedStores().isEmpty()).toList();
     if (sources.isEmpty()) {
@@ -183,19 +185,52 @@ final class RandomAdministrator implements SimulationObserver {
     List<Integer> distinct = operators.stream().distinct().toList();
     if (!distinct.isEmpty() && (status == null || !status.isEndorsed())) {
       Integer scope = status != null && random.nextBoolean() ? ledger : null;
-      runCommand(
-          "declare-lost operators=%s ledger=%s force=%b".formatted(distinct, scope, isForced),
-          () -> commands.declareLost(distinct, scope, isForced, absent));
+      declareAfterPreview(distinct, scope, absent, isForced);
     }
     if (isForced) {
       List<Integer> ignored = random.nextBoolean() ? absent : List.of();
       runCommand(
           "declare-base ledger=%d without=%s".formatted(ledger, ignored),
+          ignored,
           () -> commands.declareBase(ledger, ignored));
     }
   }
 
-  private void runCommand(String description, Supplier<RunbookCommands.Output> command) {
+  /**
+   * Gives up only the absent nodes that the preview lists. A node that has answered the preview may
+   * be restarting during the forced command.
+   */
+  private void declareAfterPreview(
+      List<Integer> operators, @Nullable Integer scope, List<Integer> absent, boolean isForced) {
+    LossSearch.Outcome preview = commands.previewDeclaration(operators, scope);
+    List<Integer> excluded = preview.unnamedNodes().stream().filter(absent::contains).toList();
+    List<SimulatedNode> running = listRunningNodes();
+    SimulatedNode restarted =
+        isForced && !preview.lossRisks().isEmpty() && !running.isEmpty() && random.nextInt(5) == 0
+            ? world.drawElement(running)
+            : null;
+    if (restarted != null) {
+      world.logEvent("runbook", "restart node=" + restarted.getId());
+      simulation.getModel().markImpaired(restarted.getId());
+      restarted.killNode();
+    }
+    runCommand(
+        "declare-lost operators=%s ledger=%s without=%s force=%b"
+            .formatted(operators, scope, excluded, isForced),
+        excluded,
+        () -> commands.declareLost(operators, scope, isForced, excluded));
+    if (restarted != null) {
+      simulation.runBlocks(0.1);
+      restarted.startNode();
+    }
+  }
+
+  private List<SimulatedNode> listRunningNodes() {
+    return world.getNodes().stream().filter(SimulatedNode::isRunning).toList();
+  }
+
+  private void runCommand(
+      String description, List<Integer> excludedNodes, Supplier<RunbookCommands.Output> command) {
     RunbookCommands.Output output;
     try {
       output = command.get();
@@ -204,6 +239,9 @@ final class RandomAdministrator implements SimulationObserver {
       return;
     }
     world.logEvent("runbook", description + ": " + output);
+    if (!output.lossRisks().isEmpty()) {
+      losses.checkStoppedNodesAreExcluded(excludedNodes);
+    }
     output.lossRisks().stream()
         .flatMap(risk -> LEDGER_PATTERN.matcher(risk).results())
         .map(match -> Integer.parseInt(match.group(1)))

@@ -3,7 +3,6 @@ package org.tarnwell.lab.simulator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.tarnwell.lab.simulator.runtime.SimulatedChain;
 import org.tarnwell.lab.simulator.runtime.SimulatedNode;
 import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Transaction;
@@ -13,6 +12,7 @@ import org.tarnwell.replication.host.NodeSettings;
 import org.tarnwell.replication.host.Store;
 import org.tarnwell.replication.sync.LedgerSalvage;
 import org.tarnwell.settlement.BaseSearch;
+import org.tarnwell.settlement.Chain;
 import org.tarnwell.settlement.LossSearch;
 
 /** The commands of the runbook TarnwellLedgerStalled, as the command line runs them. */
@@ -48,18 +48,29 @@ public final class RunbookCommands {
     }
   }
 
+  private Transaction.DeclareLost createDraft(
+      List<Integer> operators, @Nullable Integer ledger, boolean isForced) {
+    Chain chain = world.getChain().getState();
+    return ledger == null
+        ? chain.createDeclaration(operators, false, isForced)
+        : chain.createLedgerDeclaration(ledger, operators, isForced);
+  }
+
+  /** Returns what `chain declare-lost` prints without --force, and declares nothing. */
+  LossSearch.Outcome previewDeclaration(List<Integer> operators, @Nullable Integer ledger) {
+    return world.getChain().previewDeclaration(createDraft(operators, ledger, false), List.of());
+  }
+
   /** Runs `chain declare-lost`, and throws IllegalArgumentException if it refuses. */
   Output declareLost(
       List<Integer> operators,
       @Nullable Integer ledger,
       boolean isForced,
       List<Integer> excludedNodes) {
-    SimulatedChain chain = world.getChain();
-    Transaction.DeclareLost draft =
-        ledger == null
-            ? chain.getState().createDeclaration(operators, false, isForced)
-            : chain.getState().createLedgerDeclaration(ledger, operators, isForced);
-    LossSearch.Outcome outcome = chain.declareLost(draft, excludedNodes, List.of());
+    LossSearch.Outcome outcome =
+        world
+            .getChain()
+            .declareLost(createDraft(operators, ledger, isForced), excludedNodes, List.of());
     return new Output(
         outcome.lossRisks(), !outcome.transaction().declaration().preferredUpdates().isEmpty());
   }

@@ -416,6 +416,26 @@ class OfferedUpdatesTest {
     expectFailure("lowered-base-diverges-channel", () -> assertThat(violation).isNull());
   }
 
+  /** The operator of ledger 0 holds an unproven payment to ledger 6, whose genesis has no copy. */
+  @Test
+  void selectionEndsBesideAPeerLedgerWithoutAnyCopy() {
+    Scenario scenario = createScenarioWithLossyPeer();
+    scenario.simulation.getFaults().suspendDeadlines(1000);
+    abandonProposal(scenario, () -> submitOnce(scenario, 6));
+    scenario.faults.wipeDisks(List.of(1, 2, 3, 6, 7, 8, 9), 0.1);
+    startNodes(scenario, List.of(0));
+    Runbook.declareRecoveredMembers(scenario);
+    scenario.simulation.runBlocks(40);
+
+    assertThat(Runbook.searchBase(scenario, 6).listObstacles())
+        .singleElement()
+        .asString()
+        .endsWith("has validated the same last update");
+    List<Integer> awaitedNodes = readStatus(scenario).listAwaitedNodes();
+    assertThat(awaitedNodes).isSubsetOf(scenario.world.getChain().getCurrentEpoch(6).listMembers());
+    expectFailure("ledger-without-a-copy-stalls-peers", () -> assertThat(awaitedNodes).isEmpty());
+  }
+
   /** The wallet repeats the withdrawal at the next leader, and the vault pays it. */
   @Test
   void lowerBaseOmitsAnAbandonedCopyOfAPaidWithdrawal() {

@@ -25,4 +25,10 @@ class RunbookSeedsTest {
     assertThat(new SeedRunner(SeedKind.RUNBOOK, 1, _ -> {}).runSeeds(51_005_735, 1, 1).failures())
         .isEmpty();
   }
+
+  @Test
+  void baseThatIsLoweredBesideAFrozenPeerKeepsTheirChannelOpen() throws InterruptedException {
+    assertThat(new SeedRunner(SeedKind.RUNBOOK, 1, _ -> {}).runSeeds(51_001_511, 1, 1).failures())
+        .isEmpty();
+  }
 }

@@ -16,6 +16,7 @@ import org.tarnwell.lab.simulator.runtime.World;
 import org.tarnwell.protocol.chain.Block;
 import org.tarnwell.protocol.chain.EpochRecord;
 import org.tarnwell.protocol.chain.Takeover;
+import org.tarnwell.protocol.chain.Transaction;
 import org.tarnwell.protocol.chain.WitnessSet;
 import org.tarnwell.protocol.update.Thresholds;
 import org.tarnwell.replication.message.PeerMessage;
@@ -146,21 +147,25 @@ public final class SimulatedAdministrator implements SimulationObserver {
                 || tryDeclaration(
                     "ledger=%d operators=%s".formatted(epoch.ledger(), faulty),
                     () ->
-                        chain.declareLost(
-                            chain
-                                .getState()
-                                .createLedgerDeclaration(
-                                    epoch.ledger(),
-                                    faulty,
-                                    isForced || needsForce || risksOnlyForks(epoch, faulty)),
-                            Stream.concat(
-                                    chain.listSilentNodes().stream(),
-                                    needsForce ? withholders.stream() : Stream.empty())
-                                .toList(),
-                            List.of())));
+                        declareForLedger(
+                            epoch,
+                            faulty,
+                            isForced || needsForce || risksOnlyForks(epoch, faulty),
+                            needsForce ? withholders : List.of())));
     if (!isDeclared && !hasMajority) {
       model.recordUnsafeDeclaration(epoch.ledger());
     }
+  }
+
+  /** Gives up withholders, and the silent nodes that the preview lists. */
+  private void declareForLedger(
+      EpochRecord epoch, List<Integer> faulty, boolean isForced, List<Integer> withholders) {
+    SimulatedChain chain = world.getChain();
+    Transaction.DeclareLost draft =
+        chain.getState().createLedgerDeclaration(epoch.ledger(), faulty, isForced);
+    List<Integer> silentNodes = chain.previewDeclaration(draft, withholders).unnamedNodes();
+    chain.declareLost(
+        draft, Stream.concat(withholders.stream(), silentNodes.stream()).toList(), List.of());
   }
 
   /** A dishonest node can offer a second branch, which makes the command ask for --force. */

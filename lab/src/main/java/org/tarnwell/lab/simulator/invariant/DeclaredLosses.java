@@ -69,6 +69,22 @@ public final class DeclaredLosses implements CommittedUpdateListener, Simulation
     }
   }
 
+  /**
+   * Call it after a command with a risk was applied. A warning excuses the copies of the stopped
+   * nodes, so the command's --without, excludedNodes, must name them all.
+   */
+  public void checkStoppedNodesAreExcluded(List<Integer> excludedNodes) {
+    for (SimulatedNode node : world.getNodes()) {
+      if (!node.isRunning() && !excludedNodes.contains(node.getId())) {
+        throw new InvariantViolation(
+            NAME,
+            "a command gave up the stopped node=%d, which is not in excludedNodes=%s",
+            node.getId(),
+            excludedNodes);
+      }
+    }
+  }
+
   /** Records that a command which was applied has said that ledger can lose completed payments. */
   public void recordWarning(int ledger, boolean namesFork) {
     BitSet runningNodes = new BitSet();

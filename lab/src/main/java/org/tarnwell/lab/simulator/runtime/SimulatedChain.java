@@ -203,32 +203,32 @@ public final class SimulatedChain implements ChainReader {
 
   /**
    * Queues the administrator's declaration for the next block; throws if it needs force or is
-   * refused.
+   * refused. It gives up the silent nodes that its preview lists.
    */
   public LossSearch.Outcome declareLost(
       boolean isWithheld, boolean isForced, Integer... operators) {
-    return declareLost(
-        chain.createDeclaration(List.of(operators), isWithheld, isForced),
-        listSilentNodes(),
-        List.of());
+    Transaction.DeclareLost draft =
+        chain.createDeclaration(List.of(operators), isWithheld, isForced);
+    return declareLost(draft, previewDeclaration(draft, List.of()).unnamedNodes(), List.of());
   }
 
-  /** Returns the nodes that a run without --force would name as not answering. */
-  public List<Integer> listSilentNodes() {
-    return IntStream.iterate(
-            0, node -> chain.getReader().findOperator(node) != null, node -> node + 1)
-        .filter(node -> !isAnswering(node) || world.getNode(node).findHeldUpdate(0) == null)
-        .boxed()
-        .toList();
+  /** Returns what `chain declare-lost` prints about draft with --without, and queues nothing. */
+  public LossSearch.Outcome previewDeclaration(
+      Transaction.DeclareLost draft, List<Integer> excludedNodes) {
+    return searchHolders(draft).completeDeclaration(this::isAnswering, excludedNodes, List.of());
+  }
+
+  private LossSearch searchHolders(Transaction.DeclareLost draft) {
+    LossSearch search = chain.beginLossSearch(draft.declaration());
+    runSearch(search);
+    return search;
   }
 
   /** Completes draft as `chain declare-lost` does with --without and --keep, and queues it. */
   public LossSearch.Outcome declareLost(
       Transaction.DeclareLost draft, List<Integer> excludedNodes, List<Hash> keptUpdates) {
-    LossSearch search = chain.beginLossSearch(draft.declaration());
-    runSearch(search);
     LossSearch.Outcome outcome =
-        search.completeDeclaration(this::isAnswering, excludedNodes, keptUpdates);
+        searchHolders(draft).completeDeclaration(this::isAnswering, excludedNodes, keptUpdates);
     if (!draft.declaration().forced() && !outcome.lossRisks().isEmpty()) {
       throw new IllegalArgumentException(
           "the declaration can lose completed payments: " + String.join("; ", outcome.lossRisks()));

@@ -1,0 +1,19 @@
+# A genesis ledger without any copy never resumes, and stalls a peer's recovery
+
+**Status:** open
+
+**Found by** a tester on real processes. Of 6 nodes, the 4 participants of ledger 0 lost their disks without a backup, and the others restored backups under cross-ledger load.
+
+**How it shows.** `declare-base 0` always answers that no majority "has validated the same last update", and the chain keeps redrawing the stalled ledger's members. A peer with an unproven payment to that ledger stays frozen, and `chain status` says that it awaits those members. `declare-lost --ledger PEER --without MEMBERS --force` resumed the peer, and lost nothing more.
+
+**Cause.** A member selects a base from the last state that it holds, and the chain has only the hash of the genesis. So the members have no state from which to select or to answer a peer. The peer waits for their answers since the fix of [lowered-base-diverges-channel](lowered-base-diverges-channel.md).
+
+**Not fixed.** These options were considered, and none was built.
+
+| Option | Why not |
+| --- | --- |
+| A member without a state answers that it has processed nothing | It cannot know that no copy exists. While one is being fetched or salvaged, that answer diverges the channel |
+| The peer stops waiting after a timeout | The same |
+| `declare-base` falls back to the empty ledger | It voids the genesis balances, which the vault backs, and needs a rule for that money and for the peers' channels. It is the real fix, and changes the chain's rules |
+
+**Test.** `OfferedUpdatesTest.selectionEndsBesideAPeerLedgerWithoutAnyCopy`, marked as expected to fail.
