@@ -11,6 +11,12 @@ that takes 25 s. A payment on that ledger, and one on another ledger of the same
 
 A replica undoes updates by [reloading its snapshot and replaying its log](../rollback.md), in one event of the thread that all of the node's ledgers share.
 
+## Without fraud
+
+Seed 71002352 of `f3e1b253` reaches it by load alone. A slow leader yields just after it has proposed update 142. Its `RequestView` follows that proposal on the wire, but the members grant it at once, and the
+next leader starts its view at update 141. The former leader and one member have executed 142, so they reload, for about 5 s and longer. The members of their other ledgers accuse them of missing votes, and then of a stall.
+Granting a yield only after the proposals before it are executed might avoid that rollback. It was not tried, and no test covers this trigger.
+
 ## Why it is not fixed
 
 A reload in slices would free the other ledgers, but not shorten the cheater's outage. Between the slices the replica would have a log and no state, and its signing rules, report, calls and
